@@ -1,14 +1,20 @@
 """Reads the rows and children of records, without those that are void in their blobs."""
 
+from bisect import bisect_left
 from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
 
-from chainfill.metastore.manifest import ManifestEntry
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore
+from chainfill.storage.blob_store import get_footer_part
+from chainfill.storage.format.decoder import RowDecoder, SegmentBytes
+from chainfill.storage.format.layout import Footer, Part, RowGroup
+
+_DECODER_PADDING = bytes(32)
 
 
 async def read_record_rows(blobs: BlobStore, *records: ManifestEntry) -> AsyncIterator[LogBatch]:
@@ -20,6 +26,44 @@ async def read_record_rows(blobs: BlobStore, *records: ManifestEntry) -> AsyncIt
             logs = batch.slice_blocks(record.first_block, record.last_block)
             if len(rows := logs.select(logs.source_mask & np.uint64(record.source_mask))):
                 yield rows
+
+
+async def read_first_rows(blobs: BlobStore, record: ManifestEntry, blocks: Sequence[int]) -> list[LogBatch]:
+    """Return the first stored row of each of `blocks` that has one. Only their row groups are read."""
+    blob, blocks = (
+        record.logs,
+        [number for number in blocks if record.first_block <= number <= record.last_block],
+    )
+    if blob is None or not blocks:
+        return []
+    if not isinstance(blob, ObjectBlob) or not blob.footer_size:
+        logs = LogBatch.from_bytes(await blobs.read_bytes(blob))
+        return [rows.slice(0, 1) for number in blocks if (rows := logs.slice_blocks(number, number))]
+    footer = Footer(blob.key, await blobs.read_part(blob, get_footer_part(blob)))
+    indexes = range(footer.row_group_count)
+    groups = {
+        number: footer.get_row_group(index)
+        for number in blocks
+        if (index := bisect_left(indexes, number, key=lambda index: footer.get_row_group(index).last_block))
+        in indexes
+        and footer.get_row_group(index).first_block <= number
+    }
+    parts: list[Part | RowGroup] = list(
+        {*groups.values(), *(footer.get_dictionary(item.dictionary_index) for item in groups.values())}
+    )
+    contents = dict(zip(parts, await blobs.read_parts(blob, parts), strict=True))
+    batches = []
+    for number, group in groups.items():
+        dictionary = contents[footer.get_dictionary(group.dictionary_index)]
+        source = SegmentBytes(
+            -1, contents[group] + _DECODER_PADDING, group.offset, group.dictionary_index, dictionary
+        )
+        decoder = RowDecoder()
+        decoder.start_batch(1)
+        decoder.add_rows(footer, source, b"\1" * len(indexes), (number, number), 1)
+        if rows := decoder.take_batch():
+            batches.append(rows)
+    return batches
 
 
 async def read_record_children(blobs: BlobStore, record: ManifestEntry) -> Children:

@@ -62,7 +62,9 @@ class TimestampDriver:
         self._blobs = blobs
         self._has_backlog = has_backlog
         self._reader = TimestampReader(blobs)
-        self._fetcher = TimestampFetcher(replica.state, committer, client, self._reader, call_when_verified)
+        self._fetcher = TimestampFetcher(
+            replica.state, committer, client, self._reader, blobs, call_when_verified
+        )
         self._untimed_blocks: dict[str, Integers] = {}
         """By record id, for the records of the current pages."""
         self._read_lock = asyncio.Lock()

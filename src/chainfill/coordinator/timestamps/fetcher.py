@@ -17,11 +17,18 @@ from chainfill.coordinator.timestamps.rules import (
     derive_timestamps,
 )
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.operations import AppendTimestamps, InvalidateTimestamps
+from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS
+from chainfill.metastore.operations import AppendTimestamps, InvalidateTimestamps, list_untimed_records
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
-from chainfill.rpc.client import ChainClient
-from chainfill.storage.blob_store import gather_or_cancel
+from chainfill.rpc.client import BlockHeader, ChainClient
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.other_log_hashes import is_log_of_block
+from chainfill.rpc.reference_logs import build_reference_log
+from chainfill.rpc.request_context import wait_before_retry
+from chainfill.storage.blob_store import BlobStore, gather_or_cancel
+from chainfill.storage.record_content import read_first_rows
 from chainfill.storage.timestamp_reader import TimestampReader
 
 logger = logging.getLogger(__name__)
@@ -33,6 +40,10 @@ MIN_BISECTED_URGENT_BLOCKS = 256
 """For fewer, the round trips of a bisection delay a query more than the headers that it saves."""
 COMMIT_INTERVAL_SECONDS = 2.0
 """Unless a query or a page waits. Each commit costs a check of the network."""
+URGENT_PRIORITY_BEHIND_BACKFILL = MAX_BLOCK // 2
+BACKGROUND_PRIORITY = MAX_BLOCK
+"""A priority is a block number, and the lowest one comes first."""
+MISMATCH_WARNING_COUNT = 16
 
 
 class _Batching(NamedTuple):
@@ -45,7 +56,7 @@ _BACKGROUND = _Batching(16, 24)
 
 
 class TimestampFetcher:
-    """`is_urgent` means that a query waits, so the headers precede those of the backfill."""
+    """`is_urgent` means that a query waits, so the headers precede the backfill, but not a catch-up."""
 
     def __init__(
         self,
@@ -53,12 +64,16 @@ class TimestampFetcher:
         committer: Committer,
         client: ChainClient,
         reader: TimestampReader,
+        blobs: BlobStore,
         call_when_verified: Callable[[Callable[[], None], bool], None],
     ) -> None:
         self._state = state
         self._committer = committer
         self._client = client
         self._reader = reader
+        self._blobs = blobs
+        self._has_other_log_hashes = False
+        self._was_near_head = False
         self._call_when_verified = call_when_verified
         self._uncommitted: list[AppendTimestamps] = []
         self._is_awaited = asyncio.Event()
@@ -78,6 +93,7 @@ class TimestampFetcher:
                 async with asyncio.timeout(COMMIT_INTERVAL_SECONDS):
                     await self._is_awaited.wait()
             self._is_awaited.clear()
+            self._was_near_head |= self._is_near_head()
             appends, commit, self._next_commit = list(self._uncommitted), self._next_commit, asyncio.Event()
             if appends:
                 is_verified = asyncio.Event()
@@ -106,17 +122,16 @@ class TimestampFetcher:
         state = self._state
         batch_size, concurrent_count = _URGENT if is_urgent else _BACKGROUND
         slots = asyncio.Semaphore(concurrent_count)
-        # A priority is a block number. The backfill asks for none below the first pending block.
+        # The backfill asks for no block below the first pending one.
         urgent_priority = min((first for first, _ in state.timestamps.pending_ranges[:1]), default=0)
-        background_priority = (state.backfill_end_block or 0) + _URGENT.concurrent_count
+        if self._was_near_head or self._is_near_head():
+            urgent_priority = URGENT_PRIORITY_BEHIND_BACKFILL
 
         async def fetch_batch(start: int) -> BlockTimestamps:
-            priority = urgent_priority + start // batch_size if is_urgent else background_priority
+            priority = urgent_priority + start // batch_size if is_urgent else BACKGROUND_PRIORITY
             async with slots:
                 epochs = state.branch_epoch, state.fetch_epoch
-                headers = await self._client.get_finalized_headers(
-                    sorted(blocks[start : start + batch_size]), priority
-                )
+                headers = await self._fetch_row_headers(sorted(blocks[start : start + batch_size]), priority)
             timestamps = BlockTimestamps.from_pairs((header.number, header.timestamp) for header in headers)
             self._submit_append(AppendTimestamps(timestamps, *epochs), is_urgent)
             return timestamps
@@ -124,6 +139,50 @@ class TimestampFetcher:
         return BlockTimestamps().merge(
             *await gather_or_cancel(map(fetch_batch, range(0, len(blocks), batch_size)))
         )
+
+    def _is_near_head(self) -> bool:
+        """Whether the workers' remaining blocks are a catch-up, which keeps every reader from the head."""
+        state = self._state
+        watermark = None if state.definition is None else state.get_saved_block(state.definition)
+        return watermark is not None and state.blocks[-1].number - watermark <= MAX_UNFINALIZED_BLOCKS
+
+    async def _fetch_row_headers(self, numbers: list[int], priority: int) -> list[BlockHeader]:
+        """Ask again for each header that lacks the hash of its block's rows, which may be rolled back."""
+        headers: dict[int, BlockHeader] = {}
+        pending, failure_count = numbers, 0
+        while pending:
+            logs = await self._read_block_logs(pending)
+            for header in await self._client.get_finalized_headers(pending, priority):
+                log = logs.get(header.number)
+                if log is None or await self._is_header_of_log(header, log, priority):
+                    headers[header.number] = header
+            if pending := [number for number in pending if number not in headers]:
+                if (failure_count := failure_count + 1) == MISMATCH_WARNING_COUNT:
+                    logger.warning(
+                        "Chain %s has no timestamp for block %d: its header and its events have two hashes",
+                        self._client.chain.definition.name,
+                        pending[0],
+                    )
+                await wait_before_retry(failure_count)
+        return [headers[number] for number in numbers]
+
+    async def _read_block_logs(self, numbers: list[int]) -> dict[int, ReferenceLog]:
+        """Return by block number one stored log, for those of the ascending `numbers` that have any."""
+        records = list_untimed_records(self._state, numbers[0], numbers[-1])
+        results = await gather_or_cancel(read_first_rows(self._blobs, record, numbers) for record in records)
+        logs = (build_reference_log(rows, 0) for batches in results for rows in batches)
+        return {log.block_number: log for log in logs}
+
+    async def _is_header_of_log(self, header: BlockHeader, log: ReferenceLog, priority: int) -> bool:
+        if header.hash == log.block_hash:
+            return True
+        for endpoint_index in range(len(self._client.chain.endpoints)):
+            if not self._has_other_log_hashes:
+                with contextlib.suppress(RpcError):
+                    client = self._client.select_endpoint(endpoint_index, priority)
+                    if await is_log_of_block(client, log, header.hash):
+                        self._has_other_log_hashes = True
+        return self._has_other_log_hashes
 
     async def resolve_blocks(self, blocks: Integers, is_urgent: bool) -> None:
         """Submit the timestamps of the unique `blocks` for commit, which a rollback may still prevent."""

@@ -1,0 +1,35 @@
+"""Reading single rows of a record."""
+
+import random
+
+import numpy as np
+import pytest
+
+from chainfill.metastore.manifest import RecordKind
+from chainfill.settings import DirectoryLocation
+from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.record_builder import RecordBuilder
+from chainfill.storage.record_content import read_first_rows
+from tests.model.logs.builders import Log, build_batch
+
+
+@pytest.mark.parametrize("last_block", [9, 30_000])
+async def test_first_rows_are_those_of_the_requested_blocks(tmp_path, last_block):
+    generator = random.Random(1)
+    blobs = BlobStore(ObjectStore.open(DirectoryLocation(tmp_path / "objects")), tmp_path / "cache", 1 << 20)
+    hashes = {number: generator.randbytes(32) for number in range(3, last_block, 3)}
+    logs = [
+        Log(number, log_index=index, block_hash=block_hash, address=generator.randbytes(20))
+        for number, block_hash in hashes.items()
+        for index in range(2_000 if number == 300 else 5)
+    ]
+    builder = RecordBuilder(RecordKind.EVENTS, ("source",), 1, 8_192)
+    builder.append(build_batch(logs).select(np.ones(len(logs), np.uint64)), last_block, bytes(32))
+    builder.finish()
+    record = await builder.save(blobs, "chain", 0)
+    numbers = sorted({0, 3, 300, last_block - 3, last_block, *generator.choices(range(last_block), k=500)})
+
+    batches = await read_first_rows(blobs, record, numbers)
+
+    found = [(rows.block_number.tolist(), rows.block_hash.tobytes()) for rows in batches]
+    assert found == [([number], hashes[number]) for number in numbers if number in hashes]
