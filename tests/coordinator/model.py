@@ -13,10 +13,12 @@ from chainfill.coordinator.commit_requests import add_commit_request
 from chainfill.coordinator.head.commands import (
     Commit,
     FetchAncestors,
+    FetchBranchHashes,
     FetchHeaders,
     FetchHeadersByHash,
     IndexBlocks,
     Observation,
+    ProbeBlock,
 )
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
@@ -387,6 +389,7 @@ class World:
             if self.poll is None:
                 lag = self.rng.randint(1, 4) if is_faulty else 0
                 head = self.chain.blocks[max(0, len(self.chain.blocks) - 1 - lag)].header
+                self.observed_head = head
                 finality = FinalityCheck(None) if self.rng.random() < 0.5 else None
                 observation = Observation(
                     0, head, self.state.sequence, self.state.branch_epoch, self.time, 0.0, finality
@@ -414,6 +417,14 @@ class World:
                 ]
             case FetchHeaders(numbers) | FetchAncestors(numbers):
                 return [self.chain.get_header(number) for number in numbers]
+            case FetchBranchHashes(numbers):
+                if self.chain.get_header(self.observed_head.number) != self.observed_head:
+                    return None
+                return {
+                    header.number: header.hash for header in map(self.chain.get_header, numbers) if header
+                }
+            case ProbeBlock(block):
+                return any(item.header.hash == block.hash for item in self.chain.blocks)
             case IndexBlocks(definition, gap, headers):
                 assert [header.number for header in headers] == list(
                     range(gap.first_block, gap.last_block + 1)

@@ -39,6 +39,7 @@ class Poller:
         """Return whether the poll confirmed blocks."""
         self.time += seconds
         self.world.chain.blocks, sequence = blocks, self.state.sequence
+        self.world.observed_head = blocks[-1].header
         finality = FinalityCheck(self.finalized_header, self.is_tag_unsupported)
         observation = Observation(
             endpoint_index, blocks[-1].header, sequence, self.state.branch_epoch, self.time, 0, finality
@@ -109,6 +110,33 @@ def test_lagging_backend_on_the_abandoned_branch_is_followed_only_if_the_conflic
     for _ in range(8):
         poller.poll(0, old)
     assert poller.is_on(old)
+
+
+@pytest.mark.parametrize("orphan_length", [1, 2])
+def test_delayed_endpoint_does_not_bring_back_a_block_that_the_other_has_passed_over(poller, orphan_length):
+    blocks = poller.world.chain.blocks
+    orphaned, canonical = poller.fork(blocks, 0, orphan_length), poller.fork(blocks, 0, 1)
+    assert poller.poll(0, canonical, seconds=12)
+    for seconds in (6, 1, 1):
+        assert not poller.poll(1, orphaned, seconds=seconds)
+    assert poller.poll(1, canonical)
+    assert poller.poll(0, canonical)
+    assert poller.state.branch_epoch == 0
+
+
+def test_tip_is_not_confirmed_while_a_rollback_waits_for_an_endpoint_to_advance(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 1, 1)
+    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    poller.poll(0, new)
+    poller.poll(1, old)
+    for _ in range(10):
+        assert not poller.poll(0, new)
+        assert not poller.poll(1, old)
+    new = poller.fork(new, 0, 1)
+    poller.poll(0, new)
+    assert poller.poll(0, new)
+    assert poller.is_on(new)
 
 
 def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):

@@ -6,6 +6,7 @@ Rules:
   hash of the last block below it, so equal hashes at one height still imply equal branches up to it.
 - `checkpoints` are single blocks of the same branch, below the run. They give a reorg an ancestor where the
   run has started only recently.
+- `abandoned_hashes` and `last_rejected_block` are evidence against endpoints, which outlives a leader's term.
 """
 
 from msgspec import Struct
@@ -18,6 +19,7 @@ MAX_DEPTH_BELOW_FINALITY = 2 * RETAINED_HASH_COUNT
 """The nearest checkpoint may lie `RETAINED_HASH_COUNT` blocks below the true ancestor."""
 MAX_UNFINALIZED_BLOCKS = 10_000
 """Finality that trails the head by more counts as stuck. Rollups trail by up to 9,000 blocks."""
+MAX_ABANDONED_HASHES = 1_024
 
 
 class HeaderChain(Struct):
@@ -25,8 +27,10 @@ class HeaderChain(Struct):
     checkpoints: list[BlockId] = []
     may_start_with_skip: bool = False
     """The first hash of `blocks` may belong to a lower block."""
+    abandoned_hashes: list[bytes] = []
+    """Of the last blocks that rollbacks have removed. Their branch may have returned since."""
     last_rejected_block: int = -1
-    """See `RejectLogs`."""
+    """The follower has rejected logs of the blocks through this one, so the workers must not fetch them."""
 
     def get_hash(self, number: int) -> bytes | None:
         if self._has_block(number):
@@ -53,6 +57,10 @@ class HeaderChain(Struct):
             del self.blocks[:count]
 
     def roll_back(self, ancestor: BlockId) -> None:
+        removed = [block.hash for block in self.blocks if block.number > ancestor.number]
+        abandoned = [*self.abandoned_hashes, *(value for value in removed if value != ancestor.hash)]
+        self.abandoned_hashes = abandoned[-MAX_ABANDONED_HASHES:]
+        self.last_rejected_block = min(self.last_rejected_block, ancestor.number)
         self.may_start_with_skip |= not self._has_block(ancestor.number)
         self.blocks = [*(block for block in self.blocks if block.number < ancestor.number), ancestor]
         self.checkpoints = [block for block in self.checkpoints if block.number < ancestor.number]

@@ -1,6 +1,13 @@
 """Searches through an endpoint's headers, as steps of the head follower."""
 
-from chainfill.coordinator.head.commands import FetchHeaders, InconsistentEndpointError, Steps
+from collections.abc import Sequence
+
+from chainfill.coordinator.head.commands import (
+    FetchBranchHashes,
+    FetchHeaders,
+    InconsistentEndpointError,
+    Steps,
+)
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
 from chainfill.rpc.headers import BlockHeader
@@ -58,6 +65,22 @@ def fetch_block_hash(number: int) -> Steps[bytes | None]:
     # The parent of the first block that a node has is known only by this field.
     child = yield from fetch_retained_header(number + 1)
     return None if child is None else child.parent_hash
+
+
+def fetch_branch_hashes(numbers: Sequence[int]) -> Steps[dict[int, bytes]]:
+    """Return the hashes of the observed head's ancestors, without the skipped and the pruned ones."""
+    hashes: dict[int, bytes] | None = yield FetchBranchHashes(numbers)
+    if hashes is None:
+        raise InconsistentEndpointError("the head block changed during the poll")
+    return hashes
+
+
+def confirm_ancestors(blocks: Sequence[BlockId]) -> Steps[None]:
+    """Raise `InconsistentEndpointError` if one of `blocks` is not on the branch of the observed head."""
+    hashes = yield from fetch_branch_hashes([block.number for block in blocks])
+    for block in blocks:
+        if hashes.get(block.number, block.hash) != block.hash:
+            raise InconsistentEndpointError(f"block {block.number} is not the same on every backend")
 
 
 def _search_blocks(candidates: list[BlockId]) -> Steps[BlockId | None]:

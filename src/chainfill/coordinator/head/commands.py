@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.scheduling.gaps import Gap
+from chainfill.metastore.manifest import BlockId
 from chainfill.metastore.operations import Operation
 from chainfill.model.config.model import ChainDefinition
 from chainfill.rpc.errors import RpcError
@@ -52,6 +53,20 @@ class FetchHeadersByHash:
 
 
 @dataclass(frozen=True)
+class FetchBranchHashes:
+    """Result: by block number, the hashes that a backend with the observed head serves. None without one."""
+
+    blocks: Sequence[int]
+
+
+@dataclass(frozen=True)
+class ProbeBlock:
+    """Result: whether any of several requests shows `block` at its height."""
+
+    block: BlockId
+
+
+@dataclass(frozen=True)
 class StartChainIdCheck:
     """Ask for the chain id while other commands run."""
 
@@ -86,6 +101,8 @@ Command = (
     FetchHeaders
     | FetchAncestors
     | FetchHeadersByHash
+    | FetchBranchHashes
+    | ProbeBlock
     | StartChainIdCheck
     | CheckChainId
     | ReadAcceptedHash

@@ -14,10 +14,12 @@ from chainfill.coordinator.head.commands import (
     Command,
     Commit,
     FetchAncestors,
+    FetchBranchHashes,
     FetchHeaders,
     FetchHeadersByHash,
     IndexBlocks,
     Observation,
+    ProbeBlock,
     ReadAcceptedHash,
     StartChainIdCheck,
     require_headers,
@@ -37,12 +39,13 @@ from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.metastore.chain_state import ChainState, count_blob_bytes
-from chainfill.metastore.manifest import DiscardFetches, ManifestEntry, RecordKind, ReportHead
+from chainfill.metastore.manifest import BlockId, DiscardFetches, ManifestEntry, RecordKind, ReportHead
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
@@ -54,12 +57,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_POLL_SECONDS = 2.0
 NEAR_HEAD_BLOCKS = 1_024
-MIN_FAILED_STEP_COUNT = 2
-FAILING_POLL_SECONDS = 60.0
-"""For an endpoint that shows the head but can't serve its blocks, while another one can take over.
-
-Each of its steps holds up the other endpoints, and its head may make theirs look stale in every poll.
-"""
+PROBE_COUNT = 8
 STALL_SECONDS = 5.0
 CHAIN_ID_SECONDS = 4.0
 """New blocks need a chain id this recent: a fork of the chain may continue the stored branch."""
@@ -192,9 +190,6 @@ class HeadDriver:
 
     def _get_poll_interval(self, endpoint_index: int) -> float:
         schedule = self._schedules[endpoint_index]
-        has_alternative = any(not other.failure_count for other in self._schedules)
-        if schedule.failure_count >= MIN_FAILED_STEP_COUNT and has_alternative:
-            return FAILING_POLL_SECONDS
         view = self._follower.views[endpoint_index]
         if view.rejection_reason and time.monotonic() - (view.conflict_time or 0) > STALL_SECONDS:
             return IDLE_POLL_SECONDS
@@ -300,6 +295,9 @@ class HeadDriver:
         """Return whether the step has rolled the chain back."""
         schedule = self._schedules[endpoint_index]
         branch: list[BlockHeader] = []
+        if head is not None and await self._may_suspend_endpoint(head, endpoint_index):
+            self._follower.record_suspended_head(endpoint_index, head, time.monotonic())
+            return False
         is_following = self._is_following()
         if head is not None:
             branch, has_right_id = await asyncio.gather(
@@ -324,6 +322,7 @@ class HeadDriver:
             self._prefetcher.discard_stored()
             # An unanswered poll holds nobody up, so it never delays the next one.
             schedule.failure_count = 1 if head is None else (schedule.failure_count + 1) * has_failed
+            schedule.step_time = time.monotonic()
             if head is not None:
                 seconds = time.monotonic() - observation.monotonic_time
                 self._follower.record_step(schedule.subtract_latency(seconds), has_failed)
@@ -331,6 +330,43 @@ class HeadDriver:
             schedule.has_confirmed = confirmation is not None and confirmation.after_sequence >= sequence
             schedule.is_behind = self._follower.is_behind and not has_failed
             return schedule.is_behind and self._state.branch_epoch > epoch
+
+    async def _may_suspend_endpoint(self, head: BlockHeader, endpoint_index: int) -> bool:
+        """Tell whether the blocks of an endpoint whose steps fail are left to another one for now.
+
+        Each of its steps would hold the others up. Its head is still polled, so its reorgs are seen.
+        """
+        views, tip = self._follower.views, self._state.tip
+        has_alternative = any(
+            not schedule.failure_count and view.can_replace(views[endpoint_index])
+            for schedule, view in zip(self._schedules, views, strict=True)
+        )
+        if (
+            tip is None
+            or not has_alternative
+            or self._schedules[endpoint_index].is_step_due(time.monotonic())
+        ):
+            return False
+        if head.number <= tip.number:
+            return self._state.get_block_hash(head.number) in (None, head.hash)
+        if head.parent_hash != tip.hash:
+            with contextlib.suppress(RpcError):
+                header = await self._client.get_header(tip.number, endpoint_index)
+                return header is None or header.hash == tip.hash
+        return True
+
+    async def _probe_block(self, block: BlockId, endpoint_index: int) -> bool:
+        """Separate requests may reach different backends."""
+
+        async def request_block() -> bool:
+            with contextlib.suppress(RpcError):
+                results = await self._client.call_anchored(
+                    [], Anchor(block.number, block.hash), endpoint_index, attempt_count=1
+                )
+                return results is not None
+            return False
+
+        return any(await asyncio.gather(*(request_block() for _ in range(PROBE_COUNT))))
 
     def _repeat_head_report(self) -> list[ReportHead]:
         """Readers date a poll by the entry before it, so a recent entry keeps its result fresh for longer."""
@@ -448,6 +484,12 @@ class HeadDriver:
                 return await self._client.get_headers(blocks, other_index)
             case FetchHeadersByHash(hashes):
                 return await self._client.get_headers_by_hash(hashes, endpoint_index)
+            case FetchBranchHashes(blocks):
+                assert observation.head is not None
+                anchor = Anchor(observation.head.number, observation.head.hash)
+                return await self._client.fetch_anchored_hashes(blocks, anchor, endpoint_index)
+            case ProbeBlock(block):
+                return await self._probe_block(block, endpoint_index)
             case StartChainIdCheck():
                 self._chain_id_check = self._prefetcher.start_task(self._check_chain_id(endpoint_index))
                 return None

@@ -30,6 +30,10 @@ class EndpointView:
     """When it last showed a stored hash at or above the finalized block."""
     rejection_reason: str | None = None
     """Why its history is not followed. It may be that of another network."""
+    is_suspended: bool = False
+    """It has failed to serve its blocks, so its higher head does not keep the others from serving theirs."""
+    new_head_times: deque[float] = field(default_factory=lambda: deque([float("-inf")] * 2, maxlen=2))
+    """When it showed its last two new heads, outdated or not."""
     seen_hashes: deque[bytes] = field(default_factory=lambda: deque(maxlen=64))
 
     def observe(self, head: BlockHeader | None, is_outdated: bool, now: float) -> None:
@@ -39,11 +43,23 @@ class EndpointView:
             return
         self.first_head_time = min(self.first_head_time, now)
         # A load balancer that alternates between two stuck backends does not advance.
-        if head.hash not in self.seen_hashes:
-            self.seen_hashes.append(head.hash)
+        if head.hash in self.seen_hashes:
+            self.seen_hashes.remove(head.hash)
+        else:
+            self.new_head_times.append(now)
             if self.head is not None and not is_outdated:
                 self.advance_time = now
+        self.seen_hashes.append(head.hash)
         self.head = head
+
+    @property
+    def has_advanced(self) -> bool:
+        return self.advance_time > float("-inf")
+
+    def can_replace(self, other: "EndpointView") -> bool:
+        """Whether this endpoint is on the stored branch, and has shown a block while `other` showed two."""
+        is_moving = self.new_head_times[-1] >= other.new_head_times[0] - ADVANCE_TOLERANCE_SECONDS
+        return is_moving and self.head is not None and self.conflict_time is None
 
     def has_stopped(self, other: "EndpointView") -> bool:
         return other.advance_time > max(self.advance_time, self.first_head_time) + STOPPED_SECONDS
@@ -62,6 +78,6 @@ class EndpointView:
             return False
         if other.advance_time > self.advance_time + ADVANCE_TOLERANCE_SECONDS:
             return True
-        if self.advance_time > other.advance_time + ADVANCE_TOLERANCE_SECONDS:
+        if other.is_suspended or self.advance_time > other.advance_time + ADVANCE_TOLERANCE_SECONDS:
             return False
         return (other.head.number, other.advance_time) > (self.head.number, self.advance_time)

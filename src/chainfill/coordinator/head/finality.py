@@ -43,6 +43,8 @@ class FinalityResolver:
     def __init__(self, state: ChainState, endpoint_count: int) -> None:
         self._state = state
         self._rejection_counts = [0] * endpoint_count
+        self._tags: dict[int, BlockHeader] = {}
+        """By endpoint, its last finalized block."""
         self._failure_count = 0
         self._header_above_head: BlockHeader | None = None
 
@@ -53,6 +55,17 @@ class FinalityResolver:
     def record_check(self, endpoint_index: int, check: FinalityCheck) -> None:
         counts = self._rejection_counts
         counts[endpoint_index] = counts[endpoint_index] + 1 if check.is_unsupported else 0
+        if check.header is not None:
+            self._tags[endpoint_index] = check.header
+
+    def list_new_tags(self, head_block: int) -> list[BlockHeader]:
+        """Return the blocks through `head_block` that only an endpoint has finalized, the highest first."""
+        tags = (
+            tag
+            for tag in self._tags.values()
+            if (self._state.finalized_block or 0) < tag.number <= head_block
+        )
+        return sorted(tags, key=lambda tag: tag.number, reverse=True)
 
     def resolve_finality(self, check: FinalityCheck, head_block: int) -> Finality | None:
         """Return None while the first checks fail, since the next one may place the backfill's end better."""

@@ -7,7 +7,9 @@ Rules:
 - Only a different hash at a known height proves a reorg. A lower head proves and confirms nothing.
 - A rollback is committed as soon as the ancestor is known, before any log of the new branch is fetched.
 - A block is appended only if `LinkVerifier` finds that it follows the tip, and its logs have its hash.
+- A block that was read by number is stored, confirmed or finalized only if it is tied to the observed head.
 - Finalized blocks that the follower has not reached go to the workers: it raises the base above them.
+  Blocks whose logs it has rejected never do, since the workers compare only some logs with their headers.
 - While the workers have a backlog nobody can read the head, so the follower only tracks finality.
 """
 
@@ -16,13 +18,16 @@ from collections.abc import Sequence
 
 from chainfill.coordinator.head.block_search import (
     BlockUnchangedError,
+    confirm_ancestors,
     fetch_block_hash,
+    fetch_branch_hashes,
     fetch_retained_header,
     find_first_header,
 )
 from chainfill.coordinator.head.commands import (
     Commit,
     FetchAncestors,
+    FetchHeaders,
     InconsistentEndpointError,
     IndexBlocks,
     Observation,
@@ -31,8 +36,8 @@ from chainfill.coordinator.head.commands import (
     require_headers,
 )
 from chainfill.coordinator.head.endpoint_views import EndpointView
-from chainfill.coordinator.head.finality import Finality, FinalityResolver
-from chainfill.coordinator.head.link_verifier import LinkVerifier
+from chainfill.coordinator.head.finality import Finality, FinalityCheck, FinalityResolver
+from chainfill.coordinator.head.link_verifier import LinkVerifier, PendingLinkError
 from chainfill.coordinator.head.reorg_planner import ReorgPlanner
 from chainfill.coordinator.scheduling.gaps import Gap, find_gap, list_timelines
 from chainfill.metastore.chain_state import ChainState
@@ -43,13 +48,14 @@ from chainfill.metastore.manifest import (
     BlockId,
     ManifestEntry,
     RecordKind,
+    RejectLogs,
     ReportHead,
     SetBase,
     SetEndBlock,
 )
 from chainfill.metastore.operations import Append, FetchContext, Finalize, Operation
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
-from chainfill.rpc.errors import RpcError
+from chainfill.rpc.errors import RejectedLogsError, RpcError
 from chainfill.rpc.headers import BlockHeader
 
 INITIAL_BLOCKS_PER_STEP = 16
@@ -67,6 +73,12 @@ CATCH_UP_SPEED = 4
 PENDING_BLOCKS_PER_STEP = 16
 """Keeps the active definition's confirmations fresh while a pending one catches up."""
 MAX_FOLLOWER_LAG_BLOCKS = 32
+LAG_LIMIT_GROWTH = 4
+MAX_LAG_LIMIT = 8_192
+"""The chain grows while the follower waits for the workers. So each handover raises the limit for the next,
+until the follower has reached the head."""
+DESCENDANT_COUNT = 64
+"""Headers above the tip that must link to it before it is finalized without a link to a finalized block."""
 MAX_BACKFILL_LAG_BLOCKS = 512
 """The base rises in such steps during a backfill: each step costs tasks, and discovery has to reach it."""
 
@@ -80,6 +92,8 @@ class HeadFollower:
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
         self._log_step_size = MAX_LIVE_BLOCKS_PER_STEP
+        self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
+        self._is_link_pending = False
         self._deferred_headers: list[BlockHeader] = []
         """Of appended blocks whose logs are not fetched yet."""
         self._links = LinkVerifier(state)
@@ -107,7 +121,8 @@ class HeadFollower:
         """Whether the blocks through `finalized_block` go to the workers."""
         last_block = min(finalized_block, self._get_end_block())
         lag_limit = self._get_lag_limit() if is_following else MAX_BACKFILL_LAG_BLOCKS
-        return last_block > self._state.blocks[-1].number + lag_limit
+        is_far = last_block > self._state.blocks[-1].number + lag_limit
+        return is_far and self._find_rejected_block(self._state.header_chain.last_rejected_block) is None
 
     def list_new_blocks(self, head_block: int) -> range:
         """Return the blocks that the next step appends, if they continue the stored branch."""
@@ -121,6 +136,7 @@ class HeadFollower:
         self._log_step_size = min(MAX_BLOCKS_PER_LOG_STEP, int(block_count * growth))
 
     def record_step(self, seconds: float, has_failed: bool) -> None:
+        has_failed &= not self._is_link_pending  # No smaller step would shorten that wait.
         if has_failed:
             self._log_step_size = 0
         if has_failed or seconds > 2 * STEP_SECONDS:
@@ -130,9 +146,23 @@ class HeadFollower:
         elif not self.is_behind:
             self._step_size = min(self._step_size, MAX_LIVE_BLOCKS_PER_STEP)
 
+    def record_suspended_head(self, endpoint_index: int, head: BlockHeader, now: float) -> None:
+        """Record a head on the stored branch whose blocks are left to another endpoint."""
+        self.views[endpoint_index].observe(head, self._is_outdated(head), now)
+        self.views[endpoint_index].is_suspended = True
+
     def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
+        self._is_link_pending = False
+        try:
+            yield from self._follow_head(observation, is_following)
+        except PendingLinkError:
+            self._is_link_pending = True
+            raise
+
+    def _follow_head(self, observation: Observation, is_following: bool) -> Steps[None]:
         state, head = self._state, observation.head
         view = self.views[observation.endpoint_index]
+        view.is_suspended = False
         if self.is_behind and head is not None and view.head is not None:
             min_step_size = CATCH_UP_SPEED * (head.number - view.head.number)
             self._step_size = max(self._step_size, min(min_step_size, MAX_BLOCKS_PER_STEP))
@@ -147,11 +177,15 @@ class HeadFollower:
         finality = None
         if observation.finality is not None:
             self.finality.record_check(observation.endpoint_index, observation.finality)
-            finality = None if is_stale else self.finality.resolve_finality(observation.finality, head.number)
+            if not is_stale:
+                check = yield from self._complete_check(observation.finality, head)
+                finality = self.finality.resolve_finality(check, head.number)
         report = ReportHead(head.number, None, observation.after_sequence)
         if (tip := state.tip) is None:
             if finality is not None and (yield from self._reorgs.check_first_endpoint(observation)):
                 yield Commit([*(yield from self._extend_backfill(head, finality)), report])
+                if any(source.factories for item in state.definitions for source in item.sources):
+                    self._raise_lag_limit()
             return
 
         if finality is not None and finality.backfill_end_block > head.number:
@@ -165,18 +199,58 @@ class HeadFollower:
         if is_stale or head.number < tip.number:
             return
 
+        if head.number == tip.number and self._reorgs.is_tip_contested(observation.monotonic_time):
+            yield Commit([report])
+            return
+
         yield from self._save_end_block_hash()
         if is_far_behind:
             assert finality is not None
+            yield from self._verify_descendants(observation)
             yield Commit([*(yield from self._extend_backfill(head, finality)), report])
-        elif is_following:
-            yield from self._links.verify_links(
-                headers, observation.endpoint_index, observation.monotonic_time
-            )
+            if is_following:
+                self._raise_lag_limit()
+            return
+        yield from self._links.verify_links(headers, observation.endpoint_index, observation.monotonic_time)
+        last = BlockId(headers[-1].number, headers[-1].hash) if headers else tip
+        if last.number > (state.finalized_block or 0) and last.hash not in (head.hash, head.parent_hash):
+            if finality is not None and finality.backfill_end_block > last.number:
+                if headers:
+                    finality = None  # Later steps link these blocks to the finalized one.
+                else:
+                    yield from self._verify_descendants(observation)
+            yield from confirm_ancestors([last])
+        if is_following:
             yield from self._extend(observation, headers, finality)
         else:
             report = ReportHead(head.number, tip.number, observation.after_sequence)
             yield Commit([*self._advance_finality(head, finality, []), report])
+
+    def _complete_check(self, check: FinalityCheck, head: BlockHeader) -> Steps[FinalityCheck]:
+        """Replace a failed check by another endpoint's finalized block, if it is an ancestor of `head`."""
+        tags = [] if check.header else self.finality.list_new_tags(head.number)
+        with contextlib.suppress(RpcError):
+            hashes = (yield from fetch_branch_hashes([tag.number for tag in tags])) if tags else {}
+            return next((FinalityCheck(tag) for tag in tags if hashes.get(tag.number) == tag.hash), check)
+        return check
+
+    def _verify_descendants(self, observation: Observation) -> Steps[None]:
+        """A gateway may send each call of a batch to a backend that has its block, and so to a stopped one.
+
+        The parent hash of the first block above that backend's head then shows the other branch.
+        """
+        assert observation.head is not None
+        tip_number = self._state.blocks[-1].number
+        count = 1 if tip_number == self._state.backfill_end_block else DESCENDANT_COUNT
+        try:
+            headers = yield FetchHeaders(range(tip_number + 1, observation.head.number + 1)[:count])
+        except RpcError:
+            if self._step_size > 1:
+                raise
+        else:
+            yield from self._links.verify_descendants(
+                headers, observation.endpoint_index, observation.monotonic_time
+            )
 
     def _check_branch(
         self, observation: Observation, headers: list[BlockHeader], is_stale: bool
@@ -221,7 +295,22 @@ class HeadFollower:
 
     def _get_lag_limit(self) -> int:
         """A block at which every step fails goes to the workers, who need no header, once it is final."""
-        return MAX_FOLLOWER_LAG_BLOCKS if self._step_size > 1 else 0
+        return self._lag_limit if self._step_size > 1 else 0
+
+    def _raise_lag_limit(self) -> None:
+        self._lag_limit = min(LAG_LIMIT_GROWTH * self._lag_limit, MAX_LAG_LIMIT)
+
+    def _find_rejected_block(self, last_rejected_block: int) -> int | None:
+        """Return the first block through `last_rejected_block` that the follower has yet to index."""
+        state = self._state
+        blocks = [
+            number
+            for definition in state.definitions
+            if definition is state.definition or self.can_index(definition)
+            if (number := self._find_first_missing(definition))
+            <= min(last_rejected_block, _get_end_block(definition))
+        ]
+        return min(blocks, default=None)
 
     def _save_end_block_hash(self) -> Steps[None]:
         """A lowered `end_block` may have no stored hash. After a failure the next poll retries."""
@@ -231,6 +320,7 @@ class HeadFollower:
             return
         with contextlib.suppress(RpcError):
             (header,) = yield from fetch_headers([end_block])
+            yield from confirm_ancestors([BlockId(end_block, header.hash)])
             yield Commit([SetEndBlock(BlockId(end_block, header.hash))])
 
     def _is_outdated(self, head: BlockHeader) -> bool:
@@ -241,17 +331,19 @@ class HeadFollower:
             and self._state.get_block_hash(head.number) in (None, head.hash)
         ):
             return True
-        return head.hash in self._reorgs.abandoned_hashes
+        return self._reorgs.is_abandoned(head)
 
     def _extend_backfill(self, head: BlockHeader, finality: Finality) -> Steps[list[Operation]]:
         """Hand the blocks through `finality.backfill_end_block` to the workers, and start a new run there."""
         tip, finalized = self._state.tip, finality.finalized
         number = min(finality.backfill_end_block, self._get_end_block())
         operations: list[Operation] = []
+        blocks = [] if tip is None else [tip]
         if header := (yield from fetch_retained_header(number)):
             base = BlockId(number, header.hash)
             if checkpoint := (yield from fetch_retained_header(max(0, number - RETAINED_HASH_COUNT))):
-                operations.append(AddCheckpoint(BlockId(checkpoint.number, checkpoint.hash)))
+                blocks.append(BlockId(checkpoint.number, checkpoint.hash))
+                operations.append(AddCheckpoint(blocks[-1]))
         elif tip is None and not (finalized and finalized.hash and finalized.number == number):
             first = yield from find_first_header(number, head)
             base = BlockId(first.number - 1, first.parent_hash)
@@ -261,6 +353,7 @@ class HeadFollower:
         is_changed = finalized and finalized.number == base.number and finalized.hash not in (None, base.hash)
         if is_changed or (tip is not None and (yield from fetch_block_hash(tip.number)) != tip.hash):
             raise InconsistentEndpointError(f"block {base.number} changed during the poll")
+        yield from confirm_ancestors([*blocks, base])
         operations.append(SetBase(base, header is None or header.is_skipped))
         return operations + self._finalize_blocks(head, finality, {base.number: base.hash})
 
@@ -290,15 +383,23 @@ class HeadFollower:
                 operations += yield from self._index_gap(*work, headers)
             except RpcError as error:
                 failure = error
-        yield Commit(operations + self._advance_finality(observation.head, finality, headers))
+        is_rejected = isinstance(failure, RejectedLogsError)
+        operations += self._advance_finality(observation.head, finality, headers, is_rejected)
+        yield Commit(operations + [RejectLogs(tip_number)] * is_rejected)
         if failure is not None:
             raise failure
         if work is not None and work[0] is state.definition:
             # On a fast chain every poll has new blocks, which would starve the pending definition.
             work = self._find_gap(tip_number, len(headers))
             if work is not None and work[0] is state.pending_definition:
-                yield Commit((yield from self._index_gap(*work, [])))
+                try:
+                    yield Commit((yield from self._index_gap(*work, [])))
+                except RejectedLogsError:
+                    yield Commit([RejectLogs(tip_number)])
+                    raise
         self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
+        if not has_more_headers:
+            self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
 
     def _can_defer(self, gap: Gap, tip_number: int, finality: Finality | None) -> bool:
         """Whether the logs of `gap` can wait for those of the next headers."""
@@ -365,7 +466,11 @@ class HeadFollower:
         ]
 
     def _advance_finality(
-        self, head: BlockHeader, finality: Finality | None, new_headers: list[BlockHeader]
+        self,
+        head: BlockHeader,
+        finality: Finality | None,
+        new_headers: list[BlockHeader],
+        has_rejected_logs: bool = False,
     ) -> list[Operation]:
         state = self._state
         assert state.backfill_end_block is not None
@@ -381,6 +486,9 @@ class HeadFollower:
         lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else self._get_lag_limit()
         if last_block - covered <= lag_limit:
             last_block = min(last_block, covered)
+        last_rejected_block = MAX_BLOCK if has_rejected_logs else state.header_chain.last_rejected_block
+        if (rejected_block := self._find_rejected_block(last_rejected_block)) is not None:
+            last_block = min(last_block, rejected_block - 1)
         if last_block > state.backfill_end_block:
             block_hash = new_hashes.get(last_block) or state.get_block_hash(last_block)
             assert block_hash is not None

@@ -27,6 +27,10 @@ MAX_ROUNDS = 8
 """The more broken links a chain has had, the less likely the next is a reorg, so it gets fewer rounds."""
 
 
+class PendingLinkError(InconsistentEndpointError):
+    """A broken link has not lasted for `FIRST_BREAK_SECONDS` yet."""
+
+
 class LinkVerifier:
     def __init__(self, state: ChainState) -> None:
         self._state = state
@@ -51,7 +55,7 @@ class LinkVerifier:
         if self._first_breaks.get(endpoint_index, (b"",))[0] != key:
             self._first_breaks[endpoint_index] = key, now
         if not self._accepted_count and now - self._first_breaks[endpoint_index][1] < FIRST_BREAK_SECONDS:
-            raise error
+            raise PendingLinkError(str(error))
         hashes = {parent.number: parent.hash for parent, _ in breaks}
         hashes |= {child.number: child.hash for _, child in breaks}
         parent_hashes = {child.parent_hash: parent.hash for parent, child in breaks}
@@ -65,6 +69,20 @@ class LinkVerifier:
                 raise error
         self._accepted_count += len(breaks)
         self._last_parent = breaks[-1][0]
+
+    def verify_descendants(
+        self, headers: Sequence[BlockHeader | None], endpoint_index: int, now: float
+    ) -> Steps[None]:
+        """Like `verify_links`, but only up to the first missing header or through the first broken link."""
+        run, parent_hash = [], self._state.blocks[-1].hash
+        for header in headers:
+            if header is None:
+                break
+            run.append(header)
+            if header.parent_hash != parent_hash:
+                break
+            parent_hash = header.hash
+        yield from self.verify_links(run, endpoint_index, now)
 
     def find_conflict(self, head_block: int) -> Steps[BlockId | None]:
         """Return the endpoint's block below the last accepted link, if it is no longer the stored one."""

@@ -26,6 +26,8 @@ ROUND_TRIPS_PER_POLL = 4
 MAX_PENDING_POLLS = 24
 MAX_RATE_SHARE = 0.3
 """Polls must leave most of a rate limit to the headers and logs."""
+MIN_FAILED_STEP_COUNT = 2
+MAX_STEP_BACKOFF_SECONDS = 60.0
 
 
 def get_backfill_interval(calls_per_second: float) -> float:
@@ -46,6 +48,8 @@ class PollSchedule:
     latency: float = 0.0
     failure_count: int = 0
     """Consecutive failed polls."""
+    step_time: float = -math.inf
+    """The end of the follower's last step with this endpoint."""
     is_behind: bool = False
     has_confirmed: bool = True
     """The last finished poll has confirmed the tip."""
@@ -65,6 +69,11 @@ class PollSchedule:
         ):
             return interval
         return max(interval, idle_seconds / math.ceil(idle_seconds / max_interval))
+
+    def is_step_due(self, now: float) -> bool:
+        """Tell whether the backoff after failed steps has ended."""
+        backoff_seconds = min(2 ** min(self.failure_count, 16), MAX_STEP_BACKOFF_SECONDS)
+        return self.failure_count < MIN_FAILED_STEP_COUNT or now - self.step_time >= backoff_seconds
 
     def subtract_latency(self, seconds: float) -> float:
         """Return the part of a step's duration that fewer blocks would shorten."""

@@ -2,18 +2,29 @@
 
 Another network behind the same URL looks like a reorg below finality. So such a reorg needs more evidence,
 and until it has that, the endpoint has a `rejection_reason` and no influence on the others.
+
+An endpoint, or one backend behind it, may also have stopped on an abandoned branch. So there is no rollback
+
+- to a head that the stored branch has outgrown since it was abandoned or first seen,
+- to an abandoned head or one below the tip, while any backend still has the tip,
+- below finality to a head below the tip, until its branch has grown,
+- for one of several endpoints, until it has advanced in this term or all have left the stored branch, or
+- for an endpoint that has never shown the tip while another one has it, until only its branch has grown.
+
+While a rollback waits for such evidence, the tip is contested, and no poll confirms it.
 """
 
 import contextlib
-from collections import deque
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from chainfill.coordinator.head.block_search import find_ancestor
+from chainfill.coordinator.head.block_search import fetch_block_hash, fetch_branch_hashes, find_ancestor
 from chainfill.coordinator.head.commands import (
     CheckChainId,
     Commit,
+    InconsistentEndpointError,
     Observation,
+    ProbeBlock,
     ReadAcceptedHash,
     StartChainIdCheck,
     Steps,
@@ -26,11 +37,15 @@ from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE, check_reorg, is_deep_reorg
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
 
 CONFLICT_SECONDS = 1.5
 """How long an endpoint must show a branch that was abandoned, or a change below finality."""
 SEARCH_INTERVAL_SECONDS = 15.0
 """How long the ancestor of a rejected reorg is reused."""
+CONTEST_SECONDS = 10.0
+"""How long a head on another branch contests the tip after a poll has shown it."""
+MAX_CONFLICTING_HEADS = 256
 
 
 class _Search(NamedTuple):
@@ -39,36 +54,67 @@ class _Search(NamedTuple):
     time: float
 
 
+@dataclass
+class _ConflictingHead:
+    head: BlockHeader
+    tip_hash: bytes
+    """Of the stored tip when `head` was first seen."""
+    has_grown: bool
+    """`head` descends from an earlier head that conflicted with the same tip."""
+    poll_time: float = 0.0
+    is_deep: bool = False
+    delayed_view: EndpointView | None = None
+    """Of the endpoint that shows `head`, if it may only be late in getting to the tip."""
+
+    @property
+    def is_superseded(self) -> bool:
+        return self.delayed_view is not None and self.tip_hash in self.delayed_view.seen_hashes
+
+
 class ReorgPlanner:
     def __init__(self, state: ChainState, views: list[EndpointView]) -> None:
-        self.abandoned_hashes: deque[bytes] = deque(maxlen=2048)
         self._state = state
         self._views = views
         self._rejected_searches: dict[int, _Search] = {}
         """By endpoint."""
+        self._conflicting_heads: dict[bytes, _ConflictingHead] = {}
+        """By hash, the most recently seen one last."""
+        self._reversible_hashes: set[bytes] = set()
+        self._reversible_through = -1
+        """The blocks of this term's last rollback may return until the tip passes the head that caused it."""
+
+    def is_abandoned(self, head: BlockHeader) -> bool:
+        return head.hash in self._state.header_chain.abandoned_hashes
+
+    def is_tip_contested(self, now: float) -> bool:
+        return any(
+            entry.tip_hash == self._state.blocks[-1].hash
+            and not (entry.is_deep or entry.is_superseded)
+            and now - entry.poll_time < CONTEST_SECONDS
+            for entry in self._conflicting_heads.values()
+        )
 
     def resolve_conflict(self, observation: Observation, conflict: BlockId) -> Steps[bool]:
         """Return whether a reorg was committed. `conflict` is the endpoint's block at a stored height."""
         state, view = self._state, self._views[observation.endpoint_index]
-        assert observation.head is not None and view.conflict_time is not None
-        is_persistent = observation.monotonic_time - view.conflict_time >= CONFLICT_SECONDS
-        # A lagging backend still shows the abandoned branch for a while, at a lower height.
-        is_lagging = (
-            conflict.hash in self.abandoned_hashes and observation.head.number < state.blocks[-1].number
-        )
-        if is_lagging and not is_persistent:
+        head, tip, now = observation.head, state.blocks[-1], observation.monotonic_time
+        assert head is not None and view.conflict_time is not None
+        is_persistent = now - view.conflict_time >= CONFLICT_SECONDS
+        if self.is_abandoned(head):
+            # A lagging backend still shows the abandoned branch for a while.
+            is_reversible = head.hash in self._reversible_hashes and tip.number <= self._reversible_through
+            if not (is_reversible and is_persistent):
+                return False
+        entry = yield from self._record_conflicting_head(head, now)
+        if entry.is_superseded or (entry.tip_hash != tip.hash and head.number < tip.number):
             return False
         yield StartChainIdCheck()
-        search, now = (
-            self._rejected_searches.pop(observation.endpoint_index, None),
-            observation.monotonic_time,
-        )
+        search = self._rejected_searches.pop(observation.endpoint_index, None)
         if search is None or search.conflict != conflict or now - search.time > SEARCH_INTERVAL_SECONDS:
-            search = _Search(
-                conflict, (yield from find_ancestor(state, observation.head, conflict.number)), now
-            )
+            search = _Search(conflict, (yield from find_ancestor(state, head, conflict.number)), now)
         ancestor = search.ancestor
         if ancestor is None or is_deep_reorg(state, ancestor.number):
+            entry.is_deep = True
             self._rejected_searches[observation.endpoint_index] = search
             view.rejection_reason = view.rejection_reason or "it is on another branch"
             reorg = (yield from self._plan_deep_reorg(observation, ancestor)) if is_persistent else None
@@ -77,17 +123,56 @@ class ReorgPlanner:
         else:
             yield CheckChainId()
             reorg = Reorg(ancestor, REORG_REASON, observation.unix_time)
-        self.abandoned_hashes.extend(
-            block.hash
-            for block in state.blocks
-            if block.number > reorg.ancestor.number and block.hash != reorg.ancestor.hash
-        )
+        if not reorg.is_accepted and (objection := (yield from self._find_objection(view, entry))):
+            view.rejection_reason = objection if entry.is_deep else None
+            return False
+        abandoned_hashes = {block.hash for block in state.blocks if block.number > reorg.ancestor.number}
         yield Commit([reorg])
+        self._reversible_hashes, self._reversible_through = abandoned_hashes, head.number
+        self._conflicting_heads = {
+            block_hash: other
+            for block_hash, other in self._conflicting_heads.items()
+            if other.tip_hash != tip.hash and other is not entry
+        }
         self._rejected_searches.clear()
         view.rejection_reason = None
         for other in self._views:
             other.conflict_time = None
         return True
+
+    def _record_conflicting_head(self, head: BlockHeader, now: float) -> Steps[_ConflictingHead]:
+        entries, tip = self._conflicting_heads, self._state.blocks[-1]
+        if (entry := entries.pop(head.hash, None)) is None:
+            last = next(reversed(entries.values()), None)
+            has_grown = (
+                last is not None
+                and last.tip_hash == tip.hash
+                and last.head.number < head.number
+                and (
+                    head.parent_hash == last.head.hash
+                    or (yield from fetch_block_hash(last.head.number)) == last.head.hash
+                )
+            )
+            entry = _ConflictingHead(head, tip.hash, has_grown)
+        entries[head.hash], entry.poll_time = entry, now
+        if len(entries) > MAX_CONFLICTING_HEADS:
+            del entries[next(iter(entries))]
+        return entry
+
+    def _find_objection(self, view: EndpointView, entry: _ConflictingHead) -> Steps[str | None]:
+        """Return why the head of `entry` may be that of a node that has stopped on an abandoned branch."""
+        head, tip = entry.head, self._state.blocks[-1]
+        is_unanimous = all(other.conflict_time is not None for other in self._views)
+        needs_growth = entry.is_deep and head.number < tip.number
+        if not (view.has_advanced or is_unanimous) or (needs_growth and not entry.has_grown):
+            return f"it is on another branch, which has shown no block after {head.number}"
+        for other in () if entry.has_grown or tip.hash in view.seen_hashes else self._views:
+            if other.conflict_time is None and other.head is not None and other.head.number >= tip.number:
+                entry.delayed_view = view
+                return f"it is on another branch, but {other.label} has the stored block {tip.number}"
+        if (head.number < tip.number or self.is_abandoned(head)) and (yield ProbeBlock(tip)):
+            return f"it is on another branch, but one of its backends has the stored block {tip.number}"
+        return None
 
     def check_first_endpoint(self, observation: Observation) -> Steps[bool]:
         """Tell whether an empty store may start on this endpoint's history: most endpoints must share it."""
@@ -131,6 +216,11 @@ class ReorgPlanner:
             if not rejection.stalls_chain:
                 del self._rejected_searches[observation.endpoint_index]
             return None
+        # The search may have reached a backend on a third branch, which leaves the stored one further down.
+        number = min(max(state.finalized_block or 0, state.backfill_end_block), observation.head.number)
+        if (number, state.get_block_hash(number)) in (yield from fetch_branch_hashes([number])).items():
+            del self._rejected_searches[observation.endpoint_index]
+            raise InconsistentEndpointError(f"block {number} is not the same on every backend")
         if ancestor.number >= (state.finalized_block or 0):
             return reorg
         reason = (

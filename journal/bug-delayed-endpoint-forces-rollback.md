@@ -1,0 +1,12 @@
+# An endpoint that was 8 s late brought an orphaned block back
+
+**Found by** an independent tester (a model), with 12 s blocks and no fault.
+
+**Cause.** The late endpoint showed an orphan that the prompt one had passed over. A new hash counted as an advance, and the later advance won.
+
+**Fix.** An endpoint that has never shown the stored tip may just not have got there. While another endpoint has the tip, it causes a rollback only
+once its branch has grown and the stored one has not. An endpoint that showed the tip and then left it has seen both, and is believed as before.
+
+**Cost.** `latest` is refused while the late endpoint shows the orphan.
+
+**Test.** `test_delayed_endpoint_does_not_bring_back_a_block_that_the_other_has_passed_over`.

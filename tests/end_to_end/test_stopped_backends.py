@@ -1,0 +1,166 @@
+"""Endpoints, and backends behind one URL, that have stopped on an abandoned branch."""
+
+import itertools
+import re
+
+from chainfill.testbed.waiting import wait_until
+from tests.harness.balanced_chain import (
+    LoadBalancer,
+    UntimedChain,
+    copy_chain,
+    get_header_number,
+    route_old_headers,
+)
+from tests.harness.irregular_chain import (
+    IrregularChain,
+    assert_follows_chain,
+    list_event_keys,
+    start_irregular_indexer,
+)
+from tests.harness.scripted_chain import RpcError
+
+
+def get_status(indexer, name):
+    return indexer.wait_for_status(bool, "a status", 30, name)
+
+
+def wait_for_stall_or_block(indexer, name, block_number):
+    return indexer.wait_for_status(
+        lambda status: "block" in (status["stall_reason"] or "") or status["watermark"] >= block_number,
+        f"a stall or block {block_number}",
+        40,
+        name,
+    )
+
+
+def test_abandoned_tip_is_not_finalized_after_a_downtime(testbed):
+    cases = {
+        f"head_{head_block}_split_{splits_batches}".lower(): (head_block, splits_batches)
+        for head_block, splits_batches in [(3_000, False), (3_000, True), (3_010, True), (3_100, False)]
+    }
+    chains = {name: IrregularChain() for name in cases}
+    indexer = start_irregular_indexer(testbed, chains)
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+    indexer.stop()
+    balancers = {}
+    for name, chain in chains.items():
+        chain.mine_through(cases[name][0])
+        stopped = copy_chain(chain)
+        chain.replace_branch(2_990, 3_300)
+        balancers[name] = route_old_headers(chain, stopped, cases[name][1])
+    indexer.start()
+    for name, chain in chains.items():
+        wait_for_stall_or_block(indexer, name, 3_280)
+        assert set(list_event_keys(indexer, name, "finalized")) <= set(chain.list_event_keys())
+        balancers[name].remove_stopped_backend()
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+
+
+def test_backend_on_an_abandoned_branch_causes_no_rollback_in_this_term_or_the_next(testbed):
+    heads = {"unfinalized": 3_005, "finalized": 3_060}
+    chains = {name: IrregularChain() for name in [*heads, "unseen"]}
+    indexer = start_irregular_indexer(testbed, chains)
+    stopped, epochs = {}, {}
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+        stopped[name] = copy_chain(chain)
+        chain.replace_branch(2_995, 3_001)
+        assert_follows_chain(indexer, name, chain)
+        chain.mine_through(heads.get(name, 3_060))
+        epochs[name] = assert_follows_chain(indexer, name, chain)["branch_epoch"]
+    indexer.wait_for_status(lambda status: status["finalized_block"] == 3_040, "finality", 30, "unseen")
+    stopped["unseen"].replace_branch(2_990, 3_000)
+
+    for has_restart in False, True:
+        if has_restart:
+            indexer.stop()
+        balancers = [LoadBalancer(chain, stopped[name], lambda _: True) for name, chain in chains.items()]
+        if has_restart:
+            indexer.start()
+        for balancer in balancers:
+            wait_until(lambda balancer=balancer: balancer.count_polls() >= 8, "polls of the backend", 40)
+            balancer.remove_stopped_backend()
+        for name, chain in chains.items():
+            chain.mine_through(chain.head_block + 1)
+            assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == epochs[name]
+
+
+def test_new_leader_does_not_follow_an_endpoint_that_has_never_advanced(testbed):
+    forks = {"lower": (2_990, 2_995), "higher": (2_990, 3_005), "finalized": (2_950, 3_005)}
+    chains = {name: [IrregularChain(), IrregularChain()] for name in forks}
+    indexer = start_irregular_indexer(testbed, chains)
+    for name, (healthy, _) in chains.items():
+        assert_follows_chain(indexer, name, healthy)
+    indexer.stop()
+
+    def refuse_call(*_):
+        raise RpcError("internal error")
+
+    balancers = []
+    for name, (healthy, stuck) in chains.items():
+        healthy._eth_getblockbynumber = refuse_call
+        stuck.replace_branch(*forks[name])
+        balancers.append(LoadBalancer(stuck, stuck, lambda _: True))
+    indexer.start()
+    for balancer in balancers:
+        wait_until(lambda balancer=balancer: balancer.count_polls() >= 8, "polls of the endpoint", 40)
+    for name, (healthy, _) in chains.items():
+        assert get_status(indexer, name)["branch_epoch"] == 0
+        del healthy._eth_getblockbynumber
+        healthy.mine_through(3_010)
+    for name, (healthy, _) in chains.items():
+        assert assert_follows_chain(indexer, name, healthy)["branch_epoch"] == 0
+
+
+def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testbed):
+    """Only blocks 2,901 to 2,910 have logs above the fork. The first backfill has verified the old ones."""
+    chains = {name: IrregularChain(head_block=2_910, log_interval=1) for name in ("logs", "headers")}
+    for chain in chains.values():
+        chain.head_block = 3_000
+    indexer = start_irregular_indexer(testbed, chains)
+    balancers = {}
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+        stopped = copy_chain(chain)
+        stopped.head_block = 3_200
+
+        def is_routed(request, name=name):
+            # With "headers", the backend also confirms its own logs after the rollback.
+            is_own_block = name == "headers" and get_header_number(request) == 2_910
+            return request["method"] == "eth_getLogs" or is_own_block
+
+        with chain._lock:
+            chain.replace_branch(2_900, 2_910)
+            chain.head_block = 3_200
+            balancers[name] = LoadBalancer(chain, stopped, is_routed, splits_batches=name == "logs")
+    for name in chains:
+
+        def is_decided(status, name=name):
+            is_rejected = re.search(rf"Chain {name}\S* fetches blocks again", indexer.log_path.read_text())
+            return status["branch_epoch"] and (is_rejected or status["watermark"] > 2_910)
+
+        indexer.wait_for_status(is_decided, "a record or its rejection", 60, name)
+        balancers[name].remove_stopped_backend()
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+
+
+def test_timestamps_are_not_those_of_a_stopped_backend(testbed):
+    chains = {}
+    for splits_batches in False, True:
+        chain = chains[f"split_{splits_batches}".lower()] = UntimedChain(head_block=1_000)
+        stopped, counter = copy_chain(chain), itertools.count()
+        chain.replace_branch(900, 3_000)
+
+        def is_routed(request, counter=counter):
+            return 900 < (get_header_number(request) or 0) <= 1_000 and next(counter) < 4
+
+        LoadBalancer(chain, stopped, is_routed, splits_batches)
+    indexer = start_irregular_indexer(testbed, chains)
+    for name, chain in chains.items():
+        indexer.wait_for_watermark(3_000, chain=name)
+        events = indexer.get_clients(name)[0].list_events(from_block=901, to_block=1_000, timeout=20)
+        expected = [chain.get_timestamp(number) for number in range(903, 1_001, 7)]
+        assert [event["block_timestamp"] for event in events] == expected
