@@ -1,5 +1,7 @@
 """Each mistake of an operator ends the command with one message that names it."""
 
+import os
+import signal
 import socket
 import subprocess
 
@@ -89,6 +91,18 @@ def test_busy_port(testbed, chain, mode, port_offset):
 
     with socket.create_server(("127.0.0.1", busy_port)):
         assert_refused(indexer, str(busy_port), "in use")
+
+
+def test_port_stays_reserved_while_no_api_process_listens(testbed, chain):
+    config_path = testbed.write_config(CONFIG.replace("RPC_URL", chain.url))
+    first = testbed.start_indexer(config_path)
+    os.kill(first.process.pid, signal.SIGSTOP)  # It cannot replace its API processes.
+    testbed.call_on_exit(first.kill)
+    first.signal_processes("api")
+
+    assert_refused(
+        testbed.create_indexer(config_path, name="second", port=first.port), str(first.port), "in use"
+    )
 
 
 def test_second_instance_on_the_same_data_directory(testbed, chain):

@@ -96,8 +96,6 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     if isinstance(metadata, SqliteLocation):
         check_embedded_metadata(directory, metadata)
     registry = ProcessRegistry(directory)
-    for plan in plans:
-        await _check_ports(plan)
     roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
     requires_endpoint = deployment.is_self_contained and not is_resumed
     forks = ForkClient(
@@ -106,6 +104,8 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
     # The stack unwinds in reverse: the indexer stops while its stores still run.
     async with contextlib.AsyncExitStack() as cleanup:
+        for plan in plans:
+            await _check_ports(plan, cleanup)
         cleanup.push_async_callback(forks.close)
         await forks.connect()
         # Imported while the fork server loads its kernels, so that it does not delay the start.
@@ -191,7 +191,15 @@ async def _run_process(spec: ProcessSpec, registry: ProcessRegistry) -> None:
             task.cancel()
 
 
-async def _check_ports(plan: NodePlan) -> None:
+def _reserve_port(listener: socket.socket) -> socket.socket:
+    """Keep the port bound, but let the API processes share it. Another deployment's check then fails."""
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+    listener.shutdown(socket.SHUT_RD)  # It stops listening.
+    return listener
+
+
+async def _check_ports(plan: NodePlan, cleanup: contextlib.AsyncExitStack) -> None:
     services_by_role = {
         Role.API: [Service.API],
         Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_port else [],
@@ -207,7 +215,11 @@ async def _check_ports(plan: NodePlan) -> None:
         port = plan.peer.get_port(service)
         while True:
             try:
-                socket.create_server((host, port)).close()
+                listener = socket.create_server((host, port))
+                if service == Service.API:
+                    cleanup.enter_context(_reserve_port(listener))
+                else:
+                    listener.close()
                 break
             except OSError as error:
                 purpose = f"{service.name.lower().replace('_', ' ')} port of {plan.name}"
