@@ -14,7 +14,7 @@ from rich.console import Console
 from rich.progress import Progress
 
 from chainfill.api_requests import ExactReader, open_response, request_json
-from chainfill.ingest.verification import VerificationReport, Verifier
+from chainfill.ingest.verification import VerificationReport, Verifier, exclude_children
 from chainfill.model.abi.renderer import restore_logs
 from chainfill.model.config import load_config
 from chainfill.model.config.endpoints import build_endpoints
@@ -105,7 +105,10 @@ async def compare_ranges(
 ) -> VerificationReport:
     name = chain.definition.name
     await check_endpoints(Config({name: chain}))
-    matcher = Matcher(chain.definition, stored.read_children(ranges[-1][1]))
+    children = stored.read_children(ranges[-1][1])
+    matcher = Matcher(
+        chain.definition, {key: exclude_children(item, ranges) for key, item in children.items()}
+    )
 
     async def read_stored_logs(first_block: int, last_block: int) -> LogBatch:
         return await asyncio.to_thread(stored.read_logs, first_block, last_block)
@@ -136,6 +139,7 @@ async def compare_ranges(
             finally:
                 task.cancel()
                 await asyncio.wait([task])
+    verifier.compare_children(children, ranges)
     return verifier.report
 
 
@@ -146,7 +150,10 @@ def print_report(chain_name: str, report: VerificationReport) -> None:
             f"{difference.kind}{fields}: block {difference.block_number}, log {difference.log_index} of "
             f"transaction 0x{difference.transaction_hash.hex()}, address 0x{difference.address.hex()}"
         )
-    if unlisted_count := report.difference_count - len(report.differences):
+    for child in report.child_differences:
+        address = f"0x{child.address.hex()}"
+        print(f"{child.kind} child: block {child.block_number}, source {child.source}, address {address}")
+    if unlisted_count := report.difference_count - len(report.differences) - len(report.child_differences):
         print(f"... and {unlisted_count:,} more")
     print(
         f"{chain_name}: {report.difference_count:,} differences in {report.event_count:,} events "

@@ -2,19 +2,21 @@
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import aclosing
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.ingest.log_source import FetchedRange
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.logs import LogBatch
-from chainfill.model.matching import Matcher
+from chainfill.model.logs.block_timestamps import BlockTimestamps
+from chainfill.model.matching import ChildSet, Matcher
 from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
@@ -41,6 +43,14 @@ class Difference(NamedTuple):
     fields: tuple[str, ...] = ()
 
 
+class ChildDifference(NamedTuple):
+    block_number: int
+    """Of its first creation."""
+    kind: DifferenceKind
+    source: str
+    address: bytes
+
+
 @dataclass
 class VerificationReport:
     block_count: int = 0
@@ -50,6 +60,8 @@ class VerificationReport:
     """Events to which the reference gives another position. They are no differences."""
     differences: list[Difference] = field(default_factory=list)
     """The lowest `MAX_LISTED_DIFFERENCES`."""
+    child_differences: list[ChildDifference] = field(default_factory=list)
+    """The same of the children, in blocks whose events are right."""
     different_blocks: set[int] = field(default_factory=set)
 
     def list_repair_ranges(self) -> list[BlockRange]:
@@ -61,7 +73,7 @@ class VerificationReport:
 
 
 class Verifier:
-    """`matcher` starts with the stored children, and gains those that only the reference announces."""
+    """`matcher` starts with the stored children of the unchecked blocks, and gains those of the reference."""
 
     def __init__(
         self,
@@ -103,6 +115,25 @@ class Verifier:
             await self._compare(
                 logs.select(self._matcher.match(logs, self._source_mask)), first_block, last_block
             )
+
+    def compare_children(self, stored: Mapping[str, ChildSet], ranges: Sequence[BlockRange]) -> None:
+        """Call it last. Children are fetched apart from their creation events, so only they may be wrong."""
+        report, differences = self.report, []
+        for source in (source for source in self._sources if source.factories):
+            expected, actual = (
+                _list_creations(child_sets[source.fingerprint], ranges)
+                for child_sets in (self._matcher.child_sets, stored)
+            )
+            differences += [
+                ChildDifference(
+                    block, "missing" if (block, address) in expected else "unexpected", source.name, address
+                )
+                for block, address in expected ^ actual
+                if block not in report.different_blocks
+            ]
+        report.difference_count += len(differences)
+        report.child_differences = sorted(differences)[:MAX_LISTED_DIFFERENCES]
+        report.different_blocks.update(difference.block_number for difference in differences)
 
     async def _fetch(
         self,
@@ -149,9 +180,20 @@ class Verifier:
             own = children.take(children.source_index == index)
             self._matcher.child_sets[self._sources[index].fingerprint].add(own.address, own.block_number)
 
+    async def _fill_timestamps(self, logs: LogBatch) -> LogBatch:
+        """`blockTimestamp` is optional in a log."""
+        if not (is_untimed := logs.block_timestamp == 0).any():
+            return logs
+        headers = await self._client.get_finalized_headers(np.unique(logs.block_number[is_untimed]).tolist())
+        known = BlockTimestamps.from_pairs((header.number, header.timestamp) for header in headers)
+        timestamps = np.where(is_untimed, known.get_timestamps(logs.block_number), logs.block_timestamp)
+        return replace(logs, block_timestamp=timestamps)
+
     async def _compare(self, reference: LogBatch, first_block: int, last_block: int) -> None:
         stored = await self._read_stored_logs(first_block, last_block)
         has_timestamps = self._matcher.definition.block_timestamps
+        if has_timestamps:
+            reference = await self._fill_timestamps(reference)
         differences, renumbered_count = compare_logs(stored, reference, has_timestamps)
         report = self.report
         report.block_count += last_block - first_block + 1
@@ -194,6 +236,27 @@ def compare_logs(stored: LogBatch, reference: LogBatch, has_timestamps: bool) ->
         fields = tuple(name for name in expected if expected[name] != actual[name])
         differences.append(_build_difference(reference, row, "different")._replace(fields=fields))
     return sorted(differences), len(find_renumbered(reference, stored, matches))
+
+
+def exclude_children(child_set: ChildSet, ranges: Sequence[BlockRange]) -> ChildSet:
+    """Return the children that were created outside the ascending `ranges`."""
+    addresses, blocks, is_inside = _locate_children(child_set, ranges)
+    (others := ChildSet()).add(addresses[~is_inside], blocks[~is_inside])
+    return others
+
+
+def _list_creations(child_set: ChildSet, ranges: Sequence[BlockRange]) -> set[tuple[int, bytes]]:
+    addresses, blocks, is_inside = _locate_children(child_set, ranges)
+    return set(zip(blocks[is_inside].tolist(), map(bytes, addresses[is_inside]), strict=True))
+
+
+def _locate_children(
+    child_set: ChildSet, ranges: Sequence[BlockRange]
+) -> tuple[NDArray[np.uint8], NDArray[np.int64], NDArray[np.bool_]]:
+    """Return their addresses, their creation blocks, and whether those are in `ranges`."""
+    blocks = child_set.get_creation_blocks(addresses := child_set.get_addresses(ranges[-1][1]))
+    bounds = [block for first_block, last_block in ranges for block in (first_block, last_block + 1)]
+    return addresses, blocks, np.searchsorted(bounds, blocks, "right") % 2 == 1
 
 
 def draw_sample(
