@@ -76,7 +76,7 @@ def encode_cursor(cursor: Struct) -> str:
 def decode_token(text: str, token_type: type[TokenT], parameter: str = "cursor") -> TokenT:
     try:
         return msgspec.msgpack.decode(base64.urlsafe_b64decode(text + "=="), type=token_type)
-    except (ValueError, msgspec.DecodeError):
+    except (ValueError, RecursionError, msgspec.DecodeError):
         raise InvalidRequestError(f"{parameter} is not a value that this API returned.") from None
 
 

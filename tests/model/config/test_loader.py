@@ -151,6 +151,7 @@ def test_api_table_is_private_by_default(load):
         ("${TEST_RPC_URL}", "wss://example.com/SECRET", "WebSocket"),
         ("${TEST_RPC_URL}", "example.com/SECRET", "starts with http"),
         ("${TEST_RPC_URL}", "https://user:SECRET/", "host or port"),
+        ("${TEST_RPC_URL}", r"https://user:SECRET\\@example.com/", r"rpc_urls\[0\]: .*percent-encode"),
         ("FDfD", "FDfd", r"addresses\[0\]: .* fails its checksum"),
         ("FDfD", "", "expected an address"),
         (f'"{FACTORY_ADDRESS}"', "", "at least one address"),

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from urllib.parse import parse_qsl, unquote, urlsplit
 
 from msgspec import UNSET
+from yarl import URL
 
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.model import Config, Endpoint
@@ -112,5 +113,11 @@ def _get_host(url: str, key: str) -> str:
         raise ConfigError(f"{key}: expected a URL that starts with http:// or https://, or ${{NAME}}")
     if not url.isprintable() or " " in url:
         raise ConfigError(f"{key}: the URL contains whitespace or a control character")
+    try:
+        URL(url)  # The transport's parser is stricter.
+    except ValueError:
+        raise ConfigError(
+            f"{key}: the URL's login or host is invalid; percent-encode special characters"
+        ) from None
     host = f"[{hostname}]" if ":" in hostname else hostname
     return host if port is None else f"{host}:{port}"
