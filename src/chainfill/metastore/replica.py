@@ -31,6 +31,11 @@ RETRY_SECONDS = 0.2
 _entry_decoder = msgspec.msgpack.Decoder(list[Mutation])
 
 
+def _read_clock() -> float:
+    """Unlike `time.monotonic`, this also counts the time for which the machine was suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 class ChainReplica:
     def __init__(self, store: MetadataStore, chain_key: str) -> None:
         self.state = ChainState()
@@ -59,7 +64,7 @@ class ChainReplica:
 
     async def synchronize(self) -> None:
         """Apply every entry that was committed before this call. Concurrent calls are safe."""
-        start_time = time.monotonic()
+        start_time = _read_clock()
         start_sequence = self.state.sequence
         tail = await self.log.read(start_sequence)
         try:
@@ -109,14 +114,14 @@ class ChainReplica:
 
     def get_read_age(self) -> float:
         """Return the seconds since the start of the last successful read of the log."""
-        return time.monotonic() - self._reads[-1][0] if self._reads else float("inf")
+        return _read_clock() - self._reads[-1][0] if self._reads else float("inf")
 
     def get_report_age(self, report: ReportHead | None) -> float:
         """Return an upper bound on the seconds since the poll behind `report` started."""
         if report is not None:
             for start_time, sequence in reversed(self._reads):
                 if sequence < report.after_sequence:
-                    return time.monotonic() - start_time
+                    return _read_clock() - start_time
         return float("inf")
 
     def is_confirmed(self, block_number: int) -> bool:
