@@ -206,6 +206,28 @@ def test_address_and_string_of_one_name_are_told_apart_or_refused(bridge_chain, 
             run_query(query, bridge_chain)
 
 
+async def test_string_with_a_null_character_is_compared_whole(tmp_path, run_query):
+    definition = parse_definition(SOURCES)
+    event, chain = definition.sources[0].events[2], StoredChain(tmp_path, definition, 2)
+    names = enumerate(["alice", "alice\0\0", "alice\0\0"])
+    await chain.add_record(
+        [encode_log(event, [SENDERS[0], name, ([],)], block_number=block) for block, name in names], 0, 2
+    )
+    query = "SELECT block_number FROM my_pool_Sent WHERE recipient {}"
+    subquery = "(SELECT recipient FROM my_pool_Sent WHERE block_number = 2)"
+    for predicate in (f"IN {subquery}", f"= {subquery}", "= 'alice' || repeat(chr(0), 2)"):
+        assert run_query(query.format(predicate), chain) == [[1], [2]]
+    with pytest.raises(InvalidRequestError, match=r"chr\(0\)"):
+        run_query(query.format("= 'alice\0\0'"), chain)
+
+
+async def test_stored_timestamp_beyond_the_year_9999_is_null(tmp_path, run_query):
+    definition = parse_definition(SOURCES)
+    event, chain = definition.sources[0].events[1], StoredChain(tmp_path, definition, 0)
+    await chain.add_record([encode_log(event, [1, True], block_number=0, block_timestamp=17 * 10**17)], 0, 0)
+    assert run_query("SELECT block_timestamp FROM events", chain) == [[None]]
+
+
 def test_tuple_fields_that_differ_only_in_case_are_numbered(bridge_chain, run_query):
     assert run_query("SELECT levels, levels[1].A_2 FROM Bridge_Paid", bridge_chain) == [
         [[{"a": 1, "A_2": 2}], 2]

@@ -12,6 +12,9 @@ Integers = NDArray[np.int64]
 UNKNOWN_TIMESTAMP = -1
 """Unlike the 0 of a stored row, no header has it."""
 
+MAX_TIMESTAMP = 253_402_300_799
+"""The end of the year 9999, in seconds."""
+
 
 class BlockTimestamps(NamedTuple):
     blocks: Integers = np.empty(0, np.int64)

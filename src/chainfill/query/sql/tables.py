@@ -24,6 +24,7 @@ from chainfill.model.abi.model import Parameter
 from chainfill.model.abi.types import is_hashed
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
+from chainfill.model.logs.block_timestamps import MAX_TIMESTAMP
 from chainfill.query.sql.identifiers import make_names_unique, quote_identifier
 from chainfill.query.sql.messages import TextField
 from chainfill.storage.format import layout
@@ -307,7 +308,7 @@ def _build_log_column(
         return build_hex_array(column, rows * column.shape[1], np.full(len(rows), column.shape[1]))
     values = column[rows].astype(np.int64, copy=False)
     if name == "block_timestamp":
-        return pa.array(values * 1_000_000, pa.timestamp("us"), mask=values == 0)
+        return pa.array(values * 1_000_000, pa.timestamp("us"), mask=(values == 0) | (values > MAX_TIMESTAMP))
     return pa.array(values)
 
 

@@ -3,6 +3,8 @@
 import re
 from typing import Any
 
+from chainfill.model.logs.block_timestamps import MAX_TIMESTAMP
+
 MAX_LOG_TIMESTAMP = 1 << 33
 """The year 2242. A higher `blockTimestamp` is in another unit or base, so the header has to decide."""
 
@@ -29,6 +31,13 @@ def parse_quantity(value: Any) -> int:
     if not 0 <= (quantity := parse_integer(value)) < 1 << 63:
         raise ValueError("a quantity is out of range")
     return quantity
+
+
+def normalize_timestamp(timestamp: int) -> int:
+    """Return a header's time in seconds. Some chains count milliseconds or nanoseconds."""
+    while timestamp > MAX_TIMESTAMP:
+        timestamp //= 1000
+    return timestamp
 
 
 def parse_bytes(value: Any, size: int | None = None) -> bytes:

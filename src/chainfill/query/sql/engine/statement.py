@@ -15,6 +15,8 @@ _SETTING_READERS = frozenset({"current_setting", "pg_settings", "json_serialize_
 
 def parse_statement(parser: Parser, query: str) -> Node:
     """Return the syntax tree of `query`. Raises `InvalidRequestError` if it is not allowed."""
+    if "\0" in query:  # DuckDB would end the text there when it prints the tree.
+        raise InvalidRequestError("query has the character U+0000. Write it as chr(0).")
     if parser.list_statement_types(query) != [duckdb.StatementType.SELECT]:
         raise InvalidRequestError("query must be exactly one SELECT, DESCRIBE, SHOW or SUMMARIZE statement.")
     tree = parser.parse_query(query)

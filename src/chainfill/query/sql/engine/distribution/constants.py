@@ -112,8 +112,10 @@ class ConstantEvaluator:
             with suppress(duckdb.Error):  # It is correlated, or the whole query will report the error.
                 if (type_name := ", ".join(map(str, connection.sql(text).types))) in _CONSTANT_TYPES:
                     limited = f"SELECT #1::VARCHAR FROM ({text}) LIMIT {MAX_LISTED_VALUES + 1}"
-                    if len(rows := connection.execute(limited).fetchall()) <= MAX_LISTED_VALUES:
-                        return type_name, list(dict.fromkeys(value for (value,) in rows))
+                    values = [value for (value,) in connection.execute(limited).fetchall()]
+                    # DuckDB prints a constant only up to its first U+0000.
+                    if len(values) <= MAX_LISTED_VALUES and "\0" not in "".join(filter(None, values)):
+                        return type_name, list(dict.fromkeys(values))
         return "", []
 
     def _is_independent(self, query: Node) -> bool:
