@@ -193,7 +193,7 @@ async def test_busy_worker_learns_that_the_cluster_has_grown(leader):
 
 async def test_worker_whose_frame_waits_for_an_overloaded_leader_is_not_silent(leader, monkeypatch):
     monkeypatch.setattr(dispatcher, "LEASE_GRACE_SECONDS", 0)
-    monkeypatch.setattr(leader.permits, "report", lambda _: time.sleep(0.002))
+    monkeypatch.setattr(leader.permits, "report", lambda _, _node: time.sleep(0.002))
     channels = [leader.connect_worker(ReportCall(CallReport("test", 0))) for _ in range(1000)]
     channels[-1].receive_time = time.monotonic()
 
