@@ -9,8 +9,8 @@ import pytest
 
 from chainfill.api.auth import keys
 from chainfill.cli.backup import back_up_metadata, restore_metadata
-from chainfill.metastore.backup import Backup, BackupError, create_backup
-from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.backup import Backup, BackupError, create_backup, restore_backup
+from chainfill.metastore.connect import create_metadata_store, open_metadata_store
 from chainfill.metastore.manifest import RemoveRecords
 from chainfill.metastore.prune_requests import PruneRequest, list_prune_requests
 from chainfill.runtime.errors import ChainfillError
@@ -135,3 +135,40 @@ def test_peers_can_be_renamed_only_for_a_restore(testbed):
     assert node.start(*arguments).process.wait(30) == 1
     assert "was created with" in node.read_log()
     node.start(*arguments, "--stores-only").wait_for_voter()
+
+
+def test_backup_and_restore_replace_a_damaged_segment_in_their_target(original, tmp_path):
+    path, segment_directory = tmp_path / "metadata.backup", tmp_path / "segments"
+    back_up_metadata(path, original.data_directory, segment_directory)
+    segment_path = next(segment_directory.rglob("*.parquet"))
+    content = segment_path.read_bytes()
+    segment_path.write_bytes(content[:-1] + b"?")
+    shutil.copytree(segment_directory, tmp_path / "data" / "objects")
+
+    back_up_metadata(path, original.data_directory, segment_directory)
+    restore_metadata(path, tmp_path / "data", segment_directory)
+
+    assert segment_path.read_bytes() == content
+    assert (
+        tmp_path / "data" / "objects" / segment_path.relative_to(segment_directory)
+    ).read_bytes() == content
+
+
+async def test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_path):
+    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    objects.is_exclusive = False
+    backup, keys = None, []
+    for name in ("production", "staging", "restored"):
+        async with create_metadata_store(SqliteLocation(tmp_path / f"{name}.sqlite")) as store:
+            if backup is not None:
+                await restore_backup(store, backup)
+            deployment = await Deployment(store, objects).start_term(sets_namespace=False)
+            await objects.delete(await objects.list_keys("chain.pins/"))
+            await deployment.collector.pin_removed_chain()
+            keys.append(await deployment.add_record(name))
+            backup = await create_backup(store)
+            if name == "restored":
+                await deployment.append_mutation(RemoveRecords(("production", "staging")))
+                await deployment.collect_garbage(3)
+                await deployment.collector.collect_inherited_objects()
+                assert await deployment.collect_garbage(0) == {keys[0], keys[2]}

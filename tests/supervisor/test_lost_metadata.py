@@ -5,9 +5,13 @@ import os
 import shutil
 from types import SimpleNamespace
 
+import pytest
+
 from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.runtime.tls import ClusterTls
+from chainfill.supervisor.etcd_recovery import MemberReport, MemberState, exclude_earlier_clusters
+from chainfill.supervisor.etcd_wal import LogPosition
 from tests.harness.waiting import wait_until_async
 from tests.supervisor.nodes import NodeCluster
 from tests.supervisor.test_etcd_member import run_writer, wait_for_voters
@@ -86,3 +90,40 @@ def test_run_does_not_replace_lost_metadata_with_an_empty_store(testbed):
     assert "This deployment had metadata" in indexer.process.read_log()
     (indexer.data_directory / "has_metadata").unlink()
     indexer.start()
+
+
+@pytest.mark.parametrize("has_founding_id", [True, False], ids=["format 3", "format 2"])
+async def test_disk_from_before_a_restore_does_not_win(testbed, has_founding_id):
+    cluster = NodeCluster(testbed).start()
+    for _ in range(2):  # Each start raises the Raft term.
+        cluster.kill()
+        cluster.start()
+    cluster.kill()
+    returning = cluster.peers[2]
+    old_disk = shutil.copytree(returning.directory / "metadata", testbed.directory / "old-disk")
+    if not has_founding_id:
+        (old_disk / "founding_id").unlink(missing_ok=True)
+    for node in cluster.peers:
+        node.replace_disk("metadata", None)
+        node.start("--stores-only")
+    for node in cluster.peers:
+        node.wait_for_voter()
+    async with create_metadata_store(returning.stores.metadata) as store:
+        await store.transact({}, {"key": b"after the restore"})
+        cluster.kill()
+        returning.replace_disk("metadata", old_disk)
+        await wait_for_voters(cluster.start())
+        assert await store.get("key") == b"after the restore"
+
+
+@pytest.mark.parametrize(
+    ("founding_ids", "expected"),
+    [(["2", "2", "1"], "01"), ([None, None, None], "012"), (["2", "", ""], "012"), (["2", "1", "1"], None)],
+)
+def test_earlier_cluster_is_excluded_only_by_a_majority(founding_ids, expected):
+    reports = {
+        str(index): MemberReport(MemberState.WAITING, LogPosition(2, 9), True, founding_id)
+        for index, founding_id in enumerate(founding_ids)
+    }
+    result = exclude_earlier_clusters(reports, 3)
+    assert (result and "".join(name for name in result if result[name].position.term)) == expected

@@ -157,6 +157,7 @@ class Term:
                 group.create_task(
                     maintain_copies(chain_key, state.objects, committer, self._objects, lambda: False)
                 )
+                group.create_task(collector.pin_removed_chain())
                 await pruner.run()
 
     async def _publish_progress(self) -> None:

@@ -38,6 +38,8 @@ class ObjectHistory(Struct):
     replaced_disk_ids: frozenset[int] = frozenset()
     placements: dict[str, tuple[int, ...]] = {}
     """The disks of the objects whose copies have changed since their record was committed."""
+    foreign_keys: frozenset[str] = frozenset()
+    """Inherited objects that the original had inherited itself. Their owner may still run."""
 
 
 class ObjectCatalog:
@@ -82,6 +84,8 @@ class ObjectCatalog:
         history.replication_factor, history.disk_ids = copy_count, disk_ids
 
     def mark_restored(self) -> None:
+        if self.history.is_restored:
+            self.history.foreign_keys = frozenset(key for key in self.blobs if not self.is_owned(key))
         self.history.replication_factor = 0
         self.history.namespace, self.history.is_restored, self.history.adopted_keys = "", True, frozenset()
 

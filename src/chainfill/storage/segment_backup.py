@@ -32,11 +32,20 @@ async def list_blobs(backup: Backup) -> dict[str, list[ObjectBlob]]:
     return blobs
 
 
-async def _find_absent_blobs(backup: Backup, objects: ObjectStore) -> list[ObjectBlob]:
+async def _find_blobs(backup: Backup, objects: ObjectStore) -> dict[ObjectBlob, bool]:
+    """Tell for each object of `backup` whether `objects` lists its key."""
     blobs = [blob for chain_blobs in (await list_blobs(backup)).values() for blob in chain_blobs]
     namespaces = {blob.key.partition("/")[0] for blob in blobs}
     present = {key for namespace in namespaces for key in await objects.list_keys(f"{namespace}/")}
-    return [blob for blob in blobs if blob.key not in present]
+    return {blob: blob.key in present for blob in blobs}
+
+
+async def _is_intact(objects: ObjectStore, blob: ObjectBlob) -> bool:
+    try:
+        await objects.verify_blob(blob)
+    except (MissingObjectError, CorruptObjectError):
+        return False
+    return True
 
 
 async def pin_objects(backup: Backup, location: ObjectStoreLocation, deployment_id: str) -> dict[str, str]:
@@ -60,7 +69,7 @@ async def register_absent_nodes(backup: Backup, location: ObjectStoreLocation) -
         if not isinstance(objects, ReplicatedStore):
             return []
         names = backup.disk_ids.keys() - {node.name for node in await objects.membership.read_nodes("")}
-        if not names or not await _find_absent_blobs(backup, objects):
+        if not names or all((await _find_blobs(backup, objects)).values()):
             return []
         for name in names:
             await register_storage_node(
@@ -72,20 +81,24 @@ async def register_absent_nodes(backup: Backup, location: ObjectStoreLocation) -
 async def copy_objects(
     backup: Backup, source_location: ObjectStoreLocation, target_location: ObjectStoreLocation
 ) -> tuple[int, list[ObjectStoreError]]:
-    """Copy the objects that the target lacks. Return their number, and an error for each damaged one."""
+    """Copy the objects that are not intact in the target. Return their number, and the source's errors."""
     async with (
         contextlib.aclosing(ObjectStore.open(source_location)) as source,
         contextlib.aclosing(ObjectStore.open(target_location)) as target,
     ):
-        absent = await _find_absent_blobs(backup, target)
-        queue, errors = iter(absent), list[ObjectStoreError]()
+        queue = iter((await _find_blobs(backup, target)).items())
+        copied_count, errors = 0, list[ObjectStoreError]()
 
         async def copy_queued_objects() -> None:
-            for blob in queue:
+            nonlocal copied_count
+            for blob, is_listed in queue:
+                if is_listed and await _is_intact(target, blob):
+                    continue
                 try:
                     await target.write_blob(blob, await source.read_whole_blob(blob))
+                    copied_count += 1
                 except (MissingObjectError, CorruptObjectError) as error:
                     errors.append(error)
 
         await gather_or_cancel(copy_queued_objects() for _ in range(CONCURRENT_COPIES))
-    return len(absent) - len(errors), errors
+    return copied_count, errors

@@ -41,11 +41,14 @@ from chainfill.runtime.files import clear_directory, sync_path, write_file
 from chainfill.settings import EtcdLocation
 from chainfill.supervisor.data_directory import METADATA_MARKER_FILE, describe_lost_metadata, record_metadata
 from chainfill.supervisor.etcd_disk import EtcdDisk
+from chainfill.supervisor.etcd_founding import FoundingFile
 from chainfill.supervisor.etcd_recovery import (
+    PENDING_FOUNDING_ID,
     MemberReport,
     MemberState,
     StartMode,
     choose_start_mode,
+    exclude_earlier_clusters,
     find_most_advanced,
     is_outdated_disk_needed,
     may_start_lagging_member,
@@ -104,6 +107,7 @@ class EtcdMember:
         self._learner_marker = self._directory / "learner"
         """Exists while the member has certainly never been a voter."""
         self._metadata_marker = plan.directory / METADATA_MARKER_FILE
+        self._founding_file = FoundingFile(self._directory)
         self._disk: EtcdDisk | None = None
         self._process: Process | None = None
         self._is_damaged = False
@@ -126,7 +130,9 @@ class EtcdMember:
 
     async def _get_report(self) -> MemberReport:
         position = await self._read_position()
-        return MemberReport(self._state, position, self._metadata_marker.exists())
+        return MemberReport(
+            self._state, position, self._metadata_marker.exists(), self._founding_file.read_id()
+        )
 
     async def _request_verification(self) -> None:
         self._next_verification_time = 0.0
@@ -245,6 +251,7 @@ class EtcdMember:
                 await self._client.call(url, MemberRemoveRequest(member.member_id), CALL_TIMEOUT_SECONDS)
         write_file(self._learner_marker, b"")
         clear_directory(self._directory / "member")
+        self._founding_file.write_id(None)
         request = MemberAddRequest([get_peer_url(self._plan, self._plan.peer)], is_learner=True)
         members = (await self._client.call(url, request, CALL_TIMEOUT_SECONDS)).members
         logger.info("etcd on %s joins as a learner", name)
@@ -262,6 +269,7 @@ class EtcdMember:
                     + " Start all peers with --stores-only for a restore."
                 )
             self._discard_disk()
+            self._founding_file.write_id(PENDING_FOUNDING_ID)
             await self._wait_for_previous_founder()
         process = await self._launch(None)
         self._state = MemberState.RUNNING
@@ -290,21 +298,31 @@ class EtcdMember:
                 f"without a quorum it needs all peers, and misses {describe_failures(failures)}. "
                 "If they are lost, start the remaining majority with --allow-missing-peers."
             )
-        return reports
+        if (comparable := exclude_earlier_clusters(reports, len(self._plan.metadata_peers))) is None:
+            ids = ", ".join(
+                f"{name} has {report.founding_id or 'none'}" for name, report in sorted(reports.items())
+            )
+            raise StartPreconditionError(
+                f"the disks belong to clusters from before and after a restore (founding ids: {ids}). "
+                "Stop the nodes whose disk is from before it, and move their metadata directories away."
+            )
+        return comparable
 
     async def _start_as_lagging_member(
         self, reports: dict[str, MemberReport], has_timed_out: bool
     ) -> Process:
         await self._check_start_rules(reports, has_timed_out)
         self._state = MemberState.JOINING
-        members = await self._check_start_rules(await self._collect_reports(has_timed_out), has_timed_out)
+        reports = await self._collect_reports(has_timed_out)
+        members = await self._check_start_rules(reports, has_timed_out)
         # etcd exits if the disk is damaged or belongs to a removed member. A learner's has another member id.
-        is_disk_usable = not self._has_tried_disk and not self._learner_marker.exists()
+        is_disk_usable = not self._has_tried_disk and reports[self._plan.name].position != EMPTY_POSITION
         if not is_disk_usable or not is_outdated_disk_needed(self._get_voters(members)):
             logger.info(
                 "etcd on %s discards its outdated log and copies the most recent one", self._plan.name
             )
             self._discard_disk()
+            self._founding_file.write_id(reports[min(find_most_advanced(reports))].founding_id)
         self._has_tried_disk = True
         return await self._launch(members)
 
@@ -448,6 +466,9 @@ class EtcdMember:
             while True:
                 await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
                 rotate_log(self._log_path)
+                # A learner can join before a founder has chosen the id.
+                with contextlib.suppress(EtcdCallError, OSError):
+                    await self._founding_file.update_id(self._client, self._local_url)
                 # Defragmentation blocks a member, so the members take turns.
                 turn = int(time.time() / MAINTENANCE_INTERVAL_SECONDS) % len(self._plan.metadata_peers)
                 if self._plan.metadata_peers[turn] == self._plan.peer:
@@ -464,6 +485,7 @@ class EtcdMember:
         # All files exist now, and a later check must have seen them.
         await self._check_disk()
         record_metadata(self._plan.directory)
+        await self._founding_file.update_id(self._client, self._local_url)
         if status.is_learner:
             if (url := await self._find_quorum()) is None:
                 raise EtcdCallError(self._local_url, "the other members have no quorum")

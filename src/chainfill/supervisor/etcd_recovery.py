@@ -17,12 +17,15 @@ from collections.abc import Collection, Mapping
 from enum import Enum, StrEnum, auto
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from chainfill.supervisor.etcd_wal import LogPosition
+from chainfill.supervisor.etcd_wal import EMPTY_POSITION, LogPosition
 from chainfill.supervisor.topology import get_quorum
 
 BOOTSTRAP_TERM = 1
 """The term of the entries that etcd writes by itself before the first election."""
+PENDING_FOUNDING_ID = ""
+"""Of a member that has founded a cluster, and has not read its id yet."""
 
 
 class MemberState(StrEnum):
@@ -37,12 +40,35 @@ class MemberReport(Struct, frozen=True):
     position: LogPosition
     has_had_metadata: bool = False
     """Kept outside the member's disk, so it tells a lost cluster from a new one."""
+    founding_id: str | None = None
+    """Ordered by the time of the founding. See `etcd_founding`."""
 
 
 class StartMode(Enum):
     BOOTSTRAP = auto()
     OWN_DISK = auto()
     LAGGING = auto()
+
+
+def exclude_earlier_clusters(
+    reports: Mapping[str, MemberReport], peer_count: int
+) -> dict[str, MemberReport] | None:
+    """Count the disks from before a restore as empty, since positions compare only within one cluster.
+
+    Return None if the latest cluster is not on a majority: a clock alone must not decide.
+    """
+    ids = {
+        name: report.founding_id or ""
+        for name, report in reports.items()
+        if report.position != EMPTY_POSITION and report.founding_id != PENDING_FOUNDING_ID
+    }
+    earlier = {name for name, founding_id in ids.items() if founding_id != max(ids.values())}
+    if earlier and len(ids) - len(earlier) < get_quorum(peer_count):
+        return None
+    return {
+        name: replace(report, position=EMPTY_POSITION) if name in earlier else report
+        for name, report in reports.items()
+    }
 
 
 def find_most_advanced(reports: Mapping[str, MemberReport]) -> set[str]:

@@ -59,6 +59,16 @@ class GarbageCollector:
         if keys and self._pin_key not in await self._objects.list_keys(self._pin_prefix):
             await self._objects.put(self._pin_key, "\n".join(keys).encode())
 
+    async def pin_removed_chain(self) -> None:
+        """For a chain that has no `run`. A restore before store format 3 has not pinned its objects."""
+        await self._committer.commit(self.decide_namespace)
+        while True:
+            try:
+                return await self.pin_inherited_objects()
+            except ObjectStoreError as error:
+                logger.warning("Cannot pin the objects of chain %s: %s", self._chain_key, error)
+                await asyncio.sleep(RETRY_SECONDS)
+
     async def collect_garbage(self) -> None:
         catalog = self._catalog
         if catalog.generation < 2:
@@ -70,7 +80,7 @@ class GarbageCollector:
     async def collect_inherited_objects(self) -> None:
         """Delete the unneeded objects of the original deployment, which must be gone for good."""
         if self._pin_key in await self._objects.list_keys(self._pin_prefix):
-            keys = await self._read_pin(self._pin_key)
+            keys = await self._read_pin(self._pin_key) - self._catalog.history.foreign_keys
             await self._delete_unpinned({key for key in keys if not self._catalog.is_needed(key)})
 
     async def collect_now(self, generation: int, grace_seconds: float) -> None:
