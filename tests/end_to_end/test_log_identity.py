@@ -3,10 +3,12 @@
 import json
 import shutil
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 
 from chainfill.cli.backup import back_up_metadata, restore_metadata
+from chainfill.metastore import backup
 from chainfill.testbed.http import HttpError
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.waiting import wait_until
@@ -88,6 +90,38 @@ def test_log_that_starts_again_rolls_back_cursors(testbed, is_restored):
     assert [row["block_number"] for row in copy.rows] == [20, 99]
     if is_restored:
         assert_anchor_is_refused(indexer, anchor)
+
+
+@pytest.mark.parametrize("restores_first_backup", [False, True])
+def test_restore_on_a_machine_whose_clock_is_behind(testbed, monkeypatch, restores_first_backup):
+    chain, path = start_chain(testbed, 1), testbed.directory / "metadata.backup"
+    indexer = testbed.start_indexer(testbed.write_config(format_chain(chain, "main")))
+    indexer.wait_for_head()
+
+    def restore_backup(unix_time):
+        indexer.stop()
+        shutil.rmtree(indexer.data_directory / "metadata")
+        monkeypatch.setattr(backup, "time", SimpleNamespace(time_ns=lambda: unix_time * 10**9))
+        restore_metadata(path, indexer.data_directory)
+        indexer.start().wait_for_head()
+
+    back_up_metadata(path, indexer.data_directory)
+    restore_backup(2_000_000_000)
+    if not restores_first_backup:
+        back_up_metadata(path, indexer.data_directory)
+    replace_tip(chain)
+    indexer.wait_for_watermark(chain.head_block)
+    copy, anchor = PollingCopy(indexer.api), read_anchor(indexer) | {"anchor_block": HEAD_BLOCK}
+    chain.reorganize(95)
+
+    restore_backup(1_000_000_000)
+
+    indexer.wait_for_status(
+        lambda status: status["watermark_hash"] == chain.get_block_hash(101), "the branch"
+    )
+    copy.assert_exact()
+    assert [row["block_number"] for row in copy.rows] == [20] and copy.rollbacks[0] < 95
+    assert_anchor_is_refused(indexer, anchor)
 
 
 def test_anchor_of_a_pruned_chain_is_refused(testbed):

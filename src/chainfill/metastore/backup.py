@@ -13,6 +13,7 @@ from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, add_log_checks
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORED_KEY, RESTORING
 from chainfill.metastore.coordinators import COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
+from chainfill.metastore.log_identity import draw_epoch_gap
 from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored, Mutation, SetObjectNamespace
 from chainfill.metastore.object_keys import create_deployment_id
 from chainfill.metastore.prune_requests import list_prune_requests
@@ -112,7 +113,7 @@ def _list_other_ranges(ranges: Iterable[tuple[str, str]]) -> list[tuple[str, str
 def _mark_restored(store: MetadataStore, backup: Backup, namespaces: Mapping[str, str]) -> dict[str, bytes]:
     """Return the items of `backup`, with an entry in each log that tells its consumers of the restore."""
     # No change feed gains an epoch per millisecond, so the time exceeds every epoch after the backup.
-    marker = MarkRestored(time.time_ns() // 1_000_000)
+    marker = MarkRestored(time.time_ns() // 1_000_000, draw_epoch_gap())
     # The id is written first, so a process that outlived the previous store applies no restored entry.
     store_id = {STORE_ID_KEY: create_store_id()}
     items = {**store_id, **backup.items, **store_id, RESTORED_KEY: b"1"}

@@ -345,7 +345,8 @@ class ChainState:
                 self.feed = self.feed.append_changes(changes, self.finalized_block)
             case StartLog(log_id, min_epoch, reason):
                 self.feed = self.feed.start_log(log_id, min_epoch, reason)
-            case MarkRestored(min_epoch):
+            case MarkRestored(min_epoch, min_gap):
+                min_epoch = max(min_epoch, self.feed.epoch + min_gap)
                 self.objects.mark_restored()
                 self.feed = self.feed.append_restore(
                     min_epoch, self._list_unsaved_rows(), self.finalized_block

@@ -27,6 +27,8 @@ MAX_DROPPED_ANCESTORS = 1 << 18
 """Each takes 16 bytes. An older anchor is refused if the oldest of them lies below its block."""
 MAX_STORED_VALUES = 16
 """A stored change with more addresses or topics applies to all of them."""
+MIN_EPOCH_GAP = 1 << 20
+"""More changes than a log has between a backup and its restore."""
 MAX_REWRITES = 3
 """Each cursor carries them."""
 

@@ -7,10 +7,16 @@ name skips every epoch that its predecessors may have used.
 import secrets
 import time
 
+from chainfill.metastore.change_feed import MIN_EPOCH_GAP
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import RESTORED_KEY
 from chainfill.metastore.manifest import ChangeReason, StartLog
 from chainfill.metastore.replica import ChainReplica
+
+
+def draw_epoch_gap() -> int:
+    """Random, so that two restores of one backup get different epochs, whatever their clocks say."""
+    return MIN_EPOCH_GAP + secrets.randbelow(MIN_EPOCH_GAP)
 
 
 async def decide_log_start(replica: ChainReplica, chain_name: str) -> list[StartLog]:
@@ -23,7 +29,7 @@ async def decide_log_start(replica: ChainReplica, chain_name: str) -> list[Start
             other_epoch = max(other_epoch, other.state.feed.epoch)
     log_id = "" if state.sequence else secrets.token_hex(4)
     # No change feed gains an epoch per millisecond, so the time exceeds those of logs that were lost.
-    min_epoch = max(time.time_ns() // 1_000_000, other_epoch + 1)
+    min_epoch = max(time.time_ns() // 1_000_000, other_epoch + draw_epoch_gap())
     if other_epoch >= state.feed.epoch:
         return [StartLog(log_id, min_epoch, ChangeReason.CONFIG)]
     if not log_id:

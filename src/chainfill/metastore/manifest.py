@@ -323,6 +323,8 @@ class MarkRestored(Struct, frozen=True, array_like=True, tag=14):
 
     min_epoch: int
     """Above every epoch that the change feed can have reached after the backup."""
+    min_gap: int = 0
+    """At least this many epochs are skipped, in case a clock has made `min_epoch` too low."""
 
 
 class StartLog(Struct, frozen=True, array_like=True, tag=50):

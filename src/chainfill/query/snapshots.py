@@ -18,7 +18,7 @@ from dataclasses import dataclass, field, replace
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from chainfill.metastore.change_feed import find_deepest_change
-from chainfill.metastore.manifest import ReportHead
+from chainfill.metastore.manifest import Change, ChangeReason, ReportHead
 from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.metastore.snapshot import Snapshot
@@ -341,15 +341,26 @@ class ChainReader:
             definition = choose_cursor_definition(state, cursor, selection, definition)
         return state.get_snapshot(definition)
 
+    async def _synchronize(self) -> None:
+        """A cursor or an anchor may come from a server that is further ahead in the log."""
+        try:
+            await asyncio.wait_for(self.replica.synchronize(), DEFAULT_TIMEOUT_SECONDS)
+        except (MetadataUnavailableError, TimeoutError):
+            raise UnavailableError("The metadata store cannot be reached.") from None
+
+    async def _refuse_lost_anchor(self, anchor: Anchor) -> None:
+        """After a restore on a machine whose clock was behind, the lost epochs lie above the log's."""
+        feed = self.replica.state.feed
+        if feed.lost_epochs and anchor.branch_epoch > feed.epoch:
+            await self._synchronize()
+            if anchor.branch_epoch > self.replica.state.feed.epoch:
+                raise ReorgError(Change(ChangeReason.RESTORE, -1))
+
     async def load_config_changes(self, cursor: Cursor, selection: Selection[FilterT]) -> None:
         """Fill `selection.config_changes` if `cursor` is about to change its definition."""
         is_ahead = cursor.branch_epoch > self.replica.state.feed.epoch
         if is_ahead or self.replica.state.find_definition(cursor.config_version) is None:
-            try:
-                # The cursor may come from a server that is further ahead in the log.
-                await asyncio.wait_for(self.replica.synchronize(), DEFAULT_TIMEOUT_SECONDS)
-            except (MetadataUnavailableError, TimeoutError):
-                raise UnavailableError("The metadata store cannot be reached.") from None
+            await self._synchronize()
             selection.lost_epoch = cursor.branch_epoch
         state = self.replica.state
         previous = state.find_definition(cursor.config_version)
@@ -403,6 +414,8 @@ class ChainReader:
         """Wait until the range is complete and confirmed, and return it with its snapshot."""
         if request.cursor is not None:
             await self.load_config_changes(request.cursor, selection)
+        if request.anchor is not None:
+            await self._refuse_lost_anchor(request.anchor)
         return await self.wait_until_accepted(lambda: self._try_pin(request, selection), request.deadline)
 
     async def confirm(self, pinned: PinnedRange, block_number: int, deadline: float) -> None:
