@@ -117,6 +117,11 @@ class EndpointOmissionStats:
             self.unconfirmed_ranges.record_clean_answers(nonempty_count)
         self.has_sent_unrequested_logs |= report.has_unrequested_logs
         self._empty_count += report.is_empty
+        if (abandoned := report.abandoned_reference_log) is not None:
+            if self.lowest_reference_log == abandoned:
+                self.lowest_reference_log = self.lowest_log_block = None
+            if self.highest_reference_log == abandoned:
+                self.highest_reference_log = None
         # An audit's finding has no permit. It replaces even a lower log, which may have been pruned.
         if report.lowest_reference_log is not None and not (
             report.permit_id

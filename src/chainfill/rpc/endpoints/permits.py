@@ -193,6 +193,8 @@ class CallReport(Struct, omit_defaults=True):
     log_count: int = 0
     lowest_log_block: int | None = None
     lowest_reference_log: ReferenceLog | None = None
+    abandoned_reference_log: ReferenceLog | None = None
+    """A known log whose block a reorg has replaced."""
     reference_log_count: int = 0
     """Known logs that the endpoint has returned again."""
     is_empty: bool = False
@@ -229,6 +231,7 @@ def lowers_trust(report: CallReport) -> bool:
         or report.truncation_count is not None
         or report.missing_block is not None
         or report.has_mixed_numbering
+        or report.abandoned_reference_log is not None
         or (report.audit is not None and report.audit.omission is not None)
     )
 

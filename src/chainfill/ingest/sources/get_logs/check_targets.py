@@ -7,6 +7,7 @@ from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTar
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.other_log_hashes import is_log_of_block
 from chainfill.rpc.request_context import RequestContext
 
 
@@ -58,7 +59,11 @@ class CheckTargets:
             with contextlib.suppress(RpcError):
                 [header] = await self._client.get_headers([target.block_number])
                 if header is not None and header.hash != target.block_hash:
-                    self._client.report(needs_probe=True)
+                    # On some chains no log has the hash of its header.
+                    is_abandoned = not await is_log_of_block(self._client, target, header.hash)
+                    self._client.report(
+                        needs_probe=True, abandoned_reference_log=target if is_abandoned else None
+                    )
                     return True
         if has_log_array or self._context.report.outcome is not Outcome.UNKNOWN_BLOCK:
             return False
