@@ -6,7 +6,8 @@ and until it has that, the endpoint has a `rejection_reason` and no influence on
 An endpoint, or one backend behind it, may also have stopped on an abandoned branch. So there is no rollback
 
 - to a head that the stored branch has outgrown since it was abandoned or first seen,
-- to an abandoned head or one below the tip, while any backend still has the tip,
+- to an abandoned head, one below the tip, or below finality to one that has not grown, while any backend
+  still has the tip,
 - below finality to a head below the tip, until its branch has grown,
 - for one of several endpoints, until it has advanced in this term or all have left the stored branch, or
 - for an endpoint that has never shown the tip while another one has it, until only its branch has grown.
@@ -170,7 +171,10 @@ class ReorgPlanner:
             if other.conflict_time is None and other.head is not None and other.head.number >= tip.number:
                 entry.delayed_view = view
                 return f"it is on another branch, but {other.label} has the stored block {tip.number}"
-        if (head.number < tip.number or self.is_abandoned(head)) and (yield ProbeBlock(tip)):
+        is_suspect = (
+            head.number < tip.number or self.is_abandoned(head) or (entry.is_deep and not entry.has_grown)
+        )
+        if is_suspect and (yield ProbeBlock(tip)):
             return f"it is on another branch, but one of its backends has the stored block {tip.number}"
         return None
 
