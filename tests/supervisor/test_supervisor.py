@@ -164,3 +164,17 @@ def test_supervisor_stops_while_its_fork_server_is_paused(testbed, simulator):
     os.kill(indexer.process.pid, signal.SIGTERM)
     assert indexer.process.wait(30) == 0
     wait_until(lambda: not any(map(is_running, processes)), "the exit of all children")
+
+
+def test_no_paused_sql_process_outlives_the_supervisor(testbed, simulator):
+    indexer = testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_head()
+    result = run_command("sql", "SELECT count(*) FROM sim.events", "--data-dir", indexer.data_directory)
+    assert result.returncode == 0, result.stderr
+    sql_processes = psutil.Process(indexer.list_processes("api")[0]["pid"]).children(recursive=True)
+    assert len(sql_processes) >= 3
+    indexer.process.list_processes()  # The harness then kills them after a failure.
+    for process in sql_processes:
+        process.suspend()
+    os.kill(indexer.process.pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(is_running, sql_processes)), "the exit of the SQL processes", 20)

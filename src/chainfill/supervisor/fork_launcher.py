@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 from chainfill.runtime.heap import MMAP_THRESHOLD_BYTES, TRIM_THRESHOLD_BYTES
-from chainfill.supervisor.parent_exit import exit_with_parent
+from chainfill.runtime.parent_exit import exit_with_parent
 
 DEFAULT_ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(MMAP_THRESHOLD_BYTES),

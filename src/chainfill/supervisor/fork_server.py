@@ -26,6 +26,7 @@ from chainfill.model.config.endpoints import list_header_secrets
 from chainfill.model.config.model import Config
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import clear_directory, create_directory, raise_open_file_limit
+from chainfill.runtime.parent_exit import exit_with_parent
 from chainfill.settings import ProcessSettings
 from chainfill.supervisor.fork_protocol import (
     ConfigAccepted,
@@ -37,7 +38,6 @@ from chainfill.supervisor.fork_protocol import (
     StartProcess,
 )
 from chainfill.supervisor.log_format import configure_logging
-from chainfill.supervisor.parent_exit import exit_with_parent
 from chainfill.supervisor.topology import ProcessRole, Role, ScanRole
 
 logger = logging.getLogger("chainfill.supervisor.fork_server")

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from chainfill.runtime.errors import ChainfillError
-from chainfill.supervisor.parent_exit import exit_with_parent
+from chainfill.runtime.parent_exit import exit_with_parent
 from chainfill.supervisor.processes import get_server_environment
 
 CALL_TIMEOUT_SECONDS = 10.0

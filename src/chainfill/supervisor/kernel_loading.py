@@ -16,8 +16,8 @@ from itertools import chain, zip_longest
 from chainfill.query import warm_up as query_warm_up
 from chainfill.query.sql.tables import warm_up_tables
 from chainfill.runtime.jit import CacheMissError, forbid_compilation
+from chainfill.runtime.parent_exit import exit_with_parent
 from chainfill.settings import count_usable_cores
-from chainfill.supervisor.parent_exit import exit_with_parent
 from chainfill.supervisor.topology import ProcessRole, Role, ScanRole
 from chainfill.worker import warm_up as worker_warm_up
 

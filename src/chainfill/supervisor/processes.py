@@ -16,7 +16,7 @@ import msgspec
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import create_directory, write_file
-from chainfill.supervisor.parent_exit import exit_with_parent
+from chainfill.runtime.parent_exit import exit_with_parent
 from chainfill.supervisor.topology import ProcessRole
 
 logger = logging.getLogger(__name__)

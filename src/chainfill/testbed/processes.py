@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from chainfill.runtime.errors import ChainfillError
-from chainfill.supervisor.parent_exit import exit_with_parent
+from chainfill.runtime.parent_exit import exit_with_parent
 
 CHAINFILL_COMMAND = (sys.executable, "-m", "chainfill")
 

@@ -12,6 +12,8 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
 
+from chainfill.runtime.parent_exit import exit_with_parent
+
 IDLE_SECONDS = 600.0
 """A worker that has been idle this long exits, which frees its caches."""
 
@@ -96,7 +98,9 @@ class Dispatcher:
 
     def _fork_worker(self, pool: _Pool) -> socket.socket:
         dispatcher_end, worker_end = socket.socketpair()
+        parent_pid = os.getpid()
         if os.fork() == 0:
+            exit_with_parent(parent_pid)
             dispatcher_end.close()
             self._run_worker(pool.serve, worker_end)
         worker_end.close()

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 
@@ -55,6 +56,8 @@ class BulkLauncher:
         self._lock = threading.Lock()
         self._is_closed = False
         self._process: subprocess.Popen[bytes] | None = None
+        self._starter = ThreadPoolExecutor(1, thread_name_prefix="bulk-launcher")
+        """Linux kills the service when the thread that started it ends, and a caller's may end soon."""
 
     def connect(self, role: Role) -> socket.socket:
         """While the service starts, the connection waits in the listener's backlog."""
@@ -67,7 +70,7 @@ class BulkLauncher:
             with self._lock:
                 if not self._is_closed:
                     self._stop_service()
-                    self._start_service(directory)
+                    self._starter.submit(self._start_service, directory).result()
             return open_connection(self._settings, role)
 
     def ensure_service(self) -> None:
