@@ -12,6 +12,7 @@ from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, O
 from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, QueryShape, RecountReport
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.log_filter import UNFILTERED
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, open_nodes
 from tests.rpc.fake_provider import list_batch_keys
 from tests.rpc.test_endpoint_pool import Driver, build_chain, raise_rate
@@ -111,3 +112,19 @@ async def test_long_retry_after_fails_the_calls_of_one_endpoint_and_leaves_the_b
             await client.get_header("latest", 0)
         assert not permits.describe_endpoints("test")[0].is_healthy
         assert list_batch_keys(await fetch_logs(client, 0, 1_500)) == healthy.list_keys(0, 1_500)
+
+
+async def test_head_blocks_come_from_another_endpoint_while_log_queries_hang():
+    async def delay_log_queries(request):
+        if "eth_getLogs" in await request.text():
+            await has_finished.wait()
+        return await healthy.handle_request(request)
+
+    hanging, healthy = (FaultyNode(1, head_block=100) for _ in range(2))
+    hanging.handle_request, has_finished = delay_log_queries, asyncio.Event()
+    async with open_nodes(hanging, healthy) as (client, _):
+        try:
+            logs = await client.get_block_logs(await client.get_headers(range(50, 60), 0), UNFILTERED, 0)
+        finally:
+            has_finished.set()
+    assert list_batch_keys(logs) == healthy.list_keys(50, 59)

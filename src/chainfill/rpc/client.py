@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import Any, Literal
 
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
@@ -32,6 +33,7 @@ from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.hash_links import HashLinks
 from chainfill.rpc.head_audit import HeadAudit
+from chainfill.rpc.head_fallback import HeadFallback
 from chainfill.rpc.head_logs import HeadLogReader
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.log_filter import LogFilter
@@ -70,6 +72,7 @@ class ChainClient:
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
         ]
         self._log_readers = [HeadLogReader(client) for client in self._head_clients]
+        self._head_fallback = HeadFallback(self._head_clients)
         self._head_audits = [
             HeadAudit(client, reader.report_truncation, transport.start_background_task)
             for client, reader in zip(self._head_clients, self._log_readers, strict=True)
@@ -163,6 +166,12 @@ class ChainClient:
         max_log_count: float = math.inf,
     ) -> LogBatch:
         """Return all logs of consecutive blocks, sorted and with timestamps. Fails past `max_log_count`."""
+        read_logs = partial(self._read_block_logs, headers, log_filter, max_log_count)
+        return await self._head_fallback.fetch_logs(endpoint_index, headers[-1], read_logs)
+
+    async def _read_block_logs(
+        self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_log_count: float, endpoint_index: int
+    ) -> LogBatch:
         client, audit = self._head_clients[endpoint_index], self._head_audits[endpoint_index]
         audit.start_due_checks()
         findings = None

@@ -112,6 +112,7 @@ class HeadAudit:
             blocks = backlog.blocks.values()
             # No further block may follow, as at `end_block`, or after a change of the config.
             is_idle = all(block.read_time < idle_time for block in blocks)
+            is_idle &= not all(block.is_verified for block in blocks)
             if not blocks:
                 del self._backlogs[checksum]
             elif backlog.new_block_count >= interval or is_idle:

@@ -18,6 +18,7 @@ from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.protocol import (
     LEADER_DECODER,
     MAX_MESSAGE_BYTES,
+    STORE_ID_HEADER,
     WORKER_PATH,
     AcquirePermit,
     CancelPermit,
@@ -154,7 +155,10 @@ class LeaderLink:
     async def run(self) -> None:
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self._tls_context, keepalive_timeout=KEEPALIVE_SECONDS),
-            headers={VERSION_HEADER: str(PROTOCOL_VERSION)},
+            headers={
+                VERSION_HEADER: str(PROTOCOL_VERSION),
+                STORE_ID_HEADER: (self._store.store_id or b"").decode(),
+            },
         ) as session:
             leader = await wait_for_leader(self._store, 0, self._wait_for_silence)
             while True:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass
@@ -25,7 +26,10 @@ AWAITED_AGE_SECONDS = 0.5
 OPEN_BYTES = 80 << 20
 """Of all segments that a worker is still writing."""
 UPLOAD_BYTES = 40 << 20
-"""Of the finished segments that are not committed yet. Above it, fetching stops."""
+"""Of the segments that are being uploaded, and those of one chain that await their commit.
+
+Above it, that chain's fetching stops. A commit needs the chain's provider, so it must hold up no other chain.
+"""
 MIN_RETRY_SECONDS = 0.5
 MAX_RETRY_SECONDS = 4.0
 ERROR_SECONDS = 6.0
@@ -50,19 +54,20 @@ class SinkPool:
     def __init__(self) -> None:
         self.sinks: set[RecordSink] = set()
         self._upload_bytes = 0
+        self._commit_bytes: Counter[str] = Counter()
+        """By chain."""
         self._retry_lock = asyncio.Lock()
         self._has_filled = False
-        self._has_capacity = asyncio.Event()
-        self._has_capacity.set()
+        self._change = asyncio.Event()
         self._error: tuple[float, str] | None = None
 
     @property
     def is_full(self) -> bool:
-        return not self._has_capacity.is_set()
+        return self._upload_bytes > UPLOAD_BYTES
 
     def has_filled(self) -> bool:
         """Tell whether pending uploads have stopped the fetching since the last call."""
-        has_filled, self._has_filled = self._has_filled, self.is_full
+        has_filled, self._has_filled = self._has_filled, self._is_any_chain_full()
         return has_filled
 
     def get_error(self) -> str | None:
@@ -73,9 +78,9 @@ class SinkPool:
             logger.warning("Cannot use the store: %s", error)
         self._error = (time.monotonic(), str(error))
 
-    async def wait_for_capacity(self) -> None:
-        while self.is_full:
-            await self._has_capacity.wait()
+    async def wait_for_capacity(self, chain: str) -> None:
+        while self._upload_bytes + self._commit_bytes[chain] > UPLOAD_BYTES:
+            await self._change.wait()
 
     def flush_due(self, awaited_blocks: Mapping[str, Collection[tuple[RecordKind, int]]]) -> None:
         now = time.monotonic()
@@ -87,17 +92,39 @@ class SinkPool:
         if sum(sink.nbytes for sink in self.sinks) > OPEN_BYTES:
             max(self.sinks, key=lambda sink: sink.nbytes).flush()
 
-    def add_upload_bytes(self, size: int) -> None:
-        self._upload_bytes += size
-        if self._upload_bytes > UPLOAD_BYTES:
-            self._has_capacity.clear()
-            self._has_filled = True
-        else:
-            self._has_capacity.set()
+    def start_saving(self, group: asyncio.TaskGroup, builder: RecordBuilder, target: SinkTarget) -> None:
+        size, is_uploaded = builder.nbytes, False
 
-    async def save_record(self, builder: RecordBuilder, target: SinkTarget) -> None:
-        builder.last_block_hash = builder.last_block_hash or b""  # The leader adds a missing one.
-        await target.request_commit(await self._upload_record(builder, target))
+        async def save_record(builder: RecordBuilder) -> None:
+            nonlocal is_uploaded
+            builder.last_block_hash = builder.last_block_hash or b""  # The leader adds a missing one.
+            record = await self._upload_record(builder, target)
+            del builder  # Its memory no longer counts for the other chains.
+            is_uploaded = True
+            self._add_bytes(target.chain, -size, size)
+            await target.request_commit(record)
+
+        def release_bytes(_: object) -> None:
+            self._add_bytes(target.chain, *((0, -size) if is_uploaded else (-size, 0)))
+
+        saving = save_record(builder)
+        try:
+            task = group.create_task(saving)
+        except RuntimeError:
+            saving.close()  # The task is being cancelled.
+            return
+        self._add_bytes(target.chain, size, 0)
+        task.add_done_callback(release_bytes)
+
+    def _add_bytes(self, chain: str, upload_bytes: int, commit_bytes: int) -> None:
+        self._upload_bytes += upload_bytes
+        self._commit_bytes[chain] += commit_bytes
+        self._has_filled |= self._is_any_chain_full()
+        self._change.set()
+        self._change = asyncio.Event()
+
+    def _is_any_chain_full(self) -> bool:
+        return self._upload_bytes + max(self._commit_bytes.values(), default=0) > UPLOAD_BYTES
 
     async def _upload_record(self, builder: RecordBuilder, target: SinkTarget) -> ManifestEntry:
         """Retries run one at a time, since concurrent ones would keep an overloaded store timing out."""
@@ -165,7 +192,7 @@ class RecordSink:
         ):
             self.flush()
         self._pool.limit_open_bytes()
-        await self._pool.wait_for_capacity()
+        await self._pool.wait_for_capacity(self.target.chain)
 
     def is_due(self, now: float, awaited_blocks: Collection[tuple[RecordKind, int]]) -> bool:
         builder = self._builder
@@ -187,15 +214,7 @@ class RecordSink:
         builder, self._builder = self._builder, self._create_builder(self._builder.last_block + 1)
         self._builder.last_block, self._start_time = self._last_block, time.monotonic()
         builder.finish()
-        size = builder.nbytes
-        upload = self._pool.save_record(builder, self.target)
-        try:
-            task = self._group.create_task(upload)
-        except RuntimeError:
-            upload.close()  # The task is being cancelled.
-            return
-        self._pool.add_upload_bytes(size)
-        task.add_done_callback(lambda _: self._pool.add_upload_bytes(-size))
+        self._pool.start_saving(self._group, builder, self.target)
 
     def _create_builder(self, first_block: int) -> RecordBuilder:
         target = self.target
