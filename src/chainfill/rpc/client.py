@@ -173,7 +173,7 @@ class ChainClient:
         self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_log_count: float, endpoint_index: int
     ) -> LogBatch:
         client, audit = self._head_clients[endpoint_index], self._head_audits[endpoint_index]
-        audit.start_due_checks()
+        audit.start_due_checks(has_new_blocks=True)
         findings = None
         while findings != (findings := (client.limits.audit.workaround, client.has_system_logs)):
             checked = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter, max_log_count)

@@ -102,7 +102,7 @@ class HeadAudit:
         self._served_range = (min(numbers), max(numbers)) if numbers else None
         self._report_pending_blocks()
 
-    def start_due_checks(self) -> None:
+    def start_due_checks(self, has_new_blocks: bool = False) -> None:
         self._report_outdated_blocks()
         interval = MIN_INTERVAL_BLOCKS if self._client.has_omitted_block_logs else self._interval
         idle_time = time.monotonic() - MAX_IDLE_SECONDS
@@ -115,7 +115,7 @@ class HeadAudit:
             is_idle &= not all(block.is_verified for block in blocks)
             if not blocks:
                 del self._backlogs[checksum]
-            elif backlog.new_block_count >= interval or is_idle:
+            elif is_idle or (has_new_blocks and backlog.new_block_count >= interval):
                 self._interval = min(self._interval + MIN_INTERVAL_BLOCKS, MAX_INTERVAL_BLOCKS)
                 backlog.is_running, backlog.new_block_count = True, 0
                 self._start_task(self._recount_blocks(backlog, dict(backlog.blocks)))
