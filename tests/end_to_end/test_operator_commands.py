@@ -9,7 +9,7 @@ from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_prune import ORACLE, TOKEN, format_source, measure_objects, run_prune
-from tests.end_to_end.test_storage_faults import HEAD_BLOCK, start_chain, wait_for_log
+from tests.end_to_end.test_storage_faults import HEAD_BLOCK, intercept_log_requests, start_chain, wait_for_log
 from tests.harness.scripted_chain import build_log
 
 
@@ -18,22 +18,6 @@ def start_command(testbed, indexer, *arguments):
     process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     testbed.call_on_exit(process.kill)
     return process
-
-
-def intercept_history_requests(chain, callback):
-    """Call `callback` before each response that has the logs of block 1,005."""
-
-    def answer_request(request):
-        for log_filter in request["params"] if request["method"] == "eth_getLogs" else ():
-            if (
-                int(log_filter.get("fromBlock", "0x0"), 16)
-                <= 1_005
-                <= int(log_filter.get("toBlock", "0x0"), 16)
-            ):
-                callback()
-        return answer(request)
-
-    answer, chain.answer = chain.answer, answer_request
 
 
 def start_two_chains(testbed, chain):
@@ -52,7 +36,7 @@ def test_repair_of_a_removed_chain_fails_and_goes_on_when_the_chain_returns(test
     chain.add_log(1_005, build_log(TOKEN, "Note(bytes)", types=["bytes"], values=[b"omitted"]))
     is_released = threading.Event()
     testbed.call_on_exit(is_released.set)
-    intercept_history_requests(chain, is_released.wait)
+    intercept_log_requests(chain, 1_005, is_released.wait)
     repair = start_command(testbed, indexer, "repair", "main", "--from-block=1005", "--to-block=1005")
     wait_for_log(indexer, "Repairing blocks 1005")
 
@@ -81,7 +65,7 @@ def test_repair_ends_although_no_leader_lasts_for_a_whole_fetch(testbed):
         time.sleep(2.5)  # The leader saves its progress once a second.
         kill_counts.append(len(indexer.signal_processes("coordinator", signal_number=signal.SIGKILL)))
 
-    intercept_history_requests(chain, kill_leader)
+    intercept_log_requests(chain, 1_005, kill_leader)
     repair = start_command(testbed, indexer, "repair", "main", "--from-block=1005", "--to-block=1005")
 
     assert repair.wait(120) == 0, repair.stdout.read()
@@ -96,6 +80,7 @@ def test_apply_waits_for_the_present_head_of_a_chain_that_returns(testbed):
     wait_until(lambda: indexer.api.get_status() is None, "the removal of the chain")
     time.sleep(2)
     chain.head_block += 20_000
+    intercept_log_requests(chain, 15_000, lambda: time.sleep(3))
 
     apply_config(testbed, indexer, config, "--wait")
 

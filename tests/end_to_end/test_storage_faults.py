@@ -47,6 +47,22 @@ def prune_history(chain, first_block):
     get_logs, chain._eth_getlogs = chain._eth_getlogs, get_recent_logs
 
 
+def intercept_log_requests(chain, block_number, callback):
+    """Call `callback` before each response that has the logs of a range with `block_number`."""
+
+    def answer_request(request):
+        for log_filter in request["params"] if request["method"] == "eth_getLogs" else ():
+            if (
+                int(log_filter.get("fromBlock", "0x0"), 16)
+                <= block_number
+                <= int(log_filter.get("toBlock", "0x0"), 16)
+            ):
+                callback()
+        return answer(request)
+
+    answer, chain.answer = chain.answer, answer_request
+
+
 @contextlib.contextmanager
 def hide_objects(indexer):
     directory = indexer.data_directory / "objects"
@@ -178,11 +194,7 @@ def test_lost_children_are_fetched_again_from_a_slow_provider(testbed, is_finali
     (path,) = (indexer.data_directory / "objects").rglob("*.children")
     path.unlink()
 
-    def answer_slowly(request):
-        time.sleep(2 if request["method"] == "eth_getLogs" and is_finalized else 0)
-        return answer(request)
-
-    answer, chain.answer = chain.answer, answer_slowly
+    intercept_log_requests(chain, 150, lambda: time.sleep(2))
     chain.head_block += 1
     chain.add_log(chain.head_block, build_log(build_address(0), "Note(bytes)", types=["bytes"], values=[b""]))
     indexer.start().wait_for_watermark(chain.head_block)
