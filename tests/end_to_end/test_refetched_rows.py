@@ -208,3 +208,22 @@ def test_replaced_address_fetches_only_its_own_logs(chain, apply_sources):
     events = api.list_events(source="Token", timeout=20)
     expected = [(row["block_number"], address) for row in copy.rows for address in (TOKENS[0], TOKENS[2])]
     assert [(event["block_number"], event["address"]) for event in events] == expected
+
+
+@pytest.mark.parametrize(("command", "error_seconds"), [("repair", 1), ("repair", 0), ("apply", 1)])
+def test_rows_that_are_fetched_again_without_their_timestamps(chain, apply_sources, command, error_seconds):
+    chain.add_log(10, build_creation(FACTORY, CHILD))
+    log = chain.add_log(50, build_ping(CHILD))
+    log["blockTimestamp"] = hex(chain.get_timestamp(50) + error_seconds)
+    indexer = apply_sources(format_factories([OTHER_FACTORY, TOKENS[0]]))
+    copy = PollingCopy(indexer.api, source="Child")
+    del log["blockTimestamp"]
+
+    if command == "repair":
+        repair_block(indexer, 50)
+    else:
+        apply_sources(format_factories([OTHER_FACTORY]))
+
+    copy.assert_exact()
+    assert copy.rows[0]["block_timestamp"] == chain.get_timestamp(50)
+    assert copy.rollbacks == [49] * error_seconds

@@ -123,7 +123,13 @@ class ChainLeader:
         self._client.get_anchor = self._head.network_guard.get_anchor
         fetcher = UnfinalizedFetcher(self.state, blobs, children, self._head.fetch_stored_logs)
         self.repairs = RepairDriver(
-            self.state, self.scheduler, self.committer, blobs, fetcher, self._fetch_block_hash
+            self.state,
+            self.scheduler,
+            self.committer,
+            blobs,
+            fetcher,
+            self._fetch_block_hash,
+            self._client.get_finalized_headers,
         )
         self._timestamps = TimestampDriver(
             replica,

@@ -74,6 +74,10 @@ class RecordDifference(Struct, frozen=True):
 
     changes: tuple[Change, ...] = ()
     child_set_change: ChildSetChange | None = None
+    removed_timestamps: frozenset[tuple[int, int]] = frozenset()
+    """The blocks and timestamps of the rows that have one only in the stored record."""
+    added_timestamps: frozenset[tuple[int, int]] = frozenset()
+    """Likewise for the fetched record. The leader compares both with the timeline or the headers."""
 
 
 @dataclass(frozen=True)

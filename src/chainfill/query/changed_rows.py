@@ -60,7 +60,10 @@ async def narrow_change(
         unread_blocks = [page.resume.block_number for page in pages if page.resume is not None]
         read_block = min([saved_block + 1, *unread_blocks]) - 1
         if keeps_names:
-            batches = (page.logs.slice_blocks(0, read_block) for page in pages)
+            batches = [
+                await scanner.add_timestamps(snapshot, page.logs.slice_blocks(0, read_block))
+                for snapshot, page in zip(snapshots, pages, strict=True)
+            ]
             changed_blocks = [block for block in [find_first_changed_block(*batches)] if block is not None]
         else:
             changed_blocks = [block for page in pages for block in page.logs.block_number[:1].tolist()]

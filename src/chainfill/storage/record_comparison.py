@@ -1,6 +1,7 @@
 """Finds where a record that was fetched again differs from the stored one."""
 
 import dataclasses
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -39,7 +40,7 @@ async def compare_records(
         return RecordDifference()
     bits = {key: (stored.sources.index(key), bit) for bit, key in enumerate(fetched.sources) if key}
     try:
-        changes = await _compare_rows(blobs, stored, fetched, bits)
+        difference = await _compare_rows(blobs, stored, fetched, bits)
     except (MissingObjectError, CorruptObjectError):
         changes = (
             Change(
@@ -50,19 +51,25 @@ async def compare_records(
                 kind=stored.kind,
             ),
         )
-    if stored.kind is RecordKind.EVENTS or not changes:
-        return RecordDifference(changes)
-    return RecordDifference(changes, await _compare_children(blobs, stored, fetched, bits))
+        difference = RecordDifference(changes)
+    if stored.kind is RecordKind.EVENTS or not difference.changes:
+        return difference
+    return replace(difference, child_set_change=await _compare_children(blobs, stored, fetched, bits))
 
 
 async def _compare_rows(
     blobs: BlobStore, stored: ManifestEntry, fetched: ManifestEntry, bits: _SourceBits
-) -> tuple[Change, ...]:
+) -> RecordDifference:
     """Return one change for each source whose rows differ."""
     changes: dict[str, Change] = {}
+    removed: set[tuple[int, int]] = set()
+    added: set[tuple[int, int]] = set()
     async for batches in align_rows([read_record_rows(blobs, record) for record in (stored, fetched)]):
         for fingerprint, source_bits in bits.items():
-            if rows := _list_changed_rows(*map(_select_source_rows, batches, source_bits)):
+            old, new = map(_select_source_rows, batches, source_bits)
+            removed.update(_list_own_timestamps(old, new))
+            added.update(_list_own_timestamps(new, old))
+            if rows := _list_changed_rows(old, new):
                 change = changes.get(fingerprint) or Change(
                     ChangeReason.REPAIR,
                     rows[0].block_number - 1,
@@ -72,7 +79,16 @@ async def _compare_rows(
                     kind=stored.kind,
                 )
                 changes[fingerprint] = _extend_change(change, rows)
-    return tuple(changes.values())
+    return RecordDifference(tuple(changes.values()), None, frozenset(removed), frozenset(added))
+
+
+def _list_own_timestamps(logs: LogBatch, other: LogBatch) -> Iterator[tuple[int, int]]:
+    """Yield the block and timestamp of the rows in whose block `other` has a row without one."""
+    untimed_blocks = other.block_number[other.block_timestamp == 0]
+    rows = (logs.block_timestamp != 0) & np.isin(logs.block_number, untimed_blocks)
+    # Two records with the same untimed rows are served alike.
+    if not np.array_equal(logs.block_timestamp, other.block_timestamp):
+        yield from zip(logs.block_number[rows].tolist(), logs.block_timestamp[rows].tolist(), strict=True)
 
 
 def find_first_changed_block(old: LogBatch, new: LogBatch) -> int | None:

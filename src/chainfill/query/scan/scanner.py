@@ -191,6 +191,10 @@ class Scanner:
             raise create_conflict_error(error) from None
         return await fill_timestamps(self._timestamps, snapshot, logs)
 
+    async def add_timestamps(self, snapshot: Snapshot, logs: LogBatch) -> LogBatch:
+        """For rows that were read without `needs_timestamps`. See `fill_timestamps`."""
+        return await fill_timestamps(self._timestamps, snapshot, logs)
+
     async def index_inline_records(self, snapshot: Snapshot) -> None:
         """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""
         for partition in self._get_partitions(snapshot, RecordKind.EVENTS, 0, snapshot.watermark or 0):

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 
 from chainfill.coordinator.committer import CommitCallback, Committer
+from chainfill.coordinator.maintenance.repair.retimed_rows import HeaderFetcher, add_retimed_rows
 from chainfill.coordinator.maintenance.repair.tracker import RepairTarget
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher, select_window
 from chainfill.coordinator.record_prefixes import prepare_invalidation
@@ -23,6 +24,7 @@ from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.damage_monitor import ObjectCondition
 from chainfill.storage.record_builder import create_id
 from chainfill.storage.record_comparison import LOST_CHILDREN_DESCRIPTION, compare_records
+from chainfill.storage.timestamp_reader import TimestampReader
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +40,7 @@ class RepairDriver:
         blobs: BlobStore,
         fetcher: UnfinalizedFetcher,
         fetch_block_hash: Callable[[int], Awaitable[bytes]],
+        fetch_headers: HeaderFetcher,
     ) -> None:
         self._state = state
         self._scheduler = scheduler
@@ -46,6 +49,8 @@ class RepairDriver:
         self._blobs = blobs
         self._fetcher = fetcher
         self._fetch_block_hash = fetch_block_hash
+        self._fetch_headers = fetch_headers
+        self._timestamps = TimestampReader(blobs)
         self._committing_ids: set[str] = set()
         self._jobs: asyncio.Queue[Callable[[], Coroutine[object, object, object]]] = asyncio.Queue()
 
@@ -95,6 +100,13 @@ class RepairDriver:
         self._jobs.put_nowait(partial(self._invalidate_sources, late_child.change, late_child.branch_epoch))
 
     async def _commit_repair(self, attempt_id: str, repair: Repair) -> Rejection | None:
+        try:
+            repair = await add_retimed_rows(
+                repair, self._state.timestamps, self._timestamps, self._fetch_headers
+            )
+        except (RpcError, ObjectStoreError) as error:
+            self._tracker.record_failure(attempt_id, str(error))
+            return Rejection(str(error))
         if (attempt := self._tracker.attempts.get(attempt_id)) is None:
             return Rejection("the repair task has lost its lease")
         repair = self._tracker.add_evidence(attempt, repair)

@@ -1,0 +1,47 @@
+"""Compares the timestamps that only one version of a repaired row has with those that stand in for them."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+
+from chainfill.metastore.manifest import Change, ChangeReason
+from chainfill.metastore.operations import Repair
+from chainfill.metastore.timestamps import TimestampTimeline
+from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps
+from chainfill.rpc.client import BlockHeader
+from chainfill.storage.timestamp_reader import TimestampReader
+
+MAX_COMPARED_HEADERS = 1024
+"""Further blocks count as changed."""
+
+HeaderFetcher = Callable[[Sequence[int]], Awaitable[Sequence[BlockHeader]]]
+
+
+async def add_retimed_rows(
+    repair: Repair, timeline: TimestampTimeline, reader: TimestampReader, fetch_headers: HeaderFetcher
+) -> Repair:
+    """Return `repair` with a change for the rows that will be served with another timestamp.
+
+    Raises `RpcError` and `ObjectStoreError`.
+    """
+    difference, record = repair.difference, repair.record
+    added = BlockTimestamps.from_pairs(difference.added_timestamps)
+    served = await reader.read_timestamps(timeline, added.blocks)
+    blocks = added.blocks[(served != UNKNOWN_TIMESTAMP) & (served != added.timestamps)].tolist()
+
+    removed = BlockTimestamps.from_pairs(difference.removed_timestamps)
+    replacements = await reader.read_timestamps(timeline, removed.blocks)
+    if len(rows := np.flatnonzero(replacements == UNKNOWN_TIMESTAMP)[:MAX_COMPARED_HEADERS]):
+        replacements[rows] = [
+            header.timestamp for header in await fetch_headers(removed.blocks[rows].tolist())
+        ]
+    blocks += removed.blocks[replacements != removed.timestamps].tolist()
+    if not blocks:
+        return repair
+    sources = frozenset(filter(None, record.sources))
+    change = Change(ChangeReason.REPAIR, min(blocks) - 1, max(blocks), sources, kind=record.kind)
+    return replace(
+        repair, difference=msgspec.structs.replace(difference, changes=(*difference.changes, change))
+    )
