@@ -9,7 +9,7 @@ from msgspec import Struct
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.failures import Failure
-from chainfill.rpc.parser.values import parse_bytes, parse_quantity
+from chainfill.rpc.parser.values import normalize_timestamp, parse_bytes, parse_quantity
 from chainfill.rpc.request_context import Call, CallResult
 
 BLOOM_BYTES = 256
@@ -68,7 +68,7 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
             number,
             parse_bytes(value["hash"], 32),
             parse_bytes(value["parentHash"], 32) if number else ZERO_HASH,
-            parse_quantity(value["timestamp"]),
+            normalize_timestamp(parse_quantity(value["timestamp"])),
             _parse_bloom(value.get("logsBloom")),
             value.get("transactions") != [],
             str(value.get("stateRoot")),
