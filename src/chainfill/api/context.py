@@ -95,8 +95,8 @@ class Chain:
                     counted_version = version
             await asyncio.sleep(HEAD_POLL_INTERVAL_SECONDS)
 
-    async def wait_for_reported_state(self) -> None:
-        await self.reported.wait_for_replica(self.reader.replica)
+    async def wait_for_reported_state(self) -> int:
+        return await self.reported.wait_for_replica(self.reader.replica)
 
     def get_renderer(self, definition: ChainDefinition) -> EventRenderer:
         if definition.version not in self._renderers:

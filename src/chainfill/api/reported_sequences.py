@@ -24,9 +24,10 @@ class ReportedSequences:
     def read_highest_sequence(self) -> int:
         return max(self._sequences)
 
-    async def wait_for_replica(self, replica: ChainReplica) -> None:
+    async def wait_for_replica(self, replica: ChainReplica) -> int:
         """Wait until `replica` has the watermark and the config of every status that the node has sent.
 
+        Return the sequence number that it needs for that.
         A process that is cut off waits once, and then keeps serving the finalized ranges that it has.
         """
         sequence, deadline = self.read_highest_sequence(), time.monotonic() + CATCH_UP_TIMEOUT_SECONDS
@@ -34,3 +35,4 @@ class ReportedSequences:
             await replica.wait_for_change(deadline - time.monotonic())
             if time.monotonic() >= deadline:
                 self._unreached_sequence = sequence
+        return sequence

@@ -77,7 +77,8 @@ def _create_limit_error(limit: str, first_block: int, last_block: int) -> TooMan
 class _Batch:
     """The calls of one HTTP request."""
 
-    def __init__(self, context: Context, chain: Chain, client: Client) -> None:
+    def __init__(self, context: Context, chain: Chain, client: Client, reported_sequence: int) -> None:
+        self._reported_sequence = reported_sequence
         self._context = context
         self._chain = chain
         self._client = client
@@ -148,6 +149,9 @@ class _Batch:
         elif fields.to_block not in (None, "latest"):
             number = 0 if fields.to_block == "earliest" else int(fields.to_block, 16)
             request = dataclasses.replace(request, to_block=number)
+        elif reader.replica.state.sequence < self._reported_sequence:
+            # A JSON-RPC result does not say where it ends.
+            raise UnavailableError("This process is behind the latest block that the node has reported.")
         log_filter = RpcFilter(
             decode_alternatives(fields.address), [decode_alternatives(item) for item in fields.topics or ()]
         )
@@ -191,6 +195,7 @@ class _Batch:
                 return "chainfill"
             case "eth_blockNumber":
                 pinned = await reader.pin(RangeRequest(to_block="watermark"), Selection(lambda _: None))
+                self._chain.reported.record_sequence(reader.replica.state.sequence)
                 return hex(pinned.last_block)
             case "eth_getLogs":
                 return await self._get_logs(index, call.params)
@@ -245,7 +250,7 @@ def _create_query_error_reply(call_id: object, error: QueryError) -> dict[str, o
 async def call_rpc(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     chain = context.get_chain(request)
-    await chain.wait_for_reported_state()
+    reported_sequence = await chain.wait_for_reported_state()
     data = await request.read()
     if data.count(b"[") + data.count(b"{") > MAX_CONTAINERS:
         message = f"The body has more than {MAX_CONTAINERS} arrays and objects."
@@ -258,7 +263,7 @@ async def call_rpc(request: web.Request) -> web.Response:
     if not 0 < len(items) <= MAX_BATCH_SIZE:
         message = f"A batch must have 1 to {MAX_BATCH_SIZE} calls, not {len(items)}."
         return create_json_response(_create_error_reply(None, INVALID_REQUEST, message))
-    replies = await _Batch(context, chain, request[CLIENT]).run(items)
+    replies = await _Batch(context, chain, request[CLIENT], reported_sequence).run(items)
     if not replies:
         return web.Response(status=web.HTTPNoContent.status_code)
     return create_json_response(replies if isinstance(body, list) else replies[0])
