@@ -35,3 +35,5 @@ class ChainUpdate(Struct):
     finalized_block: int | None
     branch_epoch: int
     config_version: str
+    is_current: bool = True
+    """False while the chain is stalled, or the server has no fresh head for it."""

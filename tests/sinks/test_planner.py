@@ -50,3 +50,9 @@ def test_loads(watermarks, expected):
         summarize_loads(plan_loads(build_update(dict.fromkeys(watermarks, ()), 50_000, 49_900), watermarks))
         == expected
     )
+
+
+def test_tables_of_a_finalized_copy_follow_the_head_during_a_long_load():
+    watermarks = {"a": 49_990, "b": -1}
+    update = build_update(dict.fromkeys(watermarks, ()), 50_000, 50_000)
+    assert summarize_loads(plan_loads(update, watermarks)) == [("a", 49_991, 50_000), ("b", 0, 50_000)]

@@ -40,6 +40,9 @@ def list_table_updates(
         if previous and (table.name, table.source, table.event) in previous_tables:
             relevant = filter(_build_scope(table, (previous, definition)).is_affected_by, changes)
             ranges = [(change.ancestor_block + 1, change.last_block) for change in relevant]
+        # The watermark has fallen below these blocks, which are known to lack logs.
+        if (first_block := state.suspect_ranges.first_pending_block) < MAX_BLOCK:
+            ranges.append((first_block, MAX_BLOCK))
         blocks = [
             ChangedBlocks(first, last if last < MAX_BLOCK else None) for first, last in BlockSet(ranges)
         ]

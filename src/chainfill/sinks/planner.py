@@ -64,9 +64,12 @@ def plan_loads(update: ChainUpdate, watermarks: Mapping[str, int]) -> list[Load]
         if update.finalized_block is not None and update.finalized_block - watermark > MAX_SHARED_BLOCKS:
             last_block = update.finalized_block  # A reorg of its end would void a long load.
         separate += [Load([table], watermark + 1, last_block) for table in tables]
-    return shared + separate if has_unfinalized_blocks(update, watermarks) else separate or shared
+    return shared + separate if is_following_head(update, watermarks) else separate or shared
 
 
-def has_unfinalized_blocks(update: ChainUpdate, watermarks: Mapping[str, int]) -> bool:
-    """Tell whether a reorg can affect the copy, so that a long load must not delay the next update."""
-    return max(watermarks.values(), default=NO_WATERMARK) > (update.finalized_block or 0)
+def is_following_head(update: ChainUpdate, watermarks: Mapping[str, int]) -> bool:
+    """Tell whether a table is at the head, so that a long load must not delay the next update."""
+    watermark, finalized_block = max(watermarks.values(), default=NO_WATERMARK), update.finalized_block or 0
+    if update.to_block == finalized_block:
+        return watermark > max(finalized_block - MAX_SHARED_BLOCKS, NO_WATERMARK)
+    return watermark > finalized_block

@@ -8,6 +8,7 @@ from chainfill.api.context import CONTEXT
 from chainfill.api.parameters import CHANGE_PARAMETERS, Query
 from chainfill.api.responses import create_json_response
 from chainfill.api.status import report_current_state
+from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.cursors import decode_token, encode_cursor
 from chainfill.query.errors import IncompleteRangeError, InvalidRequestError
@@ -28,6 +29,12 @@ def _read_position(
         reader.check_epoch(previous.position.epoch)
     to_block = snapshot.finalized_block if is_finalized_only else reader.get_confirmed_block(snapshot)
     return snapshot, FeedCursor(namespace, snapshot.definition.version, snapshot.feed_position, to_block)
+
+
+def _is_current(reader: ChainReader) -> bool:
+    replica, (state, _) = reader.replica, reader.get_indexing_state()
+    age = replica.get_read_age() if state == "complete" else replica.get_report_age(replica.state.head_report)
+    return state != "stalled" and age < MAX_REPORT_AGE_SECONDS
 
 
 @routes.get("/v1/chains/{chain}/changes")
@@ -57,5 +64,6 @@ async def get_changes(request: web.Request) -> web.Response:
             finalized_block=snapshot.finalized_block,
             branch_epoch=cursor.position.epoch,
             config_version=cursor.config_version,
+            is_current=_is_current(reader),
         )
         return create_json_response(update)

@@ -1,5 +1,7 @@
 """Opens the sink's connections to PostgreSQL."""
 
+import re
+
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
@@ -12,14 +14,11 @@ _DEFAULT_PARAMETERS: dict[str, str | int] = {
     "keepalives_idle": 4,
     "keepalives_interval": 2,
 }
-_SESSION_SETTINGS = """
-SET TimeZone = 'UTC';
-SET default_transaction_isolation = 'read committed';
-SET statement_timeout = 0;
-SET tcp_keepalives_idle = 4;
-SET tcp_keepalives_interval = 2
-"""
-"""The server's keepalives release the lock of a sink whose machine has lost power."""
+_TEMPORARY_CLASSES = ("08", "40", "53", "55", "57", "58")
+"""SQLSTATE classes: connection, rollback, resources, locks, operator intervention, system error."""
+_REJECTED_LOGIN = re.compile(
+    r"FATAL: .*(permission denied|authentication failed|does not exist|not permitted)"
+)
 
 
 def open_connection(dsn: str) -> Connection:
@@ -31,6 +30,15 @@ def open_connection(dsn: str) -> Connection:
             "DSN must be postgresql://USER:PASSWORD@HOST:PORT/DATABASE, or `key=value` pairs."
         ) from None
     conninfo = make_conninfo("", **{**_DEFAULT_PARAMETERS, **parameters, "client_encoding": "UTF8"})
-    connection = psycopg.connect(conninfo, autocommit=True)
-    connection.execute(_SESSION_SETTINGS)
+    # Behind a transaction pooler, neither a prepared statement nor a setting outlives its transaction.
+    connection = psycopg.connect(conninfo, autocommit=True, prepare_threshold=None)
+    connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
     return connection
+
+
+def is_permanent_error(error: psycopg.OperationalError) -> bool:
+    """libpq gives a failed login no SQLSTATE. With several hosts, all must have rejected it."""
+    if error.sqlstate is not None:
+        return not error.sqlstate.startswith(_TEMPORARY_CLASSES)
+    attempts = re.findall(r"^- host.*", str(error), re.MULTILINE) or [str(error)]
+    return all(map(_REJECTED_LOGIN.search, attempts))

@@ -10,15 +10,17 @@ Rules:
 import contextlib
 import logging
 import time
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
+from operator import attrgetter
 from typing import NoReturn
 
 import psycopg
 
 from chainfill.api_requests import ApiRequestError
 from chainfill.sinks.feed_client import FeedClient
-from chainfill.sinks.planner import Load, has_unfinalized_blocks, plan_correction, plan_loads
-from chainfill.sinks.postgres.connection import open_connection
+from chainfill.sinks.planner import Load, is_following_head, plan_correction, plan_loads
+from chainfill.sinks.postgres.connection import is_permanent_error, open_connection
 from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection
 from chainfill.table_feed import ChainUpdate
 
@@ -41,6 +43,10 @@ _TEMPORARY_ERRORS = (
 )
 
 
+def _get_deadline(update: ChainUpdate, watermarks: Mapping[str, int]) -> float:
+    return time.monotonic() + (HEAD_LOAD_SECONDS if is_following_head(update, watermarks) else LOAD_SECONDS)
+
+
 class ChainFollower:
     def __init__(self, dsn: str, client: FeedClient, connection_count: int) -> None:
         self._dsn = dsn
@@ -56,7 +62,9 @@ class ChainFollower:
                     self._follow_chain(connection)
             except _TEMPORARY_ERRORS as error:
                 code = error.code if isinstance(error, ApiRequestError) else None
-                if code == "unauthorized":
+                if code == "unauthorized" or (
+                    isinstance(error, psycopg.OperationalError) and is_permanent_error(error)
+                ):
                     raise
                 if code != "reorg":
                     self._log_periodically(logging.WARNING, f"{' '.join(str(error).split())} (retrying)")
@@ -67,9 +75,11 @@ class ChainFollower:
         is_current = False
         while True:
             update = self._client.fetch_update(schema.cursor, waits_for_change=is_current)
-            with schema.open_transaction():
+            with schema.open_transaction(update.tables):
                 self._correct_tables(schema, update)
+                update_time = schema.save_cursor(update)
             self._load_tables(schema, update)
+            schema.save_update_time(update, update_time)
             watermarks = schema.get_watermarks(update)
             is_current = not plan_loads(update, watermarks)
             if update.to_block is not None and watermarks:
@@ -83,20 +93,25 @@ class ChainFollower:
         for table in update.tables:
             if watermarks[table.name] < stored_watermarks[table.name]:
                 schema.delete_rows(table, watermarks[table.name] + 1, stored_watermarks[table.name])
-        for load in replacements:
-            for table in load.tables:
+        deadline = _get_deadline(update, watermarks)
+        for load in sorted(replacements, key=attrgetter("first_block")):
+            if not (tables := [table for table in load.tables if load.last_block < watermarks[table.name]]):
+                continue
+            for table in tables:
                 schema.delete_rows(table, load.first_block, load.last_block)
-            self._copy_rows(schema, update, load, deadline=float("inf"))
+            last_block = self._copy_rows(schema, update, load._replace(tables=tables), deadline)
+            # The rest of a long range must not hold up the other tables, so it is loaded like new blocks.
+            for table in tables if last_block < load.last_block else ():
+                schema.delete_rows(table, last_block + 1, watermarks[table.name])
+                watermarks[table.name] = last_block
         schema.save_watermarks(watermarks)
-        schema.save_cursor(update)
 
     def _load_tables(self, schema: ChainSchema, update: ChainUpdate) -> None:
         watermarks = schema.get_watermarks(update)
-        is_at_head = has_unfinalized_blocks(update, watermarks)
-        deadline = time.monotonic() + (HEAD_LOAD_SECONDS if is_at_head else LOAD_SECONDS)
+        deadline = _get_deadline(update, watermarks)
 
         def run_load(schema: ChainSchema, load: Load) -> None:
-            with schema.open_transaction():
+            with schema.open_transaction(load.tables):
                 watermark = self._copy_rows(schema, update, load, deadline)
                 schema.save_watermarks({table.name: watermark for table in load.tables})
 

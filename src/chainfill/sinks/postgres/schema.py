@@ -7,8 +7,9 @@ an older snapshot, and a new table would lose the user's indexes, views and gran
 import contextlib
 import copy
 import hashlib
-from collections.abc import Iterator, Mapping
-from typing import Any, NamedTuple, Self
+from collections.abc import Iterable, Iterator, Mapping
+from datetime import datetime
+from typing import Any, NamedTuple, Self, cast
 
 import msgspec
 import psycopg
@@ -23,6 +24,13 @@ Connection = psycopg.Connection[tuple[Any, ...]]
 MAX_IDENTIFIER_BYTES = 63
 SYSTEM_COLUMNS = frozenset({"tableoid", "xmin", "xmax", "cmin", "cmax", "ctid"})
 _SETUP_LOCK_ID = int.from_bytes(b"chainfil")
+_TRANSACTION_SETTINGS = """
+SET LOCAL TimeZone = 'UTC';
+SET LOCAL statement_timeout = 0;
+SET LOCAL tcp_keepalives_idle = 4;
+SET LOCAL tcp_keepalives_interval = 2
+"""
+"""The server's keepalives release the locks of a sink whose machine has lost power."""
 _SETUP_STATEMENTS = """
 CREATE TABLE chainfill.cursors (
     chain text PRIMARY KEY,
@@ -48,7 +56,7 @@ GROUP BY cursors.chain
 
 
 class ConcurrentWriteError(Exception):
-    """Another sink has changed the chain's tables since their state was read."""
+    """The stored state is not the cached one: another sink has written, or a standby has taken over."""
 
 
 class StoredTable(NamedTuple):
@@ -63,6 +71,13 @@ def convert_name(name: str) -> str:
         suffix = f"_{hashlib.sha256(encoded).hexdigest()[:8]}"
         return encoded[: MAX_IDENTIFIER_BYTES - len(suffix)].decode(errors="ignore") + suffix
     return f"{lower_name}_argument" if lower_name in SYSTEM_COLUMNS else lower_name
+
+
+@contextlib.contextmanager
+def _begin_transaction(connection: Connection) -> Iterator[None]:
+    with connection.transaction():
+        connection.execute(_TRANSACTION_SETTINGS)
+        yield
 
 
 def _create_schema(connection: Connection, name: str) -> None:
@@ -81,13 +96,13 @@ class ChainSchema:
     def __init__(self, connection: Connection, chain: str) -> None:
         self._connection = connection
         self._chain = convert_name(chain)
-        with connection.transaction():
+        with _begin_transaction(connection):
             connection.execute("SELECT pg_advisory_xact_lock(%s)", [_SETUP_LOCK_ID])
             _create_schema(connection, "chainfill")
             _create_schema(connection, self._chain)
             if connection.execute("SELECT to_regclass('chainfill.chains')").fetchone() == (None,):
                 connection.execute(_SETUP_STATEMENTS)
-        with connection.transaction():
+        with _begin_transaction(connection):
             [(cursor, fencing_token)] = connection.execute(
                 "INSERT INTO chainfill.cursors VALUES (%s) ON CONFLICT (chain)"
                 " DO UPDATE SET fencing_token = cursors.fencing_token + 1 RETURNING cursor, fencing_token",
@@ -123,12 +138,21 @@ class ChainSchema:
         }
 
     @contextlib.contextmanager
-    def open_transaction(self) -> Iterator[None]:
-        """Only the sink that has read the state last may write, so two sinks never apply the same step."""
-        with self._connection.transaction():
-            query = "SELECT 1 FROM chainfill.cursors WHERE chain = %s AND fencing_token = %s FOR SHARE"
-            if not self._connection.execute(query, [self._chain, self._fencing_token]).rowcount:
+    def open_transaction(self, tables: Iterable[TableUpdate]) -> Iterator[None]:
+        """Write only if the database has the cached state of `tables`, so no step is repeated or skipped."""
+        with _begin_transaction(self._connection):
+            query = "SELECT fencing_token, cursor FROM chainfill.cursors WHERE chain = %s FOR SHARE"
+            if self._connection.execute(query, [self._chain]).fetchone() != (
+                self._fencing_token,
+                self.cursor,
+            ):
                 raise ConcurrentWriteError(f"another sink is writing to schema {self._chain}")
+            query = "SELECT table_name, coalesce(watermark, %s) FROM chainfill.tables WHERE chain = %s"
+            rows = self._connection.execute(query, [NO_WATERMARK, self._chain])
+            watermarks: dict[str, int] = dict(rows.fetchall())
+            for name in self._tables.keys() & {convert_name(table.name) for table in tables}:
+                if watermarks.get(name) != self._tables[name].watermark:
+                    raise ConcurrentWriteError(f"the watermark of {self._chain}.{name} has changed")
             yield
 
     def define_tables(self, tables: list[TableUpdate]) -> None:
@@ -177,16 +201,24 @@ class ChainSchema:
             name: self._tables[name]._replace(watermark=value) for name, value in changed.items()
         }
 
-    def save_cursor(self, update: ChainUpdate) -> None:
-        """`updated_at` stays while the copy has blocks above `to_block`, which may have been abandoned."""
-        confirmed_block = NO_WATERMARK if update.to_block is None else update.to_block
-        is_confirmed = all(table.watermark <= confirmed_block for table in self._tables.values())
-        self._connection.execute(
-            "UPDATE chainfill.cursors SET finalized_block = %s, config_version = %s, cursor = %s,"
-            " updated_at = CASE WHEN %s THEN now() ELSE updated_at END WHERE chain = %s",
-            [update.finalized_block, update.config_version, update.cursor, is_confirmed, self._chain],
+    def save_cursor(self, update: ChainUpdate) -> datetime:
+        """Return the database's time."""
+        [(time,)] = self._connection.execute(
+            "UPDATE chainfill.cursors SET finalized_block = %s, config_version = %s, cursor = %s"
+            " WHERE chain = %s RETURNING now()",
+            [update.finalized_block, update.config_version, update.cursor, self._chain],
         )
         self.cursor = update.cursor
+        return cast(datetime, time)
+
+    def save_update_time(self, update: ChainUpdate, time: datetime) -> None:
+        """`updated_at` stays while the copy has blocks above `to_block`, which may have been abandoned."""
+        confirmed_block = NO_WATERMARK if update.to_block is None else update.to_block
+        if update.is_current and all(table.watermark <= confirmed_block for table in self._tables.values()):
+            self._connection.execute(
+                "UPDATE chainfill.cursors SET updated_at = %s WHERE chain = %s AND fencing_token = %s",
+                [time, self._chain, self._fencing_token],
+            )
 
     def _identify(self, table: TableUpdate) -> Identifier:
         return Identifier(self._chain, convert_name(table.name))
@@ -198,9 +230,11 @@ class ChainSchema:
 
     def _alter_table(self, table: TableUpdate, stored_columns: list[TableColumn]) -> None:
         self._connection.execute(SQL("DELETE FROM {}").format(self._identify(table)))
-        removed = (
-            Identifier(convert_name(item.name)) for item in stored_columns if item not in table.columns
+        stored, expected = (
+            [TableColumn(convert_name(item.name), item.type) for item in columns]
+            for columns in (stored_columns, table.columns)
         )
-        added = (_define_column(item) for item in table.columns if item not in stored_columns)
+        removed = (Identifier(item.name) for item in stored if item not in expected)
+        added = (_define_column(item) for item in expected if item not in stored)
         for action in *map(SQL("DROP COLUMN {}").format, removed), *map(SQL("ADD COLUMN {}").format, added):
             self._connection.execute(SQL("ALTER TABLE {} {}").format(self._identify(table), action))

@@ -1,0 +1,42 @@
+"""What a response has reported limits the later ones."""
+
+import asyncio
+
+from chainfill.api.context import Chain
+from chainfill.metastore.manifest import SetSuspectRanges, SuspectRange
+from tests.api.test_rpc import SWAP_FILTER, get_logs
+
+
+async def test_blocks_that_are_known_to_lack_logs_are_void_for_a_sink(server, leader):
+    cursor = (await server.get("changes"))["cursor"]
+    await leader.commit(SetSuspectRanges(frozenset([SuspectRange(40, 60, True)]), 40))
+    await server.wait_for_status(watermark=39)
+
+    update = await server.get("changes", cursor=cursor)
+
+    assert update["to_block"] == 39
+    assert [table["changed_blocks"] for table in update["tables"]] == [
+        [{"first_block": 40, "last_block": None}]
+    ] * 2
+
+
+async def test_latest_logs_never_end_below_the_block_number_of_another_process(
+    deployment, server, leader, monkeypatch
+):
+    chains, wait_for_reported_state = [], Chain.wait_for_reported_state
+
+    def record_chain(chain):
+        chains.append(chain)
+        return wait_for_reported_state(chain)
+
+    monkeypatch.setattr(Chain, "wait_for_reported_state", record_chain)
+    lagging_server = await deployment.start_server()
+    assert "result" in await get_logs(lagging_server, **SWAP_FILTER)
+    monkeypatch.setattr(chains[-1].reader.replica.log, "read", lambda _: asyncio.Event().wait())
+    await leader.mine_blocks(1)
+    body = {"jsonrpc": "2.0", "id": 1, "method": "eth_blockNumber"}
+    while (await server.get("rpc", method="POST", body=body)).get("result") != hex(111):
+        pass
+
+    assert (await get_logs(lagging_server, **SWAP_FILTER))["error"]["code"] == -32002
+    assert "result" in await get_logs(lagging_server, **SWAP_FILTER, toBlock="0x20")

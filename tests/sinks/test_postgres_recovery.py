@@ -1,0 +1,169 @@
+"""The sink when its database, its connections or its indexer are not what they were."""
+
+import os
+import random
+import shutil
+import time
+from contextlib import closing
+
+import psycopg
+import pytest
+
+from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
+from chainfill.sinks.feed_client import POLL_SECONDS, FeedClient
+from chainfill.sinks.postgres import follower
+from chainfill.table_feed import ChangedBlocks
+from chainfill.testbed.ports import PortRange
+from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
+from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_apply import apply_config
+from tests.harness.scripted_chain import build_log
+from tests.sinks.test_postgres_tables import CONTRACT, add_ping, build_config
+
+EVENTS = ["Ping(uint8 first)", "Named(string label)"]
+PGBOUNCER_PATH = shutil.which("pgbouncer", path=f"{os.environ['PATH']}{os.pathsep}/usr/sbin")
+
+
+@pytest.fixture
+def chain(testbed):
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    for block_number in (5, 50):
+        add_ping(chain, block_number)
+    return chain
+
+
+@pytest.fixture
+def indexer(testbed, chain):
+    return testbed.start_indexer(testbed.write_config(build_config(chain, EVENTS)))
+
+
+def wait_for_copy(copy, chain, indexer):
+    copy.wait_for_status(indexer.wait_for_watermark(chain.head_block))
+
+
+def list_pings(copy):
+    return [row["first"] for row in copy.run_query("SELECT first FROM main.token_ping ORDER BY 1")]
+
+
+def test_rows_that_the_database_has_lost_are_loaded_again(copy, chain, indexer):
+    copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+
+    # A promoted standby that lacks the last load has the same fencing token.
+    copy.run_query(
+        "DELETE FROM main.token_ping WHERE block_number > 20; UPDATE chainfill.tables SET watermark = 20"
+    )
+    chain.head_block += 5
+
+    wait_for_copy(copy, chain, indexer)
+    assert list_pings(copy) == [5, 50]
+
+
+def test_value_that_an_index_refuses_ends_the_sink(copy, chain, indexer):
+    sink = copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+    copy.run_query("CREATE INDEX ON main.token_named (label)")
+    label = random.Random(1).randbytes(4000).hex()
+    chain.add_log(101, build_log(CONTRACT, "Named(string)", types=["string"], values=[label]))
+    chain.head_block += 1
+
+    assert sink.wait(30) == 1
+    assert "index row" in sink.read_log()
+
+
+def test_revoked_right_to_connect_ends_the_sink(copy, chain, indexer, monkeypatch):
+    copy.run_query("CREATE ROLE writer LOGIN; GRANT CREATE ON DATABASE postgres TO writer")
+    with monkeypatch.context() as patch:
+        patch.setattr(copy.server, "url", copy.server.url.replace("postgres@", "writer@"))
+        sink = copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+
+    copy.run_query("REVOKE CONNECT ON DATABASE postgres FROM PUBLIC")
+    copy.run_query("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'writer'")
+
+    assert sink.wait(30) == 1
+    assert "permission denied" in sink.read_log()
+
+
+def test_updated_at_of_a_finalized_copy_stops_with_the_chain(copy, chain, indexer):
+    copy.start_sink(indexer.api.url, "--finalized")
+    copy.wait_for_status(indexer.wait_for_head() | {"watermark": 90})
+    chain.answer = lambda request: {"id": request["id"], "error": {"code": -32603, "message": "down"}}
+    expiry_time = time.time() + MAX_REPORT_AGE_SECONDS
+
+    time.sleep(MAX_REPORT_AGE_SECONDS + 3 * POLL_SECONDS)
+
+    assert copy.read_snapshot("main")[0]["updated_at"].timestamp() < expiry_time + POLL_SECONDS
+
+
+def test_index_survives_a_change_of_letter_case(testbed, copy, chain, indexer):
+    copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+    copy.run_query("CREATE INDEX by_first ON main.token_ping (first)")
+
+    apply_config(testbed, indexer, build_config(chain, ["Ping(uint8 First)"]), "--wait")
+
+    wait_for_copy(copy, chain, indexer)
+    assert copy.run_query("SELECT 1 FROM pg_indexes WHERE indexname = 'by_first'")
+    assert list_pings(copy) == [5, 50]
+
+
+@pytest.mark.skipif(not (PGBOUNCER_PATH or os.environ.get("CI")), reason="PgBouncer is not installed")
+def test_sink_follows_the_head_through_a_transaction_pooler(testbed, copy, chain, indexer):
+    copy.run_query("ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'")
+    ports = PortRange()
+    testbed.call_on_exit(ports.release)
+    (users_path := testbed.directory / "users.txt").write_text('"postgres" ""\n')
+    (config_path := testbed.directory / "pgbouncer.ini").write_text(f"""
+[databases]
+postgres = host=127.0.0.1 port={psycopg.conninfo.conninfo_to_dict(copy.server.url)["port"]}
+[pgbouncer]
+listen_addr = 127.0.0.1
+listen_port = {ports.first_port}
+unix_socket_dir =
+auth_type = trust
+auth_file = {users_path}
+pool_mode = transaction
+server_reset_query_always = 1
+""")
+    prefix = ["unshare", "--user", "--map-user=1000", "--map-group=1000"] if os.geteuid() == 0 else []
+    pooler = BackgroundProcess([*prefix, PGBOUNCER_PATH, config_path], testbed.directory / "pgbouncer.log")
+    testbed.call_on_exit(pooler.kill)
+    wait_until(lambda: "process up" in pooler.read_log(), "PgBouncer to start")
+    dsn = f"postgresql://postgres@127.0.0.1:{ports.first_port}/postgres"
+    command = [*CHAINFILL_COMMAND, "sink", "postgres", dsn, "--url", indexer.api.url]
+    copy.sinks.append(BackgroundProcess(command, testbed.directory / "sink.log"))
+
+    for _ in range(3):
+        wait_for_copy(copy, chain, indexer)
+        chain.head_block += 1
+
+    rows = copy.run_query("SELECT block_timestamp FROM main.token_ping ORDER BY 1")
+    assert [row["block_timestamp"].timestamp() for row in rows] == list(map(chain.get_timestamp, (5, 50)))
+
+
+def test_long_replacement_lowers_only_its_own_watermark(copy, chain, indexer, monkeypatch):
+    indexer.wait_for_head()
+    monkeypatch.setattr(follower, "HEAD_LOAD_SECONDS", 0)
+    snapshots = []
+
+    class ChangingClient(FeedClient):
+        def fetch_update(self, cursor, waits_for_change):
+            update = super().fetch_update(cursor, waits_for_change=False)
+            if waits_for_change and snapshots:
+                raise KeyboardInterrupt
+            if waits_for_change:
+                update.tables[0].changed_blocks.append(ChangedBlocks(0, 60))
+            return update
+
+        def stream_rows(self, update, tables, first_block, last_block):
+            if snapshots or tables[0].changed_blocks == [ChangedBlocks(0, 60)]:
+                snapshots.append({name: table[0] for name, table in copy.read_snapshot("main")[1].items()})
+            with closing(super().stream_rows(update, tables, first_block, last_block)) as batches:
+                yield from batches
+
+    with pytest.raises(KeyboardInterrupt):
+        follower.ChainFollower(copy.server.url, ChangingClient(indexer.api.url, None, "main", False), 4).run()
+
+    assert {"token_ping": 49, "token_named": 100} in snapshots
+    assert list_pings(copy) == [5, 50]
