@@ -101,6 +101,7 @@ def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate_expre
         "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3) FROM r ORDER BY ALL",
         "SELECT i % 2, i % 3, count(*) FILTER (i > 1) FROM range(9) t(i) GROUP BY CUBE (1, 2) ORDER BY ALL",
         "SELECT sum(i) OVER w FROM range(5) t(i) WINDOW w AS (ORDER BY i ROWS 1 PRECEDING) ORDER BY 1",
+        "SELECT sum(i) OVER (ORDER BY i RANGE BETWEEN 2 PRECEDING AND 1::INT FOLLOWING) FROM range(5) t(i)",
         "FROM range(3) t(i) ASOF LEFT JOIN (VALUES (1, 'x')) u(i, name) USING (i) ORDER BY i DESC OFFSET 1",
         "FROM (PIVOT (VALUES ('a', 1), ('b', 2)) t(k, v) ON k IN ('a', 'b') USING sum(v))",
         'SELECT * EXCLUDE (i) REPLACE (1 + "from" AS "from"), [x FOR x IN [1, 2] IF x > i] '

@@ -60,7 +60,12 @@ class Parser:
         return self.format_query({"error": False, "statements": [{"node": node}]})
 
     def bind_query(self, query: str) -> Node:
-        return self._serialize("json_serialize_plan", query)
+        """The unbound copies of expressions that a plan keeps, such as a window's offsets, are emptied."""
+        plan = self._serialize("json_serialize_plan", query)
+        for node in walk_nodes(plan):
+            if "class" in node:
+                node.clear()
+        return plan
 
     def format_query(self, tree: Node) -> str:
         return str(self.evaluate_expression("json_deserialize_sql($1)", msgspec.json.encode(tree).decode()))
