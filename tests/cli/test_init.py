@@ -64,6 +64,17 @@ def test_child_abi_adds_the_child_source(run_init, tmp_path, options, expected_p
     assert (child.name, child.factories[0].path) == ("Pool", expected_path)
 
 
+def test_contract_joins_the_source_that_has_its_abi_file_under_another_name(run_init, tmp_path):
+    run_init("--name", "Exchange", "--child-abi", "Pool.json")
+    run_init("--address", OTHER_ADDRESS)
+    factory, _ = load_config(tmp_path / "chainfill.toml").chains["base"].definition.sources
+    assert (factory.name, len(factory.addresses)) == ("Exchange", 2)
+
+    run_init("--name", "Other")
+    with pytest.raises(ChainfillError, match=r"Exchange, Other.*--name"):
+        run_init("--address", "0x" + "cd" * 20)
+
+
 OTHER_ADDRESS = "0x" + "ab" * 20
 EXISTING_CONFIG = """# Our chains
 [chains.mainnet]

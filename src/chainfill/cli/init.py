@@ -39,7 +39,7 @@ def write_config(
 
     from chainfill.model.abi import load_abi
     from chainfill.model.config import load_config, parse_config
-    from chainfill.model.config.editing import add_contract
+    from chainfill.model.config.editing import add_contract, find_source_name
     from chainfill.model.config.endpoints import build_endpoints
     from chainfill.model.config.loader import check_name
     from chainfill.model.config.sources import parse_address
@@ -59,6 +59,8 @@ def write_config(
     abi = _parse_path(str(abi))
     address_bytes = parse_address(address, "--address")
     source = name or _derive_name(abi)
+    if is_extension and name is None:
+        source = find_source_name(output.read_text("utf-8-sig"), abi, output.parent, source)
     check_name(source, "--name")
     check_name(chain or "default", "--chain")
     events = load_abi(abi)

@@ -10,6 +10,20 @@ from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.template import ConfigTemplate
 
 
+def find_source_name(text: str, abi_path: Path, base_directory: Path, default_name: str) -> str:
+    """Return the source of the valid config `text` that has the ABI file, or else `default_name`."""
+    names = [
+        name
+        for name, source in tomllib.loads(text)["sources"].items()
+        if (base_directory / source.get("abi", "")).resolve() == abi_path.resolve()
+    ]
+    if not names or default_name in names:
+        return default_name
+    if len(names) > 1:
+        raise ConfigError(f"the sources {', '.join(names)} have this ABI file; pass --name to choose one")
+    return str(names[0])
+
+
 def add_contract(text: str, template: ConfigTemplate, base_directory: Path) -> str:
     """`text` is a valid config. The contract joins the source of its name if that has the same ABI file."""
     document: Any = tomlkit.parse(text)
