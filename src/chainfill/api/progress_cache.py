@@ -1,4 +1,4 @@
-"""The leader's published progress, read at most twice a second and only on demand."""
+"""The leader's published progress, read at most twice a second."""
 
 import asyncio
 import contextlib
@@ -8,8 +8,9 @@ from chainfill.metastore.progress import Progress, get_progress
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 
 REFRESH_INTERVAL_SECONDS = 0.5
+POLL_INTERVAL_SECONDS = 2.0
 MAX_AGE_SECONDS = 10.0
-"""Ten times the leader's publishing interval, because the age is measured across two machines' clocks."""
+"""Since this process saw the value change, so that the leader's clock does not matter."""
 
 
 class ProgressCache:
@@ -17,7 +18,14 @@ class ProgressCache:
         self._store = store
         self._progress: Progress | None = None
         self._refresh_time = float("-inf")
+        self._change_time = float("-inf")
         self._lock = asyncio.Lock()
+
+    async def run(self) -> None:
+        """Observe the changes until cancelled."""
+        while True:
+            await self.get_progress()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def get_progress(self) -> Progress | None:
         """Return None if no leader has published recently."""
@@ -25,7 +33,13 @@ class ProgressCache:
             if time.monotonic() - self._refresh_time > REFRESH_INTERVAL_SECONDS:
                 with contextlib.suppress(MetadataUnavailableError, TimeoutError):
                     async with asyncio.timeout(REFRESH_INTERVAL_SECONDS):
-                        self._progress = await get_progress(self._store)
+                        self._record_progress(await get_progress(self._store))
                 self._refresh_time = time.monotonic()
-        progress = self._progress
-        return progress if progress and time.time() - progress.unix_time < MAX_AGE_SECONDS else None
+        return self._progress if time.monotonic() - self._change_time < MAX_AGE_SECONDS else None
+
+    def _record_progress(self, progress: Progress | None) -> None:
+        if progress is not None and progress != self._progress:
+            # Only the clocks can tell the age of the first value.
+            age = abs(time.time() - progress.unix_time) if self._progress is None else 0
+            self._change_time = time.monotonic() - age
+        self._progress = progress

@@ -150,6 +150,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                     FaultBoundary("The merged index").run_with_restarts(context.scanner.follow_indexes)
                 )
                 tasks.create_task(_publish_metrics(context))
+                tasks.create_task(context.progress.run())
                 ledger = context.admission.ledger
                 tasks.create_task(run_usage_saver(store, ledger, context.access, context.shared_directory))
                 await is_loaded.wait()
