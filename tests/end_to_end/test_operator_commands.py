@@ -5,6 +5,8 @@ import subprocess
 import threading
 import time
 
+import pytest
+
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
@@ -80,9 +82,14 @@ def test_apply_waits_for_the_present_head_of_a_chain_that_returns(testbed):
     wait_until(lambda: indexer.api.get_status() is None, "the removal of the chain")
     time.sleep(2)
     chain.head_block += 20_000
-    intercept_log_requests(chain, 15_000, lambda: time.sleep(3))
+    indexer.signal_processes("coordinator", signal_number=signal.SIGSTOP)
 
-    apply_config(testbed, indexer, config, "--wait")
+    command = start_command(testbed, indexer, "apply", testbed.write_config(config), "--wait")
+    assert "chain added" in command.stdout.readline()
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.wait(4)
+    indexer.signal_processes("coordinator", signal_number=signal.SIGCONT)
+    assert command.wait(120) == 0
 
     status = indexer.wait_for_status(lambda status: status["watermark"], "a status")
     assert status["watermark"] >= chain.head_block - 1_000

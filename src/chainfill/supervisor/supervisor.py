@@ -303,6 +303,9 @@ def _create_indexer_spec(
     )
 
     async def start_process() -> Process:
+        from chainfill.supervisor.certificates import write_certificates
+
+        write_certificates(plan)  # The data directory may have been emptied since the node's start.
         return await forks.start_process(role, settings)
 
     directories: dict[ProcessRole, Path] = {
