@@ -1,12 +1,17 @@
 """A command exits with 0 only when its work is done, and ends when it cannot be done."""
 
+import asyncio
 import signal
 import subprocess
 import threading
 import time
 
+import msgspec
 import pytest
 
+from chainfill.coordinator.maintenance.scrubbing import ScrubPosition
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
@@ -144,3 +149,39 @@ def test_complete_chain_reports_a_deep_reorg_but_no_provider_outage(testbed):
     )
     assert command.wait(60) == 0, command.stdout.read()
     assert indexer.api.get_status()["branch_epoch"] > status["branch_epoch"]
+
+
+def test_repair_command_of_a_stall_works_above_a_lowered_end_block(testbed):
+    chain = start_chain(testbed, TOKEN)
+    config = chain.format_config("main") + "{}" + format_source("Token", TOKEN, "main")
+    indexer = testbed.start_indexer(testbed.write_config(config.replace("{}", "")))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    apply_config(testbed, indexer, config.replace("{}", "end_block = 2005\n"), "--wait")
+    chain.remove_logs(2_000)
+    for path in (indexer.data_directory / "objects").rglob("*.parquet"):
+        path.unlink()
+
+    def get_repair_command(status):
+        indexer.api.get_if_available("events", from_block=2_000, to_block=2_000, timeout=0)
+        return (status["stall_reason"] or "").partition("`chainfill ")[2].rstrip("`").split()
+
+    arguments = get_repair_command(indexer.wait_for_status(get_repair_command, "a stall with a command"))
+    assert int(arguments[-1]) > 2_005
+    command = start_command(testbed, indexer, *arguments)
+    assert command.wait(60) == 0, command.stdout.read()
+    assert indexer.api.list_events(from_block=2_000, to_block=2_000, timeout=10) == []
+
+
+def test_removed_chain_is_scrubbed(testbed):
+    async def schedule_scrub():
+        async with await open_metadata_store(read_store_locations(indexer.data_directory).metadata) as store:
+            await store.transact({}, {"scrub/main-424242": msgspec.msgpack.encode(ScrubPosition(0))})
+
+    indexer, _, short_config = start_two_chains(testbed, start_chain(testbed, TOKEN))
+    apply_config(testbed, indexer, short_config)
+    indexer.stop()
+    for path in (indexer.data_directory / "objects").rglob("*.parquet"):
+        path.write_bytes(b"damaged")
+    asyncio.run(schedule_scrub())
+    indexer.start(wait=False)
+    wait_for_log(indexer, "Scrubbing found damage on chain main-424242")

@@ -17,9 +17,10 @@ from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.preconditions.placement import check_majority
 from chainfill.metastore.storage_nodes import set_draining
 from chainfill.runtime.errors import ChainfillError
-from chainfill.storage import ObjectStore, ObjectStoreError
+from chainfill.storage import MissingObjectError, ObjectStore, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store.replicated import reader
+from tests.harness.waiting import wait_until_async
 from tests.storage.storage_nodes import StorageCluster
 from tests.storage.test_direct_replication import flip_bit
 
@@ -150,3 +151,22 @@ async def run_until_idle(cluster):
     for _ in range(30):
         await cluster.driver.run_round()
     return await cluster.run_until_stable()
+
+
+async def test_node_that_fails_during_its_drain_is_awaited_until_the_drain_is_repeated(cluster):
+    async def has_acknowledged():
+        return (await cluster.get_node("a")).has_acknowledged_drain
+
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    await set_draining(cluster.store, await cluster.get_node("a"), True)
+    await wait_until_async(has_acknowledged, "the acknowledgment of the drain")
+    await cluster.stop_node("a")
+    for name in "bc":
+        (cluster.directory / name / blob.key).unlink()
+    with pytest.raises(ObjectStoreError, match="cannot reach a"):
+        await cluster.objects.read_whole_blob(blob)
+
+    assert await set_draining(cluster.store, await cluster.get_node("a"), True)
+    with pytest.raises(MissingObjectError):
+        await cluster.objects.read_whole_blob(blob)

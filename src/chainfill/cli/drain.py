@@ -105,6 +105,7 @@ async def _wait_until_empty(store: "MetadataStore", node: "StorageNode") -> None
         elif time.monotonic() - progress_time > PROGRESS_TIMEOUT_SECONDS:
             raise ChainfillError(
                 f"{node.name} has had {copy_count:,} segments left for {PROGRESS_TIMEOUT_SECONDS:g} seconds. "
-                "The drain goes on when a leader runs and enough other storage nodes are up and have space."
+                "The drain goes on when a leader runs and enough other storage nodes are up and have space. "
+                f"If {node.name} has died since, repeat the command to give up its disk."
             )
         await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -34,8 +34,15 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
     replica = await open_replica(store, chain_name)
     definition = replica.state.definition
     watermark = None if definition is None else replica.state.get_watermark(definition)
-    if definition is None or watermark is None or last_block > watermark:
+    # A stall reason names whole records, which may lie above a lowered watermark.
+    end_block = last_block if definition is None or definition.end_block is None else definition.end_block
+    ends_record = any(
+        record.last_block == last_block and max(record.first_block, first_block) <= end_block
+        for record in replica.state.records.values()
+    )
+    if definition is None or not (ends_record or (watermark is not None and last_block <= watermark)):
         raise ChainfillError(f"--to-block {last_block} is above the watermark {watermark} of {chain_name}")
+    required_block = watermark or 0
     request = RepairRequest(definition.key, None, first_block, last_block, command_id=secrets.token_hex(8))
     await submit_repair_request(store, request)
 
@@ -44,10 +51,14 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
         if (active := state.definition) is None or state.tip is None:
             return False
         return (state.get_watermark(active) or 0) >= min(
-            watermark, state.tip.number, active.end_block or watermark
+            required_block, state.tip.number, active.end_block or required_block
         )
 
     def list_record_ids(state: "ChainState") -> set[str]:
-        return {record.id for record in state.records.values() if record.first_block <= watermark}
+        return {
+            record.id
+            for record in state.records.values()
+            if record.first_block <= max(required_block, last_block)
+        }
 
     await wait_for_state(store, replica, is_complete, request.key, list_record_ids, requires_config=True)

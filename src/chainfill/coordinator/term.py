@@ -14,6 +14,7 @@ from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.pruning import Pruner
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
+from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import raise_format_version
@@ -158,6 +159,9 @@ class Term:
                     maintain_copies(chain_key, state.objects, committer, self._objects, lambda: False)
                 )
                 group.create_task(collector.pin_removed_chain())
+                group.create_task(
+                    Scrubber(chain_key, state.objects, self._store, self._cache.blobs.verify).run()
+                )
                 await pruner.run()
 
     async def _publish_progress(self) -> None:

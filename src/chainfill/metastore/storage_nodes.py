@@ -32,6 +32,8 @@ class StorageNode(Struct, frozen=True):
     task_port: int = 0
     """Of the processes that scan its segments. 0 if there are none."""
     core_count: int = 0
+    has_acknowledged_drain: bool = False
+    """It has run since the last `drain` command, so that command did not declare its disk lost."""
 
     @property
     def failure_domain(self) -> str:
@@ -73,15 +75,22 @@ async def register_storage_node(store: MetadataStore, node: StorageNode) -> None
     if (stored := await store.get(key)) is not None:
         previous = msgspec.json.decode(stored, type=StorageNode)
         is_draining = previous.is_draining and previous.disk_id == node.disk_id
-        node = msgspec.structs.replace(node, is_draining=is_draining)
+        node = msgspec.structs.replace(node, is_draining=is_draining, has_acknowledged_drain=is_draining)
     if (value := msgspec.json.encode(node)) != stored:
         await store.transact({key: stored}, {key: value})
 
 
 async def set_draining(store: MetadataStore, node: StorageNode, is_draining: bool) -> bool:
-    """Return False if the registration of `node` has changed since it was read."""
-    key, updated = NODE_PREFIX + node.name, msgspec.structs.replace(node, is_draining=is_draining)
-    return await store.transact({key: msgspec.json.encode(node)}, {key: msgspec.json.encode(updated)})
+    """Return False if `node` has registered another disk since it was read."""
+    key = NODE_PREFIX + node.name
+    while (stored := await store.get(key)) is not None:
+        current = msgspec.json.decode(stored, type=StorageNode)
+        if current.disk_id != node.disk_id:
+            break
+        updated = msgspec.structs.replace(current, is_draining=is_draining, has_acknowledged_drain=False)
+        if await store.transact({key: stored}, {key: msgspec.json.encode(updated)}):
+            return True
+    return False
 
 
 async def read_replication_reports(store: MetadataStore) -> dict[str, ReplicationReport]:

@@ -7,7 +7,8 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.metastore.storage_nodes import StorageNode, read_replication_reports
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.replicated.client import StorageClient
 from chainfill.storage.object_store.replicated.fan_out import ask_nodes
@@ -102,12 +103,15 @@ class ReplicaReader:
 
     async def _find_holder(self, key: str) -> StorageNode:
         """Raise `MissingObjectError` only if every node that could have a copy says that it has none."""
+        draining_errors: dict[int, ObjectStoreError] = {}
 
         async def check_copy(node: StorageNode) -> None:
             try:
                 await self._client.get_status(node)
             except ObjectStoreError as error:
-                # An operator has given this disk up.
+                if node.has_acknowledged_drain:
+                    draining_errors[node.disk_id] = error
+                # Any other draining disk was dead when an operator gave it up.
                 raise MissingObjectError(key) if node.is_draining else error from None
             await self._client.read_copy(node, key, 0, 0)
 
@@ -120,9 +124,19 @@ class ReplicaReader:
         self._relocations.pop(key, None)
         if names := self._membership.list_unregistered_nodes():
             raise ObjectStoreError(key, f"storage nodes {', '.join(sorted(names))} have not started yet")
+        if draining_errors:
+            occupied_ids = await self._read_occupied_disk_ids(key)
+            errors += (error for disk_id, error in draining_errors.items() if disk_id in occupied_ids)
         raise next(
             (error for error in errors if not isinstance(error, MissingObjectError)), MissingObjectError(key)
         )
+
+    async def _read_occupied_disk_ids(self, key: str) -> set[int]:
+        try:
+            reports = await read_replication_reports(self._membership.store)
+        except MetadataUnavailableError as error:
+            raise ObjectStoreError(key, f"cannot tell which disks are drained: {error}") from None
+        return {disk_id for report in reports.values() for disk_id in report.occupied_disk_ids}
 
     def _rank_nodes(self, nodes: Sequence[StorageNode]) -> list[StorageNode]:
         now = time.monotonic()
