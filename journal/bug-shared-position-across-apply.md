@@ -9,6 +9,7 @@
 **Fix.** The merge keeps both if they are of one transaction and of different contracts or events. They keep the provider's
 `log_index`, so that it does not depend on the filter, and no page ends between them. Any other conflict is a 503 that names the position.
 
-**Cost.** Such a page can exceed its `limit` by those logs.
+**Cost.** Such a page can exceed its `limit` by those logs. SQL over several partitions always decodes the address and the first topic: without
+them, the first version of the fix took the two logs for copies of one.
 
 **Test.** `tests/end_to_end/test_shared_position.py`

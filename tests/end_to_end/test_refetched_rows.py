@@ -227,3 +227,13 @@ def test_rows_that_are_fetched_again_without_their_timestamps(chain, apply_sourc
     copy.assert_exact()
     assert copy.rows[0]["block_timestamp"] == chain.get_timestamp(50)
     assert copy.rollbacks == [49] * error_seconds
+
+
+def test_added_address_voids_a_table_only_from_its_first_event(chain, apply_sources):
+    chain.add_log(250, build_ping(CHILD))
+    copy = TableCopy(apply_sources(format_source("Token", TOKENS)).api)
+
+    apply_sources(format_source("Token", [*TOKENS, CHILD]))
+
+    copy.assert_exact()
+    assert copy.changed_blocks["Ping"] == [(250, None)]

@@ -31,7 +31,7 @@ from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import get_block_end
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import Anchor, ChainReader, RangeRequest
-from chainfill.query.table_changes import FeedCursor, list_table_updates
+from chainfill.query.table_changes import FeedCursor, list_table_updates, narrow_table_changes
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_content import read_record_rows
 from tests.model.config.test_parts import (
@@ -167,7 +167,10 @@ class TableReader:
 
     async def check_and_update(self, chain):
         tables = {}
-        for update in list_table_updates(chain.state, chain.definition, self.cursor):
+        narrowed = self.cursor and await narrow_table_changes(
+            chain.scanner, chain.state, chain.definition, self.cursor
+        )
+        for update in list_table_updates(chain.state, chain.definition, self.cursor, narrowed):
             filters = {"sources": [update.source], "events": [update.event]}
             rows = tables[update.name] = await chain.read_rows(create_selection(RecordKind.EVENTS, filters))
             ranges = [(item.first_block, item.last_block) for item in update.changed_blocks]

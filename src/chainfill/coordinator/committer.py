@@ -138,6 +138,7 @@ class Committer:
             size += count_inline_bytes(record) + 32 * (
                 16 + len(record.sources) + len(record.row_counts) + len(request.replaces)
             )
+            size += 32 * len(request.context.input_fingerprints)
             if count and size > MAX_PAYLOAD_BYTES:
                 break
             count += 1

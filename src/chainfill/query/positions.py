@@ -112,7 +112,8 @@ def _merge_separate_logs(logs: LogBatch) -> LogBatch | None:
         first, second = get_content(row), get_content(row + 1)
         is_same_block = np.array_equal(merged.block_hash[row], merged.block_hash[row + 1])
         # A source that did see both has the later one under the next `log_index`.
-        is_renumbered = row + 2 < len(merged) and get_content(row + 2) in (first, second)
+        has_successor = row + 2 < len(merged) and (positions[row + 2] == positions[row] + (0, 0, 1)).all()
+        is_renumbered = has_successor and get_content(row + 2) in (first, second)
         if first[0] != second[0] or not is_same_block or is_renumbered:
             return None
     return merged

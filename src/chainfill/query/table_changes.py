@@ -1,6 +1,8 @@
-"""Reads the change feed by table, for a consumer that keeps a copy of the tables. No I/O."""
+"""Reads the change feed by table, for a consumer that keeps a copy of the tables."""
 
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Mapping
+from functools import partial
 
 from msgspec import Struct
 
@@ -10,10 +12,17 @@ from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import Change
 from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.query.changed_rows import narrow_change
 from chainfill.query.cursor_checks import list_data_changes
 from chainfill.query.export.copy_encoder import list_copy_columns
+from chainfill.query.filters import build_event_filter
+from chainfill.query.scan.scanner import Scanner
+from chainfill.query.selection import Selection
 from chainfill.query.sql.tables import EventTable, list_tables
 from chainfill.table_feed import ChangedBlocks, TableUpdate
+
+MAX_TABLE_COMPARISON_SECONDS = 2.0
+"""For all tables together. The others are loaded again as their definitions alone require."""
 
 
 class FeedCursor(Struct, frozen=True, array_like=True):
@@ -24,20 +33,51 @@ class FeedCursor(Struct, frozen=True, array_like=True):
     to_block: int | None
 
 
+async def narrow_table_changes(
+    scanner: Scanner, state: ChainState, definition: ChainDefinition, cursor: FeedCursor
+) -> dict[str, list[Change]]:
+    """Return by table name the config changes since `cursor`, each from the first row that differs."""
+    previous = state.find_definition(cursor.config_version)
+    if previous is None or not (changes := find_row_changes(state, previous, definition)):
+        return {}
+    snapshots = [state.get_snapshot(previous), state.get_snapshot(definition)]
+    previous_tables = {(table.name, table.source, table.event) for table in list_tables(previous)}
+    narrowed: dict[str, list[Change]] = {}
+    deadline = time.monotonic() + MAX_TABLE_COMPARISON_SECONDS
+    for table in list_tables(definition):
+        if (table.name, table.source, table.event) in previous_tables:
+            scope = _build_scope(table, (previous, definition))
+            selection = Selection(
+                partial(build_event_filter, sources=[table.source], events=[table.event.name])
+            )
+            narrowed[table.name] = [
+                await narrow_change(scanner, snapshots, selection, scope, change)
+                if time.monotonic() < deadline
+                else change
+                for change in filter(scope.is_affected_by, changes)
+            ]
+    return narrowed
+
+
 def list_table_updates(
-    state: ChainState, definition: ChainDefinition, cursor: FeedCursor | None
+    state: ChainState,
+    definition: ChainDefinition,
+    cursor: FeedCursor | None,
+    narrowed: Mapping[str, list[Change]] | None = None,
 ) -> list[TableUpdate]:
     """Return each table of `definition`, with its changes since `cursor`."""
-    changes: list[Change] = []
+    data_changes: list[Change] = []
+    config_changes: list[Change] = []
     previous, previous_tables = None, set()
     if cursor is not None and (previous := state.find_definition(cursor.config_version)):
-        changes += list_data_changes(state, cursor.position, cursor.config_version)
-        changes += find_row_changes(state, previous, definition)
+        data_changes = list_data_changes(state, cursor.position, cursor.config_version)
+        config_changes = find_row_changes(state, previous, definition)
         previous_tables = {(table.name, table.source, table.event) for table in list_tables(previous)}
     updates = []
     for table in list_tables(definition):
         ranges = [(0, MAX_BLOCK)]
         if previous and (table.name, table.source, table.event) in previous_tables:
+            changes = data_changes + (narrowed or {}).get(table.name, config_changes)
             relevant = filter(_build_scope(table, (previous, definition)).is_affected_by, changes)
             ranges = [(change.ancestor_block + 1, change.last_block) for change in relevant]
         # The watermark has fallen below these blocks, which are known to lack logs.

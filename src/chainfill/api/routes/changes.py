@@ -1,5 +1,6 @@
 """The change feed by table."""
 
+import contextlib
 import time
 
 from aiohttp import web
@@ -11,9 +12,9 @@ from chainfill.api.status import report_current_state
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.cursors import decode_token, encode_cursor
-from chainfill.query.errors import IncompleteRangeError, InvalidRequestError
+from chainfill.query.errors import IncompleteRangeError, InvalidRequestError, QueryError
 from chainfill.query.snapshots import ChainReader
-from chainfill.query.table_changes import FeedCursor, list_table_updates
+from chainfill.query.table_changes import FeedCursor, list_table_updates, narrow_table_changes
 from chainfill.table_feed import ChainUpdate
 
 routes = web.RouteTableDef()
@@ -54,11 +55,16 @@ async def get_changes(request: web.Request) -> web.Response:
             if cursor != previous or time.monotonic() >= deadline:
                 break
             await reader.replica.wait_for_change(deadline - time.monotonic())
-        is_related = previous is not None and previous.namespace == cursor.namespace
+        related = previous if previous is not None and previous.namespace == cursor.namespace else None
+        narrowed = None
+        if related is not None:
+            # Without the comparison, tables are only loaded again from an earlier block.
+            with contextlib.suppress(QueryError):
+                async with reader.guard_reads():
+                    scanner, state = request.app[CONTEXT].scanner, reader.replica.state
+                    narrowed = await narrow_table_changes(scanner, state, snapshot.definition, related)
         update = ChainUpdate(
-            tables=list_table_updates(
-                reader.replica.state, snapshot.definition, previous if is_related else None
-            ),
+            tables=list_table_updates(reader.replica.state, snapshot.definition, related, narrowed),
             cursor=encode_cursor(cursor),
             to_block=cursor.to_block,
             finalized_block=snapshot.finalized_block,

@@ -6,6 +6,7 @@ that all of them have passed, which joins the copies of a log that several parti
 
 import asyncio
 from collections.abc import AsyncGenerator, Sequence
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -42,6 +43,7 @@ from chainfill.query.scan.timestamps import (
     narrow_by_time,
 )
 from chainfill.storage import BlobStore
+from chainfill.storage.format import layout
 from chainfill.storage.reader import SegmentReader
 from chainfill.storage.timestamp_reader import TimestampReader
 
@@ -235,6 +237,10 @@ class Scanner:
         scan_range = scan_range.narrow_blocks()
         partitions = self._get_partitions(snapshot, kind, scan_range.first_block, scan_range.last_block)
         partitions = [item for item in partitions if item.sources.source_mask & event_filter.source_mask]
+        if len(partitions) > 1 and event_filter.skipped_columns:
+            # They tell two logs with one position from two copies of one log.
+            skipped_columns = event_filter.skipped_columns & ~(1 << layout.ADDRESS | 1 << layout.TOPIC0)
+            event_filter = replace(event_filter, skipped_columns=skipped_columns)
         ranges = [scan_range] * len(partitions)
         if event_filter.has_time_bounds:
             ranges = [
