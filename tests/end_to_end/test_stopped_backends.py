@@ -3,6 +3,8 @@
 import itertools
 import re
 
+import pytest
+
 from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import (
     LoadBalancer,
@@ -33,10 +35,21 @@ def wait_for_stall_or_block(indexer, name, block_number):
     )
 
 
-def test_abandoned_tip_is_not_finalized_after_a_downtime(testbed):
+@pytest.mark.parametrize(
+    "backends",
+    [
+        [(3_000, False), (3_000, True), (3_010, True), (3_100, False)],
+        pytest.param(
+            [(3_100, True)],
+            marks=pytest.mark.xfail(strict=True, reason="batches are split, and only 64 headers must link"),
+        ),
+    ],
+    ids=["linked_or_anchored", "long_fork_and_split_batches"],
+)
+def test_abandoned_tip_is_not_finalized_after_a_downtime(testbed, backends):
     cases = {
         f"head_{head_block}_split_{splits_batches}".lower(): (head_block, splits_batches)
-        for head_block, splits_batches in [(3_000, False), (3_000, True), (3_010, True), (3_100, False)]
+        for head_block, splits_batches in backends
     }
     chains = {name: IrregularChain() for name in cases}
     indexer = start_irregular_indexer(testbed, chains)
