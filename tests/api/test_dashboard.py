@@ -1,5 +1,6 @@
 """The dashboard in a real browser."""
 
+import asyncio
 import os
 import re
 import shutil
@@ -127,6 +128,43 @@ async def test_query_box_keeps_drafts_and_shows_details_and_errors_readably(serv
     for kind, draft in {"events": "limit=20", "sql": "SELECT 1,\n  FROM FROM"}.items():
         await page.get_by_label("Query type").select_option(kind)
         await expect(page.get_by_label("Query", exact=True)).to_have_value(draft)
+
+
+async def test_query_box_shows_repeated_columns_and_explains_other_formats(server, page):
+    await page.goto(server.url)
+    await run_query(page, "sql", "SELECT 'first' AS address, 'second' AS address")
+    await page.locator("#query-result tbody tr").click()
+    await expect(page.locator("#query-detail")).to_contain_text(re.compile('"first".*"second"', re.DOTALL))
+    await page.keyboard.press("Escape")
+
+    await run_query(page, "events", "format=csv")
+    await expect(page.locator("#query-summary")).to_contain_text("only JSON")
+
+
+async def test_state_becomes_unknown_while_queries_are_retried(server, page):
+    await page.goto(server.url)
+    await expect(state := page.locator(".state")).to_have_text("live")
+    await page.route("**/v1/**", lambda _: None)  # No request gets an answer.
+    async with asyncio.timeout(30):
+        while await state.inner_text() != "unknown":
+            await run_query(page, "events", "limit=1")
+            await asyncio.sleep(0.5)
+
+
+async def test_lost_quorum_names_only_the_members_that_do_not_answer(testbed, page):
+    indexer = testbed.start_cluster(testbed.start_simulator("tiny").config_path, worker_count=1)
+    indexer.wait_for_head()
+    await page.goto(indexer.api_urls[0])
+    await expect(page.locator("#cluster")).to_contain_text("storage 3/3")
+    try:
+        for node in ("node1", "node2"):
+            indexer.signal_processes("metadata", node, signal.SIGSTOP)
+        await expect(page.locator("#cluster")).to_contain_text(
+            re.compile("no quorum, no answer from node1 .*node2")
+        )
+        await expect(page.locator("#cluster")).not_to_contain_text(re.compile("node0 [(]|under-replicated"))
+    finally:
+        indexer.signal_processes(signal_number=signal.SIGCONT)
 
 
 async def test_last_error_has_a_time_and_clears(server, leader, page):

@@ -1,3 +1,4 @@
+import asyncio
 import shutil
 
 from chainfill.metastore.commit_log import CommitLog
@@ -5,6 +6,7 @@ from chainfill.metastore.manifest import ActivateDefinition, SetStallReason
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.stored_config import apply_config
 from chainfill.model.config import parse_config
+from chainfill.query import snapshots
 from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import CONFIG_TEXT, TOKEN
 
@@ -64,3 +66,18 @@ async def test_saved_event_count_stays_until_the_leader_loads_a_new_config(deplo
 
     status = await server.wait_for_status(pending_config_version=config.chains["test"].definition.version)
     assert status["saved_event_count"] == previous["saved_event_count"] > 0
+
+
+async def test_backfill_near_the_head_is_not_stalled_between_its_rare_head_reports(
+    deployment, leader, monkeypatch
+):
+    await leader.save_blocks(0, 49)
+    server = await deployment.start_server()
+    await server.wait_for_status(head_block=100)
+    monkeypatch.setattr(snapshots, "LIVE_STALL_SECONDS", 0.5)
+    leader.is_reporting = False
+
+    await asyncio.sleep(1.5)
+    assert (await server.get(""))["state"] == "backfilling"
+    monkeypatch.setattr(snapshots, "BACKFILL_STALL_SECONDS", 0.5)
+    await server.wait_for_status(state="stalled")

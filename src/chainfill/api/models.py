@@ -100,6 +100,8 @@ class ReplicaHealth(Struct):
     address: str
     healthy: bool
     node: str | None
+    reachable: bool
+    """Its process answers. Without a quorum of etcd, no replica can be shown to be healthy."""
 
 
 class ClusterStatus(Struct):

@@ -51,21 +51,25 @@ class ReplicaProbe:
         return [*members, *replicas], under_replicated_count
 
     async def _probe_member(self, url: str) -> ReplicaHealth:
-        is_healthy = all(await asyncio.gather(self._is_voting(url), self._has_files(url)))
-        return ReplicaHealth("metadata", urlsplit(url).netloc, is_healthy, self._node_names.get(url))
+        (is_reachable, is_voting), has_files = await asyncio.gather(
+            self._probe_etcd(url), self._has_files(url)
+        )
+        address, node = urlsplit(url).netloc, self._node_names.get(url)
+        return ReplicaHealth("metadata", address, is_voting and has_files, node, is_reachable)
 
-    async def _is_voting(self, url: str) -> bool:
-        """A member with a hung disk still reports its leader, but applies no new Raft entry."""
+    async def _probe_etcd(self, url: str) -> tuple[bool, bool]:
+        """Return whether it answers and whether it votes. With a hung disk it still reports its leader."""
         assert self._etcd is not None and isinstance(self._metadata, EtcdLocation)
         key = (self._metadata.key_prefix + PROBE_KEY).encode()
+        status = None
         try:
             status = await self._etcd.call(url, StatusRequest(), PROBE_TIMEOUT_SECONDS)
             if status.leader_id == NO_MEMBER_ID or status.errors or status.is_learner:
-                return False
+                return True, False
             await self._etcd.call(url, build_logged_read(RangeRequest(key), key), PROBE_TIMEOUT_SECONDS)
         except EtcdCallError:
-            return False
-        return True
+            return status is not None, False
+        return True, True
 
     async def _has_files(self, url: str) -> bool:
         """etcd itself does not notice that it writes to unlinked files."""
@@ -94,7 +98,7 @@ class ReplicaProbe:
                 is_healthy = response.status < 500
         except (aiohttp.ClientError, TimeoutError):
             is_healthy = False
-        return ReplicaHealth("storage", urlsplit(url).netloc, is_healthy, None)
+        return ReplicaHealth("storage", urlsplit(url).netloc, is_healthy, None, is_healthy)
 
 
 async def _probe_storage_nodes(
@@ -120,13 +124,17 @@ async def _probe_storage_nodes(
     occupied_ids = {disk_id for report in reports.values() for disk_id in report.occupied_disk_ids}
     replicas = [
         ReplicaHealth(
-            "storage", node.address, node.disk_id in checked_ids and node.name not in lagging_nodes, node.name
+            "storage",
+            node.address,
+            node.disk_id in checked_ids and node.name not in lagging_nodes,
+            node.name,
+            node in statuses,
         )
         for node in nodes
         if not node.is_draining or node.disk_id in occupied_ids
     ]
     replicas += [
-        ReplicaHealth("storage", address, False, name)
+        ReplicaHealth("storage", address, False, name, False)
         for name, address in membership.list_unregistered_nodes().items()
     ]
     under_replicated_count = sum(report.under_replicated_count for report in reports.values())

@@ -189,7 +189,8 @@ class ChainReader:
         report = state.head_report
         is_near_head = report is not None and report.head_block - (watermark or 0) <= MAX_LIVE_LAG_BLOCKS
         silent_seconds = now - self._report_time
-        if silent_seconds > (LIVE_STALL_SECONDS if is_near_head else BACKFILL_STALL_SECONDS):
+        was_following = is_near_head and self._report_time - self._live_time <= LIVE_STALL_SECONDS
+        if silent_seconds > (LIVE_STALL_SECONDS if was_following else BACKFILL_STALL_SECONDS):
             is_cut_off = self.replica.get_read_age() > MAX_REPORT_AGE_SECONDS
             cause = "the metadata store is unreachable" if is_cut_off else "no leader or provider answers"
             return "stalled", f"No head was reported for {silent_seconds:.0f} seconds: {cause}."

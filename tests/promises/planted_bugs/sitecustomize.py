@@ -92,7 +92,9 @@ def report_empty_replicas_healthy():
     replace(f"{driver}._run_transfer", mock.AsyncMock(return_value=None))
     replace(
         "chainfill.api.replica_probe.ReplicaHealth",
-        lambda role, address, healthy, node: ReplicaHealth(role, address, healthy or role == "storage", node),
+        lambda role, address, healthy, *rest: ReplicaHealth(
+            role, address, healthy or role == "storage", *rest
+        ),
     )
 
 

@@ -3,6 +3,8 @@ import { ApiError, createElement, fetchJson, formatQuantity, formatTime, sleep, 
 import { isQueryStarting, showQueryBox } from "./query_box.js";
 
 const REFRESH_SECONDS = 1;
+// Queries take precedence over the refresh, but not for so long that an old state looks current.
+const MAX_PAUSE_SECONDS = 8;
 const MAX_LISTED_NODE_COUNT = 5;
 
 const connection = document.getElementById("connection");
@@ -11,6 +13,7 @@ const keyInput = document.getElementById("key");
 const changeKeyButton = document.getElementById("change-key");
 const cards = new Map();
 let refreshTime = null;
+let attemptTime = 0;
 
 function createWorkerItems(nodes) {
   const texts = nodes.map(([node, count]) => `${node}: ${formatQuantity(count, "worker")}`);
@@ -32,13 +35,18 @@ function showCluster(cluster) {
   if (leader) items.push(...createWorkerItems(Object.entries(cluster.worker_counts).sort()));
   const lostNodes = Object.entries(cluster.lost_worker_nodes).map(([node, time]) => `${node} since ${formatTime(time)}`);
   if (lostNodes.length) items.push(createElement("li", `no workers on ${formatNames(lostNodes.sort())}`, "failed"));
+  const etcdMembers = cluster.replicas.filter(({ role }) => role === "metadata");
+  const hasQuorum = !etcdMembers.length || etcdMembers.some(({ healthy }) => healthy);
+  const formatMembers = (members) => formatNames(members.map(({ node, address }) => (node ? `${node} (${address})` : address)));
   for (const [role, members] of Map.groupBy(cluster.replicas, (replica) => replica.role)) {
-    const failed = members.filter((member) => !member.healthy);
-    const names = formatNames(failed.map(({ node, address }) => (node ? `${node} (${address})` : address)));
-    const text = `${role} ${members.length - failed.length}/${members.length}`;
-    items.push(failed.length ? createElement("li", `${text}, unhealthy: ${names}`, "failed") : createElement("li", text));
+    const failed = members.filter((member) => !(hasQuorum ? member.healthy : member.reachable));
+    const summary = hasQuorum
+      ? `${role} ${members.length - failed.length}/${members.length}`
+      : `${role} ${role === "metadata" ? "has no quorum" : "is not checked"}`;
+    const names = failed.length ? `, ${hasQuorum ? "unhealthy:" : "no answer from"} ${formatMembers(failed)}` : "";
+    items.push(createElement("li", summary + names, names || !hasQuorum ? "failed" : ""));
   }
-  if (segmentCount) items.push(createElement("li", formatQuantity(segmentCount, "under-replicated segment"), "failed"));
+  if (segmentCount && hasQuorum) items.push(createElement("li", formatQuantity(segmentCount, "under-replicated segment"), "failed"));
   updateChildren(document.getElementById("cluster"), items);
 }
 
@@ -86,7 +94,8 @@ keyForm.addEventListener("submit", (event) => {
 for (;;) {
   const key = sessionStorage.getItem("apiKey");
   changeKeyButton.hidden = !key;
-  if (!document.hidden && !isQueryStarting()) {
+  if (!document.hidden && (!isQueryStarting() || performance.now() - attemptTime > 1000 * MAX_PAUSE_SECONDS)) {
+    attemptTime = performance.now();
     await refreshPage().catch((error) => key === sessionStorage.getItem("apiKey") && showFailure(error));
   }
   await sleep(REFRESH_SECONDS);

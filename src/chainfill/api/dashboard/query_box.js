@@ -31,7 +31,8 @@ async function fetchSqlRows(signal) {
   const body = { query: text.value, to_block: toBlock.value, chain: chain.value || undefined };
   const { columns, rows, to_block: lastBlocks } = await fetchJson("v1/sql", { body, signal, timeoutSeconds: TIMEOUT_SECONDS });
   const headings = columns.map((column) => column.name);
-  const getItem = (rowIndex) => Object.fromEntries(headings.map((name, index) => [name, rows[rowIndex][index]]));
+  const keys = headings.map((name, index) => (headings.indexOf(name) < index ? `${name} (column ${index + 1})` : name));
+  const getItem = (rowIndex) => Object.fromEntries(keys.map((name, index) => [name, rows[rowIndex][index]]));
   return { headings, rows, getItem, lastBlocks };
 }
 
@@ -69,9 +70,10 @@ function showRows({ headings, rows, getItem, lastBlocks, fetchNextRows }, millis
   Object.assign(nextButton, { hidden: !fetchNextRows, onclick: () => runQuery(fetchNextRows) });
 }
 
-function fetchFirstRows(signal) {
+async function fetchFirstRows(signal) {
   if (kind.value === "sql") return fetchSqlRows(signal);
   const parameters = new URLSearchParams(text.value.trim());
+  if ((parameters.get("format") ?? "json") !== "json") throw new Error("This box shows only JSON. Use chainfill export for other formats.");
   if (!parameters.has("to_block")) parameters.set("to_block", toBlock.value);
   return fetchPageRows(signal, chain.value, kind.value, parameters);
 }
