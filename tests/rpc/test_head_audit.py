@@ -46,7 +46,9 @@ async def test_cap_that_cuts_one_response_of_a_fast_and_dense_chain_makes_its_bl
 
 async def test_workaround_of_the_backfill_applies_to_the_head_and_to_its_earlier_blocks():
     node = FaultyNode(0.25, head_block=300)
-    node.omits = lambda log, query: get_index(log) % 2  # Whole receipts would complete the first blocks.
+    # Receipts or an unfiltered query would complete the first blocks.
+    node.omits = lambda log, query: get_index(log) % 2
+    node.receipts_refusal, node.has_transaction_receipts = "method not found", False
     async with open_nodes(node) as (client, permits):
         keys = [key for number in range(290, 294) for key in await fetch_keys(client, number, number)]
         assert keys != node.list_keys(290, 293)

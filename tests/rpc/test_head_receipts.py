@@ -82,6 +82,17 @@ async def test_block_is_refused_while_its_receipts_trail_the_head(has_served_rec
         assert await count_logs(client, 50, 50) == 3
 
 
+async def test_block_is_refused_while_its_receipts_lack_transactions_too():
+    node = LateLogNode("block")
+    async with open_nodes(node) as (client, _):
+        await count_logs(client, 49, 49)
+        node.omits = lambda log, _: get_block(log) == 50 and get_index(log) > 0
+        with pytest.raises(MissingLogsError, match="transactions have no receipt"):
+            await count_logs(client, 50, 50)
+        node.delay_logs(None)
+        assert await count_logs(client, 50, 50) == 3
+
+
 async def test_block_is_refused_while_its_bloom_shows_more_logs(monkeypatch):
     node = LateLogNode(None)
     node.other_blocks = [50]

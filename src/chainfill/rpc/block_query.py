@@ -6,6 +6,7 @@ answer needs the header's bloom, other logs with the block's hash, or the receip
 
 import contextlib
 from collections.abc import Sequence
+from dataclasses import replace
 
 import msgspec
 
@@ -128,10 +129,14 @@ def build_receipts_call(block_hash: bytes) -> Call:
 
 async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
     """Return the logs of a block's receipts, or None if the endpoint serves none. Raises `RpcError`."""
+    return (await fetch_block_receipts(client, header)).logs
+
+
+async def fetch_block_receipts(client: EndpointClient, header: BlockHeader) -> CallResult:
     if header.is_skipped:
-        return LogBatch.empty()
+        return CallResult(logs=LogBatch.empty())
     if not client.limits.supports_receipts:
-        return None
+        return CallResult()
     call = build_receipts_call(header.hash)
     # Asking again costs far less than a call for each transaction.
     for _ in range(ATTEMPTS_PER_ANSWER if client.has_served_receipts and header.has_transactions else 1):
@@ -146,12 +151,12 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
         client.report(lacks_receipts=True, error_signature=result.failure.signature)
     _check_endpoint_failure(client, result)
     if (logs := result.logs) is None:
-        return None
+        return CallResult()
     client.has_served_receipts |= bool(logs)
     is_doubtful = result.is_empty_array or header.logs_bloom or has_omitted_logs(client)
     if not logs and header.has_transactions and is_doubtful:
         logs = await fetch_transaction_logs(client, header) or logs
-    return validate_receipt_logs(client, logs, header)
+    return replace(result, logs=validate_receipt_logs(client, logs, header))
 
 
 def validate_receipt_logs(client: EndpointClient, logs: LogBatch, header: BlockHeader) -> LogBatch:

@@ -20,6 +20,7 @@ class CallResult:
     """Set instead of `value` when the result is an array of logs or of receipts."""
     failure: Failure | None = None
     is_empty_array: bool = False
+    receipt_count: int = 0
     invalid_log_count: int = 0
     """`logs` lacks malformed logs that no source needs, so they may not explain a block's bloom."""
 

@@ -10,7 +10,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -19,7 +19,7 @@ from chainfill.rpc.block_logs import is_filter_allowed, renumber_receipt_logs
 from chainfill.rpc.block_query import (
     MissingLogsError,
     build_receipts_call,
-    fetch_receipt_logs,
+    fetch_block_receipts,
     fetch_transaction_logs,
     has_omitted_logs,
     query_block,
@@ -43,12 +43,26 @@ FIRST_EVIDENCE_TIMEOUT = 5.0
 """The same, if the endpoint has never served a receipt: a gateway may fail every such call."""
 MIN_METHOD_BACKOFF = 2.0
 MAX_METHOD_BACKOFF = 600.0
+EXPIRY_MEMORY_SECONDS = 3_600.0
+"""A cause that has outlasted its timeout may be a trait of the chain, and delays no block for this long."""
+
+_NO_RECEIPTS = "its receipts are not available"
+
+Result = TypeVar("Result")
 
 
 class CheckedLogs(NamedTuple):
     logs: LogBatch
     unverified_blocks: set[int]
     """No receipts show that these are complete, so they need a recount."""
+
+
+class _BlockContent(NamedTuple):
+    """What one response has of a whole block."""
+
+    logs: LogBatch
+    receipt_count: int = 0
+    invalid_log_count: int = 0
 
 
 class _ReceiptMethod:
@@ -61,16 +75,16 @@ class _ReceiptMethod:
         self._retry_time = -math.inf
         self._backoff = MIN_METHOD_BACKOFF
 
-    async def fetch_logs(self, fetch: Callable[[], Awaitable[LogBatch | None]]) -> LogBatch | None:
+    async def fetch_result(self, fetch: Callable[[], Awaitable[Result | None]]) -> Result | None:
         if not self.has_answered and time.monotonic() < self._retry_time:
             return None
         try:
-            logs, self.has_failed = await fetch(), False
+            result, self.has_failed = await fetch(), False
         except RpcError as error:
-            logs, self.has_failed = None, not isinstance(error, MissingLogsError)
-        if logs is not None:
+            result, self.has_failed = None, not isinstance(error, MissingLogsError)
+        if result is not None:
             self.has_answered = True
-            return logs
+            return result
         if time.monotonic() >= self._retry_time:
             self._retry_time = time.monotonic() + self._backoff
             self._backoff = min(2 * self._backoff, MAX_METHOD_BACKOFF)
@@ -87,8 +101,8 @@ class ReceiptChecker:
         self._has_exact_blooms = False
         self._refusal_times: dict[bytes, float] = {}
         """By block hash, the first refusal."""
-        self._expired_causes: set[str] = set()
-        """Those that have outlasted their timeout. They delay no block until receipts have verified one."""
+        self._expiry_times: dict[str, float] = {}
+        """By cause of a refusal, when it last outlasted its timeout."""
 
     async def fetch_checked_logs(
         self,
@@ -155,7 +169,8 @@ class ReceiptChecker:
                 if result.logs is not None and (result.logs or not is_doubtful):
                     with contextlib.suppress(RpcError):
                         logs = validate_receipt_logs(client, result.logs, header)
-                        if result.invalid_log_count or not self._has_unexplained_bloom(header, logs):
+                        content = _BlockContent(logs, result.receipt_count, result.invalid_log_count)
+                        if not self._find_defect(header, content):
                             evidence[header.number] = self._accept_block(header, logs, log_filter).logs
 
         if self._block_method.has_answered and client.limits.supports_receipts:
@@ -168,61 +183,79 @@ class ReceiptChecker:
     async def _check_block(self, header: BlockHeader, log_filter: LogFilter) -> CheckedLogs:
         client = self._client
         async with self._slots:
-            logs = await self._block_method.fetch_logs(partial(self._fetch_block_receipts, header))
-            if logs is not None and not self._has_unexplained_bloom(header, logs):
-                return self._accept_block(header, logs, log_filter)
-            has_block_receipts = logs is not None
-            logs = await self._fetch_unfiltered_logs(header) if logs is None else logs
-            complete = await self._transaction_method.fetch_logs(
-                partial(self._fetch_transaction_logs, header, logs)
+            receipts = await self._block_method.fetch_result(partial(self._fetch_block_receipts, header))
+            known = receipts or await self._fetch_unfiltered_logs(header)
+            defect = known and self._find_defect(header, known)
+            if receipts and not defect:
+                return self._accept_block(header, receipts.logs, log_filter)
+            if receipts and (logs := await self._add_system_logs(header, receipts)):
+                return CheckedLogs(logs.take(log_filter.match(logs)), {header.number})
+            logs = known.logs if known else None
+            complete = await self._transaction_method.fetch_result(
+                partial(self._fetch_transaction_logs, header, None if defect else logs)
             )
         if complete is not None:
             return self._accept_block(header, complete, log_filter)
-        if logs is not None and self._has_unexplained_bloom(header, logs):
-            self._refuse_block(header, "its bloom shows logs that are not served", EVIDENCE_TIMEOUT)
-        elif has_block_receipts or not header.has_transactions:
+        if defect:
+            self._refuse_block(header, defect, EVIDENCE_TIMEOUT)
+        elif not header.has_transactions:
             pass
         elif self._transaction_method.has_answered or (
             self._block_method.has_answered and client.limits.supports_receipts
         ):
-            self._refuse_block(header, "its receipts are not available", EVIDENCE_TIMEOUT)
+            self._refuse_block(header, _NO_RECEIPTS, EVIDENCE_TIMEOUT)
         elif self._block_method.has_failed or self._transaction_method.has_failed:
-            self._refuse_block(header, "its receipts are not available", FIRST_EVIDENCE_TIMEOUT)
+            self._refuse_block(header, _NO_RECEIPTS, FIRST_EVIDENCE_TIMEOUT)
         logs = logs or LogBatch.empty()
         return CheckedLogs(logs.take(log_filter.match(logs)), {header.number})
 
-    async def _fetch_block_receipts(self, header: BlockHeader) -> LogBatch | None:
+    async def _fetch_block_receipts(self, header: BlockHeader) -> _BlockContent | None:
         client = self._client
-        logs = await fetch_receipt_logs(client, header)
+        if (result := await fetch_block_receipts(client, header)).logs is not None:
+            return _BlockContent(result.logs, result.receipt_count, result.invalid_log_count)
         known_log = client.limits.highest_reference_log
-        if (
-            logs is None
-            and known_log
-            and client.limits.supports_receipts
-            and not self._block_method.has_answered
-        ):
+        if known_log and client.limits.supports_receipts and not self._block_method.has_answered:
             # An older block tells receipts that trail the head from a method that always answers `null`.
             [result] = await client.call([build_receipts_call(known_log.block_hash)], is_conclusive)
             self._block_method.has_answered |= bool(result.logs)
-        return logs
+        return None
 
-    async def _fetch_unfiltered_logs(self, header: BlockHeader) -> LogBatch | None:
+    async def _add_system_logs(self, header: BlockHeader, receipts: _BlockContent) -> LogBatch | None:
+        """Return all logs if `eth_getLogs` has those that `receipts` lack, as with system transactions."""
+        if (unfiltered := await self._fetch_unfiltered_logs(header)) is None:
+            return None
+        added = subtract_logs(unfiltered.logs, receipts.logs)
+        receipt_count = receipts.receipt_count + len(set(map(bytes, added.transaction_hash)))
+        logs = merge_responses(unfiltered.logs, receipts.logs)
+        return None if self._find_defect(header, _BlockContent(logs, receipt_count)) else logs
+
+    async def _fetch_unfiltered_logs(self, header: BlockHeader) -> _BlockContent | None:
         """Return None unless the response may have all logs of the block."""
         if is_filter_allowed(self._client, UNFILTERED):
             with contextlib.suppress(RpcError):
                 result = await query_block(self._client, header, UNFILTERED)
                 if result.logs is not None and not result.invalid_log_count:
-                    return validate_block_logs(self._client, result.logs, header, UNFILTERED)
+                    return _BlockContent(validate_block_logs(self._client, result.logs, header, UNFILTERED))
         return None
 
     async def _fetch_transaction_logs(self, header: BlockHeader, known: LogBatch | None) -> LogBatch | None:
         """If the `known` logs skip no index, only the transactions from their last one on can have more."""
-        is_gapless = known is not None and np.array_equal(known.log_index, np.arange(len(known)))
-        if known and is_gapless and not self._has_unexplained_bloom(header, known):
+        if known and np.array_equal(known.log_index, np.arange(len(known))):
             tail = await fetch_transaction_logs(self._client, header, int(known.transaction_index[-1]))
             if tail is None or not subtract_logs(tail, known):
                 return None if tail is None else known
         return await fetch_transaction_logs(self._client, header)
+
+    def _find_defect(self, header: BlockHeader, content: _BlockContent) -> str | None:
+        """Return how `header` shows that `content` is incomplete."""
+        transaction_count = header.transaction_count or 0
+        if 0 < content.receipt_count < transaction_count and (
+            len(set(map(bytes, content.logs.transaction_hash))) < transaction_count
+        ):
+            return "some of its transactions have no receipt"
+        if not content.invalid_log_count and self._has_unexplained_bloom(header, content.logs):
+            return "its bloom shows logs that are not served"
+        return None
 
     def _has_unexplained_bloom(self, header: BlockHeader, logs: LogBatch) -> bool:
         """Tell whether the bloom shows more than the unfiltered `logs`, on a chain with exact blooms."""
@@ -234,18 +267,18 @@ class ReceiptChecker:
 
     def _accept_block(self, header: BlockHeader, logs: LogBatch, log_filter: LogFilter) -> CheckedLogs:
         self._refusal_times.pop(header.hash, None)
-        self._expired_causes.clear()
+        self._expiry_times.pop(_NO_RECEIPTS, None)
         return CheckedLogs(logs.take(log_filter.match(logs)), set())
 
     def _refuse_block(self, header: BlockHeader, cause: str, timeout: float) -> None:
         """Raise `MissingLogsError`, until the block has been refused for `timeout` seconds."""
-        if cause in self._expired_causes:
-            return
         now = time.monotonic()
+        if now - self._expiry_times.get(cause, -math.inf) < EXPIRY_MEMORY_SECONDS:
+            return
         self._refusal_times = {
             key: start for key, start in self._refusal_times.items() if now - start < 10 * EVIDENCE_TIMEOUT
         }
         if now - self._refusal_times.setdefault(header.hash, now) < timeout:
             label = self._client.endpoint.label
             raise MissingLogsError(f"{label}: block {header.number} may lack logs, since {cause}")
-        self._expired_causes.add(cause)
+        self._expiry_times[cause] = now

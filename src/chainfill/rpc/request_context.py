@@ -276,5 +276,6 @@ def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequ
         envelope["result"],
         reply.logs,
         is_empty_array=reply.is_empty_array,
+        receipt_count=reply.receipt_count,
         invalid_log_count=len(reply.invalid_logs),
     )

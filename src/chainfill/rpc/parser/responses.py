@@ -59,6 +59,7 @@ class Reply:
     """Left out of `logs`. Pass them to `check_invalid_logs` before relying on those."""
     is_empty_array: bool = field(default=False, compare=False)
     """Unlike an array of receipts without logs."""
+    receipt_count: int = field(default=0, compare=False)
 
 
 class ReceiveBuffer:
@@ -156,10 +157,14 @@ class ResponseParser:
         ):
             elements = self._irregular[first_element : cut_count + irregular_count]
             logs = all_logs.slice(first_row, end_row) if end else None
+            # Each receipt has this key, and no receipt is cut out of the text.
+            receipt_count = text.count(b'"logs"', start, end)
             replies.append(
                 Reply(envelope, logs, is_empty_array=True)
                 if 0 < end - start <= len("[ ]") and not (logs or elements)
-                else _build_reply(envelope, logs, [(row - first_row, element) for row, element in elements])
+                else _build_reply(
+                    envelope, logs, [(row - first_row, element) for row, element in elements], receipt_count
+                )
             )
             first_row, first_element = end_row, cut_count + irregular_count
         return replies
@@ -235,14 +240,16 @@ def parse_response(body: bytes | bytearray | memoryview) -> list[Reply]:
     return parser.finish()
 
 
-def _build_reply(envelope: dict[str, Any], logs: LogBatch | None, elements: list[tuple[int, bytes]]) -> Reply:
+def _build_reply(
+    envelope: dict[str, Any], logs: LogBatch | None, elements: list[tuple[int, bytes]], receipt_count: int
+) -> Reply:
     if logs is None or not elements:
-        return Reply(envelope, logs)
+        return Reply(envelope, logs, receipt_count=receipt_count)
     try:
         logs, invalid_logs = insert_irregular_logs(logs, elements)
     except ValueError as error:  # A number has more digits than Python converts.
         raise MalformedResponseError(f"response is not valid JSON: {error}") from None
-    return Reply(envelope, logs, tuple(invalid_logs))
+    return Reply(envelope, logs, tuple(invalid_logs), receipt_count=receipt_count)
 
 
 def _decode_envelopes(body: bytes, results: list[list[int]]) -> list[dict[str, Any]]:
