@@ -7,7 +7,8 @@
 **Cause.** Its logs and its block receipts exceed the response limit, so it is read from the receipts of its transactions. Those were one batch,
 whose response exceeded the limit too, and the batch was repeated unchanged.
 
-**Fix.** `EndpointClient.call` halves a batch whose response is too large.
+**Fix.** `EndpointClient.call` halves a batch whose response is too large. The head still stalled for 40 s after that, because the search for a limit on
+the batch size repeated those large requests. It no longer runs for receipts that are too large.
 
 **Cost.** The refused responses are downloaded up to the limit.
 

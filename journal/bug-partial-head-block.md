@@ -8,8 +8,8 @@
 
 **Fix.** `ReceiptChecker` compares each head block whose bloom may match with its receipts before the commit, and adds the logs that only they have.
 The receipts are requested together with the logs. Without `eth_getBlockReceipts` it reads the block's unfiltered logs, and the receipts of the
-transactions from the last log's on, or of all if a log index is skipped. Without any receipts, a block is refused while its bloom shows more logs
-than are served, and then stays pending until its [recount](bug-skipped-head-recount.md).
+transactions from the last log's on, or of all if a log index is skipped. A block is refused while its receipts lack transactions, or its bloom shows more logs
+than are served. One that no receipts verify stays pending until its [recount](bug-skipped-head-recount.md).
 
 **Rejected.** Delaying each block until a second query agrees: no delay is known to suffice, and every block would be late. Refusing a block
 without a time limit: some chains have bloom bits of reverted transactions, and a receipt may be unavailable for good, so a refusal ends after 60 s.
