@@ -9,7 +9,7 @@ from pathlib import Path
 from aiohttp import web
 
 from chainfill.api.admission.control import AdmissionControl
-from chainfill.api.auth.access import AccessControl, Client
+from chainfill.api.auth.access import AccessControl, Client, OpenRequest
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
@@ -182,3 +182,4 @@ class Context:
 
 CONTEXT = web.AppKey("context", Context)
 CLIENT = web.RequestKey("client", Client)
+OPEN_REQUEST = web.RequestKey("open_request", OpenRequest)

@@ -60,7 +60,7 @@ async def _read_partitions(
     if not needs_readers:
         is_large = is_large_chain(task.snapshot)
         deadline = asyncio.get_running_loop().time() + MAX_LOCAL_SECONDS if is_large else None
-        scan = context.scanner.scan(task.snapshot, task.event_filter, task.scan_range)
+        scan = task.read_batches(context.scanner)
         async with contextlib.aclosing(scan):
             while True:
                 try:

@@ -5,6 +5,7 @@ import math
 import time
 from collections import OrderedDict, deque
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.metastore.snapshot import Snapshot
@@ -21,8 +22,18 @@ STALE_GRACE_SECONDS = 0.4
 MAX_SHARED_BLOCKS = 128
 MAX_SHARED_ROWS = 10_000
 RETAINED_READS = 8
+MAX_RENDERED_BYTES = 8 << 20
+"""Of one read. Further filters are rendered for each subscriber."""
+RENDERED_ENTRY_BYTES = 256
 WAKES_PER_ITERATION = 16
 """Waking all subscribers at once would hold up the lookups for as long as the whole fan-out takes."""
+
+
+class RenderedEvents(NamedTuple):
+    content: bytes
+    resume: Position | None
+    is_truncated: bool
+    """`content` has fewer logs than were read."""
 
 
 @dataclass
@@ -31,8 +42,14 @@ class SharedRead:
 
     logs: LogBatch
     resume: Position | None
-    rendered: dict[tuple[str, int], bytes] = field(default_factory=dict)
+    rendered: dict[tuple[str, int], RenderedEvents] = field(default_factory=dict)
     """JSON by filter and finalized block, so subscribers with equal filters share the work."""
+    rendered_byte_count: int = 0
+
+    def cache_events(self, key: tuple[str, int], events: RenderedEvents) -> None:
+        if self.rendered_byte_count < MAX_RENDERED_BYTES:
+            self.rendered[key] = events
+            self.rendered_byte_count += len(events.content) + len(key[0]) + RENDERED_ENTRY_BYTES
 
 
 class LiveFeed:

@@ -1,5 +1,6 @@
 """What every request passes through: keys and quotas, error bodies, CORS and metrics."""
 
+import asyncio
 import logging
 import time
 
@@ -9,14 +10,15 @@ from aiohttp.typedefs import Handler
 
 from chainfill.api.admission.early_rejection import RejectingProtocol
 from chainfill.api.admission.ledger import LedgerAccount
-from chainfill.api.context import CLIENT, CONTEXT
+from chainfill.api.context import CLIENT, CONTEXT, OPEN_REQUEST
 from chainfill.api.responses import (
     COMMON_HEADERS,
+    IDLE_TIMEOUT_SECONDS,
+    LARGE_RESPONSE_BYTES,
     RateLimitedError,
     create_error_response,
     create_query_error_response,
     reset_connection,
-    time_out_if_stalled,
 )
 from chainfill.model.abi import ArgumentError
 from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
@@ -34,10 +36,10 @@ QUERY_ROUTES = frozenset(
 )
 """The others wait under overload: monitoring is needed most then, and `EventSource` gives up at a 503."""
 REJECTION_CODES = (RateLimitedError.code, UnavailableError.code)
-LARGE_RESPONSE_BYTES = 128 << 10
-"""The kernel may not take more at once, and the rest stays in this process until the client reads."""
 STREAM_ROUTE = "/v1/chains/{chain}/stream"
-EXPOSED_HEADERS = "Retry-After, Chainfill-To-Block, Chainfill-Watermark, Chainfill-Config-Version"
+EXPOSED_HEADERS = (
+    "Retry-After, Chainfill-To-Block, Chainfill-To-Blocks, Chainfill-Watermark, Chainfill-Config-Version"
+)
 PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST",
     "Access-Control-Allow-Headers": "Authorization, Content-Type, Last-Event-ID, Cache-Control",
@@ -52,31 +54,41 @@ def is_server_error(record: logging.LogRecord) -> bool:
     )
 
 
+async def _read_body(request: web.Request) -> None:
+    try:
+        async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
+            await request.read()
+    except TimeoutError:
+        raise web.HTTPRequestTimeout(text=f"The body took over {IDLE_TIMEOUT_SECONDS:g} seconds.") from None
+
+
 async def _call_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.method == hdrs.METH_POST:
+        await _read_body(request)
     response = await handler(request)
     byte_count = response.content_length or 0
+    request[OPEN_REQUEST].hold_response(byte_count)
     charge_bytes(byte_count)
     if byte_count > LARGE_RESPONSE_BYTES:
         try:
-            with request.app[CONTEXT].access.hold_response(request[CLIENT], byte_count):
-                async with time_out_if_stalled(request):
-                    await response.prepare(request)
-                    await response.write_eof()
-        except TimeoutError:
+            await response.prepare(request)
+            await response.write_eof()
+        except BaseException:
             reset_connection(request)
+            raise
     return response
 
 
 async def _admit_request(request: web.Request, handler: Handler, route: str) -> web.StreamResponse:
     access, admission = request.app[CONTEXT].access, request.app[CONTEXT].admission
     query_token = request.query.get("access_token", "") if route == STREAM_ROUTE else ""
-    request[CLIENT] = client = access.authenticate(request, query_token)
+    request[CLIENT] = client = await access.authenticate_with_lease(request, query_token)
     admission.ledger.count_request(client.slot)
     try:
         access.charge(client)
         if route in QUERY_ROUTES and admission.is_overloaded(client):
             raise OverloadedError
-        with access.open_request(client):
+        async with access.open_request(client, route == STREAM_ROUTE) as request[OPEN_REQUEST]:
             current_pacer.set(admission.transfer_pacer)
             account = LedgerAccount(admission.ledger, client)
             return await admission.scheduler.run(
@@ -127,9 +139,13 @@ async def handle_request(request: web.Request, handler: Handler) -> web.StreamRe
     start_time = time.monotonic()
     resource = request.match_info.route.resource
     route = "unknown" if resource is None else resource.canonical
-    response, outcome = await _run_handler(request, handler, route)
-    seconds = time.monotonic() - start_time if isinstance(response, web.Response) else None
     context = request.app[CONTEXT]
+    try:
+        response, outcome = await _run_handler(request, handler, route)
+    except asyncio.CancelledError:
+        context.metrics.record_response(route, "disconnected", None)
+        raise
+    seconds = time.monotonic() - start_time if isinstance(response, web.Response) else None
     context.metrics.record_response(route, outcome, seconds)
     if context.admission.should_close_connection() and not response.prepared:
         response.force_close()

@@ -2,13 +2,10 @@
 
 import asyncio
 import contextlib
-import fcntl
 import math
 import socket
 import struct
-import sys
-import termios
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 from aiohttp import HttpVersion11, web
@@ -19,6 +16,10 @@ from chainfill.runtime.fairness.accounts import charge_bytes
 ROWS_PER_SLICE = 256
 WRITE_TIMEOUT_SECONDS = 30.0
 """A client that accepts no data for this long is disconnected."""
+IDLE_TIMEOUT_SECONDS = 50.0
+"""For the head of a connection's next request, and then for its body."""
+LARGE_RESPONSE_BYTES = 128 << 10
+"""The kernel may not take more at once, and the rest stays in this process until the client reads."""
 COMMON_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 """A cached answer could outlive its branch."""
 
@@ -100,39 +101,9 @@ def write_chunk(request: web.Request, data: bytes | memoryview) -> None:
     charge_bytes(len(data))
 
 
-def _count_unsent_bytes(request: web.Request) -> int:
-    """Include the kernel's buffer, which takes more only after the client has read a large part of it."""
-    if (transport := request.transport) is None or transport.is_closing():
-        return 0
-    reply = fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
-    return transport.get_write_buffer_size() + int.from_bytes(reply, sys.byteorder)
-
-
-@contextlib.asynccontextmanager
-async def time_out_if_stalled(request: web.Request) -> AsyncIterator[None]:
-    """Raise `TimeoutError` once the client has taken nothing for `WRITE_TIMEOUT_SECONDS`."""
-    timer: asyncio.TimerHandle
-
-    def check_progress(previous_count: int) -> None:
-        nonlocal timer
-        if (byte_count := _count_unsent_bytes(request)) == previous_count != 0:
-            timeout.reschedule(loop.time())
-        else:
-            timer = loop.call_later(WRITE_TIMEOUT_SECONDS, check_progress, byte_count)
-
-    loop = asyncio.get_running_loop()
-    async with asyncio.timeout(None) as timeout:
-        timer = loop.call_later(WRITE_TIMEOUT_SECONDS, check_progress, _count_unsent_bytes(request))
-        try:
-            yield
-        finally:
-            timer.cancel()
-
-
 async def drain_connection(request: web.Request) -> None:
     if request.transport is not None and request.transport.get_write_buffer_size():
-        async with time_out_if_stalled(request):
-            await request.writer.drain()
+        await request.writer.drain()
 
 
 def _set_reset_on_close(request: web.Request, is_enabled: bool) -> None:

@@ -11,11 +11,13 @@ from aiohttp.log import server_logger
 from chainfill.api import openapi
 from chainfill.api.admission.early_rejection import EarlyRejecter, RejectingProtocol
 from chainfill.api.admission.usage_saver import run_usage_saver
+from chainfill.api.auth.lease_holder import LeaseHolder
 from chainfill.api.bulk_service import run_bulk_service
 from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.jsonrpc import routes as rpc_routes
 from chainfill.api.middleware import add_common_headers, handle_request, is_server_error
 from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
+from chainfill.api.responses import IDLE_TIMEOUT_SECONDS
 from chainfill.api.routes import changes as change_routes
 from chainfill.api.routes import dashboard as dashboard_routes
 from chainfill.api.routes import events as event_routes
@@ -30,7 +32,7 @@ from chainfill.model.config.model import Config
 from chainfill.query.warm_up import warm_up as warm_up_scans
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fault_isolation import FaultBoundary
-from chainfill.settings import ProcessSettings
+from chainfill.settings import ProcessSettings, SqliteLocation
 from chainfill.storage import BlobStore, ObjectStore
 
 MAX_REQUEST_LINE_BYTES = 64 << 10
@@ -129,11 +131,18 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
         stack.callback(context.scanner.close)
         active = await ActiveConfig.open(store, settings, config)
         await context.access.refresh_keys(store)
+        lease_holder = None
+        # No partition separates a process from a local file, so the lease of each read is enough for SQLite.
+        if not isinstance(settings.metadata, SqliteLocation):
+            lease_holder = LeaseHolder(store, context.access, settings.name)
+            stack.push_async_callback(lease_holder.release_lease)
+            await lease_holder.renew_lease()
         server_logger.addFilter(is_server_error)
         runner = web.AppRunner(
             create_application(context),
             access_log=None,
             handler_cancellation=True,
+            keepalive_timeout=IDLE_TIMEOUT_SECONDS,
             shutdown_timeout=0.2,
             max_line_size=MAX_REQUEST_LINE_BYTES,
         )
@@ -145,6 +154,8 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                 tasks.create_task(_follow_config(context, active, is_loaded))
                 tasks.create_task(store.monitor_store_id())
                 tasks.create_task(context.access.run(store))
+                if lease_holder is not None:
+                    tasks.create_task(lease_holder.run())
                 tasks.create_task(context.holders.follow_nodes(store))
                 tasks.create_task(
                     FaultBoundary("The merged index").run_with_restarts(context.scanner.follow_indexes)

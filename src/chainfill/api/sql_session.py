@@ -63,7 +63,12 @@ class SqlSession:
         """Cancelling this ends the query's processes. An export needs `send_output`."""
         connect = partial(self._context.bulk_launcher.connect, Role.EXPORT if send_output else Role.ENGINE)
         try:
-            async with connect_sandbox(connect, self._limits, PRIORITY_CPU_SECONDS) as connection:
+            async with connect_sandbox(
+                connect,
+                self._limits,
+                PRIORITY_CPU_SECONDS,
+                requires_confinement=not self._context.access.is_local_only,
+            ) as connection:
                 await connection.send_frame(msgspec.msgpack.encode(request))
                 return await self._answer_calls(connection, send_output)
         finally:

@@ -1,5 +1,6 @@
 """`chainfill keys`."""
 
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import Annotated
 
@@ -7,17 +8,17 @@ import typer
 
 from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from chainfill.cli.store_access import run_on_store
+from chainfill.runtime.errors import ChainfillError
 
 app = typer.Typer(help="Create, list and revoke API keys.", no_args_is_help=True)
 
 
-def _wait_for_servers() -> None:
-    """Let the servers read the change, so that it applies when the command returns."""
-    import time
-
-    from chainfill.api.auth.keys import REFRESH_INTERVAL_SECONDS
-
-    time.sleep(3 * REFRESH_INTERVAL_SECONDS)
+def _describe_unconfirmed_change(process_names: Iterable[str], effect: str) -> str:
+    return (
+        f"The change is saved, but these API processes have not confirmed it: {', '.join(process_names)}. "
+        f"If they are running without access to the metadata store, they {effect} for up to an hour. "
+        "Stop or reconnect them."
+    )
 
 
 @app.command("create")
@@ -31,8 +32,14 @@ def create_key(
     from chainfill.api.auth import keys
 
     token = run_on_store(data_directory, lambda store: keys.create_key(store, name, rate, streams))
-    _wait_for_servers()
-    print(token)
+    try:
+        leases = run_on_store(data_directory, keys.wait_for_servers)
+    finally:
+        print(token)
+    if keyless_names := [process_name for process_name, lease in leases.items() if lease.is_keyless]:
+        raise ChainfillError(_describe_unconfirmed_change(keyless_names, "serve local clients without a key"))
+    if leases:
+        typer.echo(_describe_unconfirmed_change(leases, "refuse this key"), err=True)
 
 
 @app.command("list")
@@ -68,9 +75,10 @@ def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> N
 
 @app.command("revoke")
 def revoke_key(name: str, data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> None:
-    """Revoke a key and close its streams."""
+    """Revoke a key and end its requests, exports and streams."""
     from chainfill.api.auth import keys
 
     run_on_store(data_directory, lambda store: keys.revoke_key(store, name))
-    _wait_for_servers()
+    if leases := run_on_store(data_directory, keys.wait_for_servers):
+        raise ChainfillError(_describe_unconfirmed_change(leases, "accept this key"))
     print(f"Revoked the key {name!r}.")

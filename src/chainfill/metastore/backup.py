@@ -13,6 +13,7 @@ from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, add_log_checks
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORED_KEY, RESTORING
 from chainfill.metastore.coordinators import COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
+from chainfill.metastore.key_leases import KEY_LEASE_PREFIX
 from chainfill.metastore.log_identity import draw_epoch_gap
 from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored, Mutation, SetObjectNamespace
 from chainfill.metastore.object_keys import create_deployment_id
@@ -67,7 +68,9 @@ async def create_backup(store: MetadataStore) -> Backup:
     items = {
         key: value
         for key, value in others
-        if not key.startswith((ELECTION_PREFIX, COORDINATOR_PREFIX, STORAGE_PREFIX, FORMAT_VERSION_KEY))
+        if not key.startswith(
+            (ELECTION_PREFIX, COORDINATOR_PREFIX, KEY_LEASE_PREFIX, STORAGE_PREFIX, FORMAT_VERSION_KEY)
+        )
     }
     for key, value in items.items():
         if is_damaged(key, value):

@@ -8,7 +8,6 @@ missed that entry bounds the report's age, with no clock but the reader's own, w
 import asyncio
 import contextlib
 import logging
-import time
 from collections import deque
 
 import msgspec
@@ -20,6 +19,7 @@ from chainfill.metastore.manifest import Mutation, ReportHead
 from chainfill.metastore.repair_requests import report_corrupt_object
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, StoreReplacedError
 from chainfill.model.config.model import ChainDefinition
+from chainfill.runtime.boot_clock import read_boot_clock
 
 logger = logging.getLogger(__name__)
 
@@ -29,11 +29,6 @@ READ_INTERVAL_SECONDS = 0.5
 RETRY_SECONDS = 0.2
 
 _entry_decoder = msgspec.msgpack.Decoder(list[Mutation])
-
-
-def _read_clock() -> float:
-    """Unlike `time.monotonic`, this also counts the time for which the machine was suspended."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 class ChainReplica:
@@ -64,7 +59,7 @@ class ChainReplica:
 
     async def synchronize(self) -> None:
         """Apply every entry that was committed before this call. Concurrent calls are safe."""
-        start_time = _read_clock()
+        start_time = read_boot_clock()
         start_sequence = self.state.sequence
         tail = await self.log.read(start_sequence)
         try:
@@ -114,14 +109,14 @@ class ChainReplica:
 
     def get_read_age(self) -> float:
         """Return the seconds since the start of the last successful read of the log."""
-        return _read_clock() - self._reads[-1][0] if self._reads else float("inf")
+        return read_boot_clock() - self._reads[-1][0] if self._reads else float("inf")
 
     def get_report_age(self, report: ReportHead | None) -> float:
         """Return an upper bound on the seconds since the poll behind `report` started."""
         if report is not None:
             for start_time, sequence in reversed(self._reads):
                 if sequence < report.after_sequence:
-                    return _read_clock() - start_time
+                    return read_boot_clock() - start_time
         return float("inf")
 
     def is_confirmed(self, block_number: int) -> bool:

@@ -30,6 +30,7 @@ def _start_fragment_processes(settings: ProcessSettings, config: ApiConfig) -> N
         partial(open_connection, settings, Role.HOLDER_FRAGMENT),
         limits,
         ResultStore(settings.node, settings.scratch_directory),
+        requires_confinement=True,
     )
 
 

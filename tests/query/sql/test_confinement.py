@@ -47,7 +47,7 @@ def list_allowed_operations():
 
 is_confined = threading.Event()
 if sys.argv[3] == "directory":
-    assert confine_to_directory("spill")
+    assert confine_to_directory("spill") == (True, "spill")
 threading.Thread(target=list_allowed_operations).start()
 if sys.argv[3] == "confined":
     confine_process()

@@ -25,6 +25,7 @@ MAX_LOOKUP_DELAY_SECONDS = 2.0
 HOLDER_REJECTION_SECONDS = 0.02
 """After a storage node has rejected a client, those with as high a load are rejected here for this long."""
 EXPORT_READ_SLOTS = 16
+RENDER_SLOTS = 4
 MAX_OPEN_EXPORTS = 128
 MAX_EXPORT_DELAY_SECONDS = 30.0
 MIN_REBALANCED_QUEUE_LENGTH = 6
@@ -41,6 +42,8 @@ class AdmissionControl:
         """Each may have one partition in a temporary file."""
         self.export_reads = FairQueue(EXPORT_READ_SLOTS, max_delay=None)
         """Exports that hold partitions in memory."""
+        self.large_renders = FairQueue(RENDER_SLOTS, max_delay=None)
+        """A large page counts toward its client's unread bytes only once it is rendered."""
         self._lookups = FairQueue(MIN_LOOKUP_SLOTS, MAX_LOOKUP_DELAY_SECONDS)
         self._recent_lookup_count = self._lookup_end_time = 0.0
         self._rejection_end_times = [0.0] * LEVEL_COUNT

@@ -13,6 +13,7 @@ from typing import cast
 
 from aiohttp import web
 
+from chainfill.api.admission.connection_monitor import ConnectionMonitor
 from chainfill.api.auth.access import Client
 from chainfill.api.context import Context
 from chainfill.api.responses import COMMON_HEADERS, RateLimitedError, create_query_error_response
@@ -78,6 +79,7 @@ class RejectingProtocol(asyncio.Protocol):
     """
 
     _transport: asyncio.Transport
+    _monitor: ConnectionMonitor
 
     def __init__(self, handler: asyncio.Protocol, rejecter: EarlyRejecter) -> None:
         self._handler = handler
@@ -111,9 +113,11 @@ class RejectingProtocol(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast("asyncio.Transport", transport)
+        self._monitor = ConnectionMonitor(self._transport)
         self._handler.connection_made(transport)
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._monitor.stop_checks()
         self._handler.connection_lost(error)
 
     def eof_received(self) -> bool | None:

@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import functools
 import ipaddress
+import math
 import time
 import zlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -15,11 +16,13 @@ from urllib.parse import urlsplit
 from aiohttp import web
 
 from chainfill.api.auth.keys import REFRESH_INTERVAL_SECONDS, REVISION_KEY, ApiKey, hash_token, list_keys
-from chainfill.api.responses import RateLimitedError, UnauthorizedError
+from chainfill.api.responses import LARGE_RESPONSE_BYTES, RateLimitedError, UnauthorizedError
 from chainfill.api.shared_memory import map_shared_file
+from chainfill.metastore.key_leases import READ_LEASE_SECONDS
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import ApiConfig
-from chainfill.query.errors import UnavailableError
+from chainfill.query.errors import QueryError, UnavailableError
+from chainfill.runtime.boot_clock import read_boot_clock
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import decrement_count
 from chainfill.settings import ProcessSettings
@@ -34,6 +37,9 @@ MAX_OPEN_REQUESTS_PER_CLIENT = 1024
 """On one process, without streams. A request that waits for its range takes CPU time at every commit."""
 MAX_UNSENT_BYTES_PER_CLIENT = 64 << 20
 """On one process, of large responses that the client has not read yet."""
+REFRESH_TIMEOUT_SECONDS = 5.0
+"""A request waits this long for the keys, if their lease has expired."""
+EXPIRED_LEASE_MESSAGE = "The server cannot read the API keys from the metadata store."
 
 
 @dataclass(frozen=True)
@@ -48,6 +54,9 @@ class Client:
         if self.key is None:
             return KEY_SLOT_COUNT + zlib.crc32(self.name.encode()) % ADDRESS_SLOT_COUNT
         return self.key.id % KEY_SLOT_COUNT
+
+
+LOCAL_CLIENT = Client("local")
 
 
 def is_loopback(host: str | None) -> bool:
@@ -96,6 +105,42 @@ class QuotaTable:
         self._arrival_times[key.id % KEY_SLOT_COUNT] = now + self._get_delay(key, now)
 
 
+class OpenRequest:
+    """A request from its admission until its last byte is written."""
+
+    def __init__(self, client: Client, unsent_byte_counts: Counter[str], timeout: asyncio.Timeout) -> None:
+        self.client = client
+        self.error: QueryError | None = None
+        """The argument of `interrupt`."""
+        self._unsent_byte_counts = unsent_byte_counts
+        self._timeout = timeout
+        self._held_byte_count = 0
+
+    def hold_response(self, byte_count: int) -> None:
+        """Set the size of what the request has rendered and not sent. One response may exceed the limit."""
+        name = self.client.name
+        decrement_count(self._unsent_byte_counts, name, self._held_byte_count)
+        self._held_byte_count = 0
+        if byte_count > LARGE_RESPONSE_BYTES:
+            other_count = self._unsent_byte_counts[name]
+            if other_count and other_count + byte_count > MAX_UNSENT_BYTES_PER_CLIENT:
+                raise _create_unread_error() from OverloadedError()
+            self._held_byte_count = byte_count
+            self._unsent_byte_counts[name] += byte_count
+
+    def interrupt(self, error: QueryError) -> None:
+        """Cancel the request's handler, and raise `error` in its place."""
+        if self.error is None:
+            self.error = error
+            self._timeout.reschedule(-math.inf)
+
+
+def _create_unread_error() -> UnavailableError:
+    return UnavailableError(
+        f"The client has its maximum of {MAX_UNSENT_BYTES_PER_CLIENT >> 20} MiB of unread responses."
+    )
+
+
 class AccessControl:
     def __init__(self, settings: ProcessSettings, config: ApiConfig, quota_path: Path) -> None:
         self._config = config
@@ -105,7 +150,10 @@ class AccessControl:
         self._clients: dict[bytes, Client] = {}
         """Of the keys that are not revoked, by digest."""
         self.key_count = 0
-        self._revision: bytes | None = None
+        self.revision: bytes | None = None
+        self._lease_end_time = -math.inf
+        self._lease_extended = asyncio.Event()
+        self._open_requests: set[OpenRequest] = set()
         self._stream_counts: Counter[str] = Counter()
         self._request_counts: Counter[str] = Counter()
         self._unsent_byte_counts: Counter[str] = Counter()
@@ -117,23 +165,59 @@ class AccessControl:
         return self._is_loopback and not self.key_count and not self._config.public
 
     async def refresh_keys(self, store: MetadataStore) -> None:
+        start_time = read_boot_clock()
         revision = await store.get(REVISION_KEY)
-        if revision != self._revision:
+        if revision != self.revision:
             keys = await list_keys(store)
             self._clients = {key.digest: Client(f"key {key.id}", key) for key in keys if not key.revoked}
             self.key_count = len(keys)
-            self._revision = revision
+            self.revision = revision
+            for request in self._open_requests:
+                if self._has_lost_access(request.client):
+                    request.interrupt(UnauthorizedError("The API key is revoked, or one is now required."))
+        self.extend_lease(start_time + READ_LEASE_SECONDS)
+
+    def extend_lease(self, end_time: float) -> None:
+        self._lease_end_time = max(self._lease_end_time, end_time)
+        self._lease_extended.set()
+        self._lease_extended.clear()
 
     async def run(self, store: MetadataStore) -> None:
-        """Follow the stored keys until cancelled. The last known ones apply while the store is down."""
+        """Follow the stored keys until cancelled. The last known ones apply until their lease ends."""
         while True:
             await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
-            with contextlib.suppress(MetadataUnavailableError):
+            try:
                 await self.refresh_keys(store)
+            except MetadataUnavailableError:
+                if read_boot_clock() > self._lease_end_time:
+                    for request in self._open_requests:
+                        if self._depends_on_keys(request.client):
+                            request.interrupt(UnavailableError(EXPIRED_LEASE_MESSAGE))
+
+    def _depends_on_keys(self, client: Client) -> bool:
+        return client.key is not None or not (self._config.public or client is LOCAL_CLIENT)
+
+    def _has_lost_access(self, client: Client) -> bool:
+        if client.key is not None:
+            return client.key.digest not in self._clients
+        return self._depends_on_keys(client) and not self.is_local_only
 
     def find_client(self, token: str) -> Client | None:
         digest = hash_token(token)
-        return Client("local") if digest == self._local_digest else self._clients.get(digest)
+        return LOCAL_CLIENT if digest == self._local_digest else self._clients.get(digest)
+
+    async def authenticate_with_lease(self, request: web.Request, query_token: str) -> Client:
+        """`authenticate` by keys whose lease had not ended when the request arrived."""
+        client, arrival_time = self.authenticate(request, query_token), read_boot_clock()
+        if arrival_time <= self._lease_end_time or not self._depends_on_keys(client):
+            return client
+        try:
+            async with asyncio.timeout(REFRESH_TIMEOUT_SECONDS):
+                while arrival_time > self._lease_end_time:
+                    await self._lease_extended.wait()
+        except TimeoutError:
+            raise UnavailableError(EXPIRED_LEASE_MESSAGE) from None
+        return self.authenticate(request, query_token)
 
     def authenticate(self, request: web.Request, query_token: str = "") -> Client:
         """`query_token` is the key of a request that has no `Authorization` header."""
@@ -161,9 +245,6 @@ class AccessControl:
     def find_quota_error(self, client: Client) -> RateLimitedError | None:
         return None if client.key is None else self._quotas.find_error(client.key, time.time())
 
-    def is_revoked(self, client: Client) -> bool:
-        return client.key is not None and client.key.digest not in self._clients
-
     def allows_origin(self, origin: str) -> bool:
         origins = self._config.cors_origins
         if origins is not None:
@@ -171,7 +252,7 @@ class AccessControl:
         return not self.is_local_only or _is_loopback_url(origin)
 
     @contextlib.contextmanager
-    def open_stream(self, client: Client) -> Iterator[None]:
+    def _count_stream(self, client: Client) -> Iterator[None]:
         if client.key is not None and self._stream_counts[client.name] >= client.key.max_streams:
             raise RateLimitedError(f"The key's quota is {client.key.max_streams} open streams.")
         if self.stream_count >= MAX_STREAMS_PER_PROCESS:
@@ -185,26 +266,34 @@ class AccessControl:
             decrement_count(self._stream_counts, client.name)
 
     @contextlib.contextmanager
-    def open_request(self, client: Client) -> Iterator[None]:
+    def _count_request(self, client: Client) -> Iterator[None]:
         name = client.name
-        if self._request_counts[name] - self._stream_counts[name] >= MAX_OPEN_REQUESTS_PER_CLIENT:
+        if self._request_counts[name] >= MAX_OPEN_REQUESTS_PER_CLIENT:
             raise OverloadedError(
                 f"The client has its maximum of {MAX_OPEN_REQUESTS_PER_CLIENT} open requests."
             )
         if self._unsent_byte_counts[name] > MAX_UNSENT_BYTES_PER_CLIENT:
-            raise OverloadedError(
-                f"The client has over {MAX_UNSENT_BYTES_PER_CLIENT >> 20} MiB of unread responses."
-            )
+            raise _create_unread_error() from OverloadedError()
         self._request_counts[name] += 1
         try:
             yield
         finally:
             decrement_count(self._request_counts, name)
 
-    @contextlib.contextmanager
-    def hold_response(self, client: Client, byte_count: int) -> Iterator[None]:
-        self._unsent_byte_counts[client.name] += byte_count
+    @contextlib.asynccontextmanager
+    async def open_request(self, client: Client, is_stream: bool) -> AsyncIterator[OpenRequest]:
+        """Apply the client's limits. The block is interrupted once the client loses its access."""
+        timeout = asyncio.timeout(None)
+        request = OpenRequest(client, self._unsent_byte_counts, timeout)
         try:
-            yield
+            with self._count_stream(client) if is_stream else self._count_request(client):
+                async with timeout:
+                    self._open_requests.add(request)
+                    yield request
+        except TimeoutError:
+            if request.error is None:
+                raise
+            raise request.error from None
         finally:
-            decrement_count(self._unsent_byte_counts, client.name, byte_count)
+            self._open_requests.discard(request)
+            request.hold_response(0)

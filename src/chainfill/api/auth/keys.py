@@ -1,5 +1,6 @@
 """API keys in the metadata store. Only their SHA-256 digests are stored."""
 
+import asyncio
 import hashlib
 import secrets
 import time
@@ -8,6 +9,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec import Struct
 
+from chainfill.metastore.key_leases import CLOCK_RATE_MARGIN, READ_LEASE_SECONDS, KeyLease, list_key_leases
 from chainfill.metastore.store import MetadataStore
 from chainfill.runtime.errors import ChainfillError
 
@@ -15,6 +17,7 @@ RECORD_PREFIX = "api_keys/records/"
 REVISION_KEY = "api_keys/revision"
 """Changes with every key, so that servers poll one value."""
 REFRESH_INTERVAL_SECONDS = 0.25
+CONFIRMATION_TIMEOUT_SECONDS = 10.0
 
 
 class ApiKeyError(ChainfillError):
@@ -68,10 +71,27 @@ async def create_key(store: MetadataStore, name: str, requests_per_second: float
 
 
 async def revoke_key(store: MetadataStore, name: str) -> None:
+    """Succeeds for a key that is already revoked, so that an unconfirmed revocation can be repeated."""
+
     def build_key(keys: list[ApiKey]) -> ApiKey:
-        for key in keys:
-            if key.name == name and not key.revoked:
+        # Only the newest key of a name can be active.
+        for key in reversed(keys):
+            if key.name == name:
                 return msgspec.structs.replace(key, revoked=True)
-        raise ApiKeyError(f"No active key is named {name!r}.")
+        raise ApiKeyError(f"No key is named {name!r}.")
 
     await _write_key(store, build_key)
+
+
+async def wait_for_servers(store: MetadataStore) -> dict[str, KeyLease]:
+    """Wait until all API processes apply the stored keys. Return the leases of those that still may not."""
+    deadline = time.monotonic() + CONFIRMATION_TIMEOUT_SECONDS
+    await asyncio.sleep(READ_LEASE_SECONDS * CLOCK_RATE_MARGIN)
+    current_revisions = set()
+    while True:
+        leases = await list_key_leases(store)
+        current_revisions.add(await store.get(REVISION_KEY))
+        outdated = {name: lease for name, lease in leases.items() if lease.revision not in current_revisions}
+        if not outdated or time.monotonic() > deadline:
+            return outdated
+        await asyncio.sleep(REFRESH_INTERVAL_SECONDS)

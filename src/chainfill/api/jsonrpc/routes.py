@@ -1,14 +1,16 @@
 """`eth_getLogs` over JSON-RPC, and the methods with which clients identify a node."""
 
+import contextlib
 import dataclasses
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from msgspec import UNSET, Struct, UnsetType
 
-from chainfill.api.auth.access import Client
-from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
+from chainfill.api.auth.access import OpenRequest
+from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain, Context
 from chainfill.api.jsonrpc.coverage import RpcFilter, check_coverage
 from chainfill.api.jsonrpc.objects import decode_alternatives, decode_filter_object, format_logs
 from chainfill.api.responses import RateLimitedError, create_json_response, encode_in_slices
@@ -23,6 +25,7 @@ from chainfill.query.snapshots import PinnedRange, RangeRequest
 
 MAX_RESULTS = 10_000
 MAX_BATCH_SIZE = 100
+FINALIZED_HASH_COUNT = 256
 MAX_CONTAINERS = 20 * MAX_BATCH_SIZE
 """Bounds the nesting, and so the depth of the JSON parser's stack."""
 MAX_BATCH_RESULTS = 5 * MAX_RESULTS
@@ -66,6 +69,13 @@ class _Call(Struct):
     id: int | float | str | UnsetType | None = UNSET
 
 
+class _StoredBlock(NamedTuple):
+    """A block whose hash is known only from its logs."""
+
+    number: int
+    branch_epoch: int
+
+
 def _create_limit_error(limit: str, first_block: int, last_block: int) -> TooManyResultsError:
     """Clients parse this wording, which is Infura's, to narrow the range."""
     hint = f" Try with this block range [{first_block:#x}, {last_block:#x}]."
@@ -77,12 +87,12 @@ def _create_limit_error(limit: str, first_block: int, last_block: int) -> TooMan
 class _Batch:
     """The calls of one HTTP request."""
 
-    def __init__(self, context: Context, chain: Chain, client: Client, reported_sequence: int) -> None:
+    def __init__(self, context: Context, chain: Chain, request: OpenRequest, reported_sequence: int) -> None:
         self._reported_sequence = reported_sequence
         self._context = context
         self._chain = chain
-        self._client = client
-        self._log_count = self._data_size = 0
+        self._request = request
+        self._log_count = self._data_size = self._result_size = 0
         self._pinned_ranges: dict[int, PinnedRange] = {}
 
     def _resolve_block(self, block: str | None, pinned: PinnedRange) -> int:
@@ -99,11 +109,37 @@ class _Batch:
             return pinned.finalized_block
         return 0 if block == "earliest" else int(block, 16)
 
-    def _find_block(self, block_hash: str) -> int:
-        header_chain = self._chain.reader.replica.state.header_chain
-        if (number := header_chain.find_number(bytes.fromhex(block_hash[2:]))) is not None:
+    def _find_block(self, block_hash: str, stored_block: _StoredBlock | None) -> int:
+        state = self._chain.reader.replica.state
+        if (number := state.header_chain.find_number(bytes.fromhex(block_hash[2:]))) is not None:
             return number
+        if stored_block is not None and stored_block.branch_epoch == state.branch_epoch:
+            return stored_block.number
         raise UnavailableError(f"blockHash {block_hash} is not a recent block of the indexed branch.")
+
+    async def _search_stored_logs(self, block_hash: str) -> _StoredBlock | None:
+        """Search the last finalized blocks below the header chain, which starts at a backfill's end."""
+        reader, value = self._chain.reader, bytes.fromhex(block_hash[2:])
+        header_chain = reader.replica.state.header_chain
+        if not header_chain.blocks or header_chain.find_number(value) is not None:
+            return None
+        first_header_block = header_chain.blocks[0].number
+        selection = Selection(build_event_filter)
+
+        async def search_range(pinned: PinnedRange) -> _StoredBlock | None:
+            snapshot, first_block = pinned.snapshot, max(0, pinned.last_block + 1 - FINALIZED_HASH_COUNT)
+            if first_block > first_header_block:
+                return None
+            scan_range = ScanRange(first_block, min(pinned.last_block, first_header_block))
+            scan = self._context.scanner.scan(snapshot, selection.get_filter(snapshot.definition), scan_range)
+            async with self._context.admission.admit_lookup(), contextlib.aclosing(scan):
+                async for logs in scan:
+                    is_match = (logs.block_hash == np.frombuffer(value, np.uint8)).all(axis=1)
+                    if is_match.any():
+                        return _StoredBlock(int(logs.block_number[is_match.argmax()]), snapshot.branch_epoch)
+            return None
+
+        return await reader.read(RangeRequest(to_block="finalized"), selection, search_range)
 
     async def _scan_logs(
         self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
@@ -138,11 +174,14 @@ class _Batch:
         if self._data_size >= MAX_DATA_BYTES:
             raise TooManyResultsError(f"The batch returned {MAX_DATA_BYTES >> 20} MiB of data.")
         reader = self._chain.reader
-        request = RangeRequest()
+        request, stored_block = RangeRequest(), None
         if (block_hash := fields.block_hash) is not None:
             if fields.from_block or fields.to_block:
                 raise InvalidRequestError("blockHash excludes fromBlock and toBlock.")
-            number = await reader.wait_until_accepted(lambda: self._find_block(block_hash), request.deadline)
+            stored_block = await self._search_stored_logs(block_hash)
+            number = await reader.wait_until_accepted(
+                lambda: self._find_block(block_hash, stored_block), request.deadline
+            )
             fields.from_block = fields.to_block = hex(number)
         if fields.to_block == "finalized":
             request = dataclasses.replace(request, to_block="finalized")
@@ -162,7 +201,7 @@ class _Batch:
 
         async def read_logs(pinned: PinnedRange) -> msgspec.Raw:
             snapshot, last_block = pinned.snapshot, pinned.last_block
-            if block_hash is not None and self._find_block(block_hash) != last_block:
+            if block_hash is not None and self._find_block(block_hash, stored_block) != last_block:
                 raise UnavailableError(f"blockHash {block_hash} is no longer on the indexed branch.")
             if fields.to_block == "finalized":
                 self._resolve_block("finalized", pinned)
@@ -175,17 +214,20 @@ class _Batch:
                 check_coverage(snapshot.definition, child_sets, log_filter, first_block)
                 event_filter = selection.get_filter(snapshot.definition)
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
+                result = await encode_in_slices(len(logs), lambda *rows: format_logs(logs.slice(*rows)))
+                self._request.hold_response(self._result_size + len(result))
+                self._result_size += len(result)
                 self._log_count += len(logs)
                 self._data_size += len(logs.data)
                 self._pinned_ranges[index] = pinned
-                return await encode_in_slices(len(logs), lambda *rows: format_logs(logs.slice(*rows)))
+                return result
 
         return await reader.read(request, selection, read_logs)
 
     async def _call_method(self, index: int, call: _Call) -> object:
         reader = self._chain.reader
         if index > 0:
-            self._context.access.charge(self._client)
+            self._context.access.charge(self._request.client)
         match call.method:
             case "eth_chainId":
                 return hex(reader.configured_definition.chain_id)
@@ -263,7 +305,7 @@ async def call_rpc(request: web.Request) -> web.Response:
     if not 0 < len(items) <= MAX_BATCH_SIZE:
         message = f"A batch must have 1 to {MAX_BATCH_SIZE} calls, not {len(items)}."
         return create_json_response(_create_error_reply(None, INVALID_REQUEST, message))
-    replies = await _Batch(context, chain, request[CLIENT], reported_sequence).run(items)
+    replies = await _Batch(context, chain, request[OPEN_REQUEST], reported_sequence).run(items)
     if not replies:
         return web.Response(status=web.HTTPNoContent.status_code)
     return create_json_response(replies if isinstance(body, list) else replies[0])

@@ -5,7 +5,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from chainfill.api.context import CONTEXT
+from chainfill.api.context import CONTEXT, OPEN_REQUEST
 from chainfill.api.export import export_events
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, Query
 from chainfill.api.responses import create_json_response, encode_in_slices, join_json_array
@@ -16,8 +16,9 @@ from chainfill.query.cursors import encode_cursor
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.positions import Position, get_block_end
 from chainfill.query.snapshots import PinnedRange
-from chainfill.runtime.fairness.accounts import run_in_thread
+from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
 
+MAX_INLINE_DATA_BYTES = 1 << 20
 MAX_INLINE_ROWS = 1000
 """Larger pages are rendered in a thread, by kernels that release the GIL."""
 
@@ -25,12 +26,19 @@ MAX_INLINE_ROWS = 1000
 routes = web.RouteTableDef()
 
 
-async def _render_events(renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> msgspec.Raw:
-    if len(logs) > MAX_INLINE_ROWS:
-        return await run_in_thread(
-            lambda: join_json_array(renderer.render_json_view(logs, finalized_block, b","))
-        )
-    return join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
+async def _render_events(
+    request: web.Request, renderer: EventRenderer, logs: LogBatch, finalized_block: int
+) -> msgspec.Raw:
+    if len(logs) > MAX_INLINE_ROWS or logs.data_size > MAX_INLINE_DATA_BYTES:
+        async with request.app[CONTEXT].admission.large_renders.acquire(get_ticket()):
+            events = await run_in_thread(
+                lambda: join_json_array(renderer.render_json_view(logs, finalized_block, b","))
+            )
+    else:
+        events = join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
+    # The page may still have to wait for the confirmation of its blocks.
+    request[OPEN_REQUEST].hold_response(len(events))
+    return events
 
 
 def _describe_page(query: Query, pinned: PinnedRange, resume: Position | None) -> dict[str, object]:
@@ -76,7 +84,7 @@ async def get_events(request: web.Request) -> web.StreamResponse:
                 limit,
                 allows_short_page=pinned.is_overdue,
             )
-            events = await _render_events(renderer, logs, pinned.finalized_block)
+            events = await _render_events(request, renderer, logs, pinned.finalized_block)
         fields = _describe_page(query, pinned, resume)
         return create_json_response({"events": events, **fields})
 
@@ -125,6 +133,7 @@ async def get_children(request: web.Request) -> web.Response:
             children = await encode_in_slices(
                 len(page.logs), partial(_describe_children, renderer, pinned, page)
             )
+        request[OPEN_REQUEST].hold_response(len(children))
         return create_json_response({"children": children, **_describe_page(query, pinned, page.resume)})
 
     return await chain.reader.read(range_request, selection, read_page)

@@ -11,22 +11,35 @@ import contextlib
 import msgspec
 from aiohttp import web
 
-from chainfill.api.context import CLIENT, CONTEXT, Chain
-from chainfill.api.live_feed import MAX_SHARED_BLOCKS
+from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain
+from chainfill.api.live_feed import MAX_SHARED_BLOCKS, RenderedEvents
 from chainfill.api.parameters import STREAM_PARAMETERS, Query
 from chainfill.api.responses import abort_connection, join_json_array, send_chunk
 from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.logs import LogBatch
 from chainfill.query.cursor_checks import find_cursor_change
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.errors import InvalidRequestError, QueryError
 from chainfill.query.filters import EventFilter, InvalidFilterError
-from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end
+from chainfill.query.positions import (
+    AFTER_LAST,
+    Position,
+    ScanRange,
+    get_block_end,
+    get_position,
+)
+from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.scan.row_filter import filter_logs
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest
 from chainfill.runtime.fairness.accounts import start_next_message
 
 HISTORY_PAGE_ROWS = 1000
+FIRST_PAGE_ROWS = 16
+PAGE_GROWTH_FACTOR = 4
+"""Pages grow from a small one, since the size of the logs is unknown before they are read."""
+MAX_MESSAGE_DATA_BYTES = 512 << 10
+"""Of the logs of one message, unless it has a single one. It stays in memory until the client reads it."""
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
 
 routes = web.RouteTableDef()
@@ -58,7 +71,6 @@ class _Subscription:
         self.response = web.StreamResponse(headers=STREAM_HEADERS)
         self._request = request
         self._context = request.app[CONTEXT]
-        self._client = request[CLIENT]
         self._chain = chain
         self._filter_key = query.filter_key
         self._selection = selection
@@ -67,6 +79,9 @@ class _Subscription:
         self._finalized_block = -1
         self._heartbeat_count = -1
         self._is_stale = False
+        self._page_rows = FIRST_PAGE_ROWS
+        self._has_large_logs = False
+        """Until the subscriber has caught up. Each of its messages would repeat a whole shared read."""
         self._messages: list[bytes] = []
 
     @property
@@ -98,22 +113,35 @@ class _Subscription:
                 b"config", config_version=snapshot.definition.version, to_block=self._complete_block
             )
 
-    async def _read_events(self, pinned: PinnedRange) -> tuple[bytes, Position | None]:
+    def _render_events(self, pinned: PinnedRange, logs: LogBatch, resume: Position | None) -> RenderedEvents:
+        prefix = next(split_by_data_size(logs, MAX_MESSAGE_DATA_BYTES, descending=False))
+        if is_truncated := len(prefix) < len(logs):
+            resume = get_position(prefix, len(prefix) - 1)
+        renderer = self._chain.get_renderer(pinned.snapshot.definition)
+        content = renderer.render_json(prefix, pinned.finalized_block, b",") if len(prefix) else b""
+        return RenderedEvents(content, resume, is_truncated)
+
+    async def _read_events(self, pinned: PinnedRange) -> RenderedEvents:
         snapshot, scan_range = pinned.snapshot, pinned.scan_range
-        renderer = self._chain.get_renderer(snapshot.definition)
         event_filter = self._selection.get_filter(snapshot.definition)
-        if scan_range.last_block - scan_range.first_block < MAX_SHARED_BLOCKS:
+        if scan_range.last_block - scan_range.first_block < MAX_SHARED_BLOCKS and not self._has_large_logs:
             shared = await self._chain.feed.read_shared(snapshot, scan_range)
             key = (self._filter_key, pinned.finalized_block)
-            if key not in shared.rendered:
-                logs = filter_logs(shared.logs, event_filter)
-                shared.rendered[key] = renderer.render_json(logs, key[1], b",") if len(logs) else b""
-            return shared.rendered[key], shared.resume
+            if (events := shared.rendered.get(key)) is None:
+                events = self._render_events(pinned, filter_logs(shared.logs, event_filter), shared.resume)
+                shared.cache_events(key, events)
+            return events
         async with self._context.admission.admit_lookup(), self._chain.reader.guard_reads():
-            page = await self._context.scanner.read_page(
-                snapshot, event_filter, scan_range, HISTORY_PAGE_ROWS, allows_short_page=True
+            logs, resume = await self._context.scanner.read_page(
+                snapshot, event_filter, scan_range, self._page_rows, allows_short_page=True
             )
-            return renderer.render_json(page.logs, pinned.finalized_block, b","), page.resume
+            fitting_rows = (
+                len(logs) * MAX_MESSAGE_DATA_BYTES // logs.data_size if logs.data_size else HISTORY_PAGE_ROWS
+            )
+            self._page_rows = max(
+                1, min(fitting_rows, PAGE_GROWTH_FACTOR * self._page_rows, HISTORY_PAGE_ROWS)
+            )
+            return self._render_events(pinned, logs, resume)
 
     async def _advance(self, snapshot: Snapshot) -> bool:
         """Add the next events to the messages. Return False if there is nothing to read yet."""
@@ -126,9 +154,11 @@ class _Subscription:
             return False
         after = self._cursor.position if self._cursor.covered_block == first_block else None
         pinned = PinnedRange(snapshot, ScanRange(first_block, last_block, after=after), self._selection)
-        events, resume = await self._read_events(pinned)
+        events, resume, is_truncated = await self._read_events(pinned)
+        self._has_large_logs = is_truncated or (self._has_large_logs and resume is not None)
         position = resume or get_block_end(last_block)
         reader.check_block(pinned, position.block_number)
+        self._request[OPEN_REQUEST].hold_response(len(events))
         self._cursor = self._cursor.move(position, snapshot, self._selection)
         if events:
             self._add_message(
@@ -162,10 +192,11 @@ class _Subscription:
         if self._messages:
             data, self._messages = b"".join(self._messages), []
             await send_chunk(self._request, data)
+            self._request[OPEN_REQUEST].hold_response(0)
 
     async def run(self) -> None:
         reader = self._chain.reader
-        while not (self._chain.feed.is_closed or self._context.access.is_revoked(self._client)):
+        while not self._chain.feed.is_closed:
             version = self._chain.feed.version
             # Without it, a rollback after a config change is only deeper than needed.
             with contextlib.suppress(QueryError):
@@ -207,17 +238,16 @@ async def stream_events(request: web.Request) -> web.StreamResponse:
         chain.reader.select_snapshot(selection, last_cursor)
         return last_cursor
 
-    with context.access.open_stream(request[CLIENT]):
-        if last_cursor is not None:
-            await chain.reader.load_config_changes(last_cursor, selection)
-        cursor = await chain.reader.wait_until_accepted(find_cursor, range_request.deadline)
-        finalized_only = range_request.to_block == "finalized"
-        subscription = _Subscription(request, chain, query, selection, cursor, finalized_only)
-        try:
-            # A config change can remove what the filter names. Reconnecting then gets the message.
-            with contextlib.suppress(TimeoutError, ConnectionError, InvalidFilterError):
-                await subscription.response.prepare(request)
-                await subscription.run()
-        finally:
-            abort_connection(request)
+    if last_cursor is not None:
+        await chain.reader.load_config_changes(last_cursor, selection)
+    cursor = await chain.reader.wait_until_accepted(find_cursor, range_request.deadline)
+    finalized_only = range_request.to_block == "finalized"
+    subscription = _Subscription(request, chain, query, selection, cursor, finalized_only)
+    try:
+        # A config change can remove what the filter names. Reconnecting then gets the message.
+        with contextlib.suppress(TimeoutError, ConnectionError, InvalidFilterError):
+            await subscription.response.prepare(request)
+            await subscription.run()
+    finally:
+        abort_connection(request)
     return subscription.response

@@ -3,6 +3,7 @@
 import re
 import tomllib
 import unicodedata
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -62,7 +63,24 @@ def parse_config(text: str, base_directory: Path, reads_endpoints: bool = True) 
         for name, table in tables.items()
     }
     _check_size(chains)
-    return Config(chains, convert_table(root.api, ApiConfig, "api"))
+    api = convert_table(root.api, ApiConfig, "api")
+    if api.cors_origins is not None:
+        api = replace(api, cors_origins=tuple(map(_normalize_origin, api.cors_origins)))
+    return Config(chains, api)
+
+
+def _normalize_origin(origin: str) -> str:
+    """Return the form that a browser sends in the `Origin` header."""
+    if origin in ("*", "null"):
+        return origin
+    match = re.fullmatch(r"([a-z][a-z0-9+.-]*)://([a-z0-9._-]+|\[[0-9a-f:.]+\])(:[0-9]+)?/?", origin.lower())
+    if match is None:
+        raise ConfigError(
+            f"api.cors_origins: {origin!r} is not an origin; expected '*', or a scheme, an ASCII host and "
+            "an optional port, such as 'https://app.example'"
+        )
+    scheme, host, port = match.groups("")
+    return f"{scheme}://{host}{'' if (scheme, port) in (('http', ':80'), ('https', ':443')) else port}"
 
 
 def _describe_character(text: str, message: str) -> str:

@@ -31,7 +31,10 @@ def run_service() -> None:
     except EOFError:
         return  # The API process ended before it sent them.
     _load_code()
-    FragmentClient.configure(partial(open_connection, settings, Role.FRAGMENT), get_sql_limits(config))
+    # The fragments come from an engine of the same sandbox, whose confinement the API process has checked.
+    FragmentClient.configure(
+        partial(open_connection, settings, Role.FRAGMENT), get_sql_limits(config), requires_confinement=False
+    )
     dispatcher = Dispatcher()
     dispatcher.add_pool(
         socket.socket(fileno=listeners[Role.READER]),

@@ -1,7 +1,7 @@
 """What a reader process is asked to scan, and what it returns."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from dataclasses import replace
 from typing import Any, ClassVar, Generic, NamedTuple, Protocol, TypeVar
@@ -14,10 +14,13 @@ from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter, remove_addresses
 from chainfill.query.planning.catalog import find_overlap
 from chainfill.query.positions import Position, ScanRange, get_position
+from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.scan.scanner import Scanner
 from chainfill.storage.reader import is_segment
 from chainfill.storage.timestamp_reader import list_time_bounds
 
+MAX_ENCODED_DATA_BYTES = 4 << 20
+"""Of the logs that are encoded at once. The result can be eight times as large, and is copied."""
 MAX_OVERSIZE_FACTOR = 2
 """A partition ends early at this multiple of the encoder's `partition_bytes`."""
 
@@ -89,6 +92,12 @@ class ScanTask(NamedTuple):
         records = self.snapshot.get_records(RecordKind.EVENTS, *self.scan_range.narrow_blocks()[:2])
         return [record.logs for record in records if is_segment(record.logs)]
 
+    async def read_batches(self, scanner: Scanner) -> AsyncGenerator[LogBatch]:
+        async with aclosing(scanner.scan(self.snapshot, self.event_filter, self.scan_range)) as scan:
+            async for logs in scan:
+                for batch in split_by_data_size(logs, MAX_ENCODED_DATA_BYTES, self.scan_range.descending):
+                    yield batch
+
     async def run(self, scanner: Scanner) -> "Partition":
         encoder = self.encoder
         batches = []
@@ -96,7 +105,7 @@ class ScanTask(NamedTuple):
         positions: tuple[Position, Position] | None = None
         is_complete = False
         try:
-            async with aclosing(scanner.scan(self.snapshot, self.event_filter, self.scan_range)) as scan:
+            async with aclosing(self.read_batches(scanner)) as scan:
                 async for logs in scan:
                     batches.append(encoder.convert_logs(logs, self.finalized_block))
                     byte_count += batches[-1].nbytes

@@ -23,6 +23,7 @@ from chainfill.query.sql.tables import Decoder, Table
 
 MIN_BATCH_ROWS = 4096
 MAX_JOINED_BATCHES = 8
+MAX_JOINED_DATA_BYTES = 1 << 20
 
 _outcome_decoder = msgspec.msgpack.Decoder(FragmentResult | Failure)
 
@@ -32,18 +33,27 @@ class FragmentClient:
 
     _connect: ClassVar[Callable[[], socket.socket]]
     _limits: ClassVar[Limits]
+    _requires_confinement: ClassVar[bool]
     results: ClassVar[ResultStore | None] = None
     """Only on a storage node."""
 
     @classmethod
     def configure(
-        cls, connect: Callable[[], socket.socket], limits: Limits, results: ResultStore | None = None
+        cls,
+        connect: Callable[[], socket.socket],
+        limits: Limits,
+        results: ResultStore | None = None,
+        *,
+        requires_confinement: bool,
     ) -> None:
         cls._connect, cls._limits, cls.results = connect, limits, results
+        cls._requires_confinement = requires_confinement
 
     @classmethod
     async def run_fragment(cls, fragment: bytes, batches: AsyncIterable[Buffer]) -> Buffer:
-        async with connect_sandbox(cls._connect, cls._limits) as connection:
+        async with connect_sandbox(
+            cls._connect, cls._limits, requires_confinement=cls._requires_confinement
+        ) as connection:
             await connection.send_frame(fragment)
             async for batch in batches:
                 await connection.send_frame(batch)
@@ -130,11 +140,15 @@ class GroupTask(NamedTuple):
         encoder, finalized_block = self.group.task.encoder, self.group.task.finalized_block
         pending: list[LogBatch] = []
         for scan in self.group.list_tasks():
-            async with aclosing(scanner.scan(scan.snapshot, scan.event_filter, scan.scan_range)) as batches:
+            async with aclosing(scan.read_batches(scanner)) as batches:
                 async for logs in batches:
                     pending.append(logs)
                     # A batch of few rows holds the buffers of a full one.
-                    if sum(map(len, pending)) >= MIN_BATCH_ROWS or len(pending) == MAX_JOINED_BATCHES:
+                    if (
+                        sum(map(len, pending)) >= MIN_BATCH_ROWS
+                        or len(pending) == MAX_JOINED_BATCHES
+                        or sum(batch.data_size for batch in pending) >= MAX_JOINED_DATA_BYTES
+                    ):
                         for buffer in encoder.encode_logs(LogBatch.concatenate(pending), finalized_block):
                             yield buffer
                         pending = []

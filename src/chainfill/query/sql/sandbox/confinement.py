@@ -36,8 +36,8 @@ def import_seccomp() -> None:
         import pyseccomp  # noqa: F401
 
 
-def confine_to_directory(directory: Path) -> bool:
-    """`confine_process`, but let this thread and its new ones use `directory`. Return whether they can."""
+def confine_to_directory(directory: Path) -> tuple[bool, Path | None]:
+    """`confine_process`, but let this thread and its new ones use `directory`. Also return it if they can."""
     import_seccomp()
     try:
         ruleset = landlock.Ruleset()
@@ -46,14 +46,12 @@ def confine_to_directory(directory: Path) -> bool:
         ruleset.apply()
     except (landlock.LandlockError, OSError) as error:
         logger.warning("SQL exports cannot spill to disk without Landlock: %s", error)
-        confine_process()
-        return False
-    confine_process(_FILE_CALLS)
-    return True
+        return confine_process(), None
+    return confine_process(_FILE_CALLS), directory
 
 
-def confine_process(extra_calls: str = "") -> None:
-    """Confine all threads, irreversibly."""
+def confine_process(extra_calls: str = "") -> bool:
+    """Confine all threads, irreversibly. Return whether the system supports that."""
     try:
         import pyseccomp as seccomp
 
@@ -72,4 +70,6 @@ def confine_process(extra_calls: str = "") -> None:
             rules.add_rule(seccomp.ALLOW, name, argument)
         rules.load()
     except (RuntimeError, OSError) as error:
-        logger.warning("SQL runs without a system call filter, which needs libseccomp: %s", error)
+        logger.warning("Cannot confine SQL by a system call filter, which needs libseccomp: %s", error)
+        return False
+    return True

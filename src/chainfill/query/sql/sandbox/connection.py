@@ -67,7 +67,11 @@ class SandboxConnection:
 
 @asynccontextmanager
 async def connect_sandbox(
-    connect: Callable[[], socket.socket], limits: Limits, priority_cpu_seconds: float = float("inf")
+    connect: Callable[[], socket.socket],
+    limits: Limits,
+    priority_cpu_seconds: float = float("inf"),
+    *,
+    requires_confinement: bool,
 ) -> AsyncIterator[SandboxConnection]:
     """Leaving early ends the process. It gets the lowest priority once it has used `priority_cpu_seconds`."""
     connection = None
@@ -77,7 +81,13 @@ async def connect_sandbox(
         )
         try:
             async with asyncio.timeout(START_TIMEOUT_SECONDS):
-                connection = SandboxConnection(reader, writer, int(await read_frame(reader, 16)))
+                pid, is_confined = map(int, (await read_frame(reader, 16)).split())
+            if requires_confinement and not is_confined:
+                raise UnavailableError(
+                    "SQL is disabled, because the server cannot confine it. "
+                    "Its operator must install libseccomp and restart the node."
+                )
+            connection = SandboxConnection(reader, writer, pid)
             monitor = asyncio.create_task(connection.monitor_process(limits, priority_cpu_seconds))
             try:
                 yield connection

@@ -67,21 +67,22 @@ def _load_code(limits: messages.Limits) -> None:
 
 def _serve_queries(options: SandboxOptions, channel: WorkerChannel) -> None:
     os.nice(QUERY_NICENESS)
-    confine_process()
-    _answer_queries(options.limits, None, channel)
+    _answer_queries(options.limits, confine_process(), None, channel)
 
 
 def _serve_exports(options: SandboxOptions, channel: WorkerChannel) -> None:
     os.nice(BULK_NICENESS)
     (directory := Path(options.spill_directory, str(os.getpid()))).mkdir(0o700, parents=True, exist_ok=True)
-    _answer_queries(options.limits, directory if confine_to_directory(directory) else None, channel)
+    _answer_queries(options.limits, *confine_to_directory(directory), channel)
 
 
-def _answer_queries(limits: messages.Limits, spill_directory: Path | None, channel: WorkerChannel) -> None:
+def _answer_queries(
+    limits: messages.Limits, is_confined: bool, spill_directory: Path | None, channel: WorkerChannel
+) -> None:
     channel.exit_with_dispatcher()
     database = Database(limits, limits.thread_count, spill_directory)
     while True:
-        with _accept_client(channel) as client, database.open_session():
+        with _accept_client(channel, is_confined) as client, database.open_session():
             request = msgspec.msgpack.decode(receive_frame(client.connection), type=messages.QueryRequest)
             _set_alarm(limits)
             api = ApiClient(partial(client.call, limits))
@@ -90,12 +91,12 @@ def _answer_queries(limits: messages.Limits, spill_directory: Path | None, chann
 
 def _serve_fragments(options: SandboxOptions, channel: WorkerChannel) -> None:
     os.nice(BULK_NICENESS)
-    confine_process()
+    is_confined = confine_process()
     channel.exit_with_dispatcher()
     limits = options.limits
     database = Database(limits, thread_count=1)
     while True:
-        with _accept_client(channel) as client:
+        with _accept_client(channel, is_confined) as client:
             frames = client.receive_frames(limits)
             outcome = _catch_failure(partial(run_fragment, database, next(frames), frames))
             for _ in frames:  # A LIMIT or an error has left them unread.
@@ -142,11 +143,11 @@ class _Client:
 
 
 @contextmanager
-def _accept_client(channel: WorkerChannel) -> Iterator[_Client]:
+def _accept_client(channel: WorkerChannel, is_confined: bool) -> Iterator[_Client]:
     niceness = os.getpriority(os.PRIO_PROCESS, 0)
     with channel.receive_connection() as connection, suppress(EOFError, ConnectionError):
         with suppress(ConnectionError):  # The first read then fails.
-            send_frame(connection, b"%d" % os.getpid())
+            send_frame(connection, b"%d %d" % (os.getpid(), is_confined))
         yield _Client(connection)
     signal.setitimer(signal.ITIMER_REAL, 0)
     if os.getpriority(os.PRIO_PROCESS, 0) != niceness:

@@ -1,0 +1,136 @@
+"""What one client can hold: memory, connections and request slots."""
+
+import asyncio
+import json
+import socket
+
+import psutil
+import pytest
+import uvloop
+
+from chainfill.api import middleware, responses
+from chainfill.api import server as api_server
+from chainfill.api.admission.connection_monitor import ConnectionMonitor
+from chainfill.api.auth import access
+from chainfill.api.routes import stream
+from tests.api.test_admission import build_request, open_connection, read_head
+from tests.harness.waiting import wait_until_async
+
+SQL_EXPORT = json.dumps({"query": "SELECT i FROM range(10000000000) AS t(i)", "format": "csv"}).encode()
+SQL_HEAD = b"POST /v1/sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n" % len(SQL_EXPORT)
+
+
+async def wait_for_disconnection(client_port):
+    """The server runs in this process."""
+
+    async def has_no_descriptor():
+        connections = psutil.Process().net_connections("tcp")
+        return not any(item.raddr and item.raddr.port == client_port for item in connections)
+
+    await wait_until_async(has_no_descriptor, timeout=60)
+
+
+async def test_limit_on_unread_pages_applies_to_requests_that_are_already_open(
+    deployment, leader, monkeypatch
+):
+    monkeypatch.setattr(access, "MAX_UNSENT_BYTES_PER_CLIENT", 1 << 20)
+    leader.swaps_per_pool = 150
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server()
+    connections = [await open_connection(server) for _ in range(4)]
+    for _, writer in connections:
+        writer.write(build_request("limit=10000&to_block=101&timeout=60"))
+    await server.get("events", to_block=9)
+    await leader.mine_blocks(1)
+    assert sorted([(await read_head(reader))[0] for reader, _ in connections]) == [200, 503, 503, 503]
+    for _, writer in connections:
+        writer.close()
+
+
+@pytest.mark.parametrize("max_shared_blocks", [0, 128])
+async def test_stream_messages_have_limited_data(server, leader, monkeypatch, max_shared_blocks):
+    monkeypatch.setattr(stream, "MAX_SHARED_BLOCKS", max_shared_blocks)
+    monkeypatch.setattr(stream, "MAX_MESSAGE_DATA_BYTES", 100)  # Three swaps, and less than a creation.
+    subscriber = await server.subscribe(from_block=0)
+    await subscriber.read_until("events", to_block=110)
+    assert subscriber.events == leader.list_events()
+    assert max(len(message.data.get("events", ())) for message in subscriber.messages) == 3
+
+
+async def test_stream_waits_while_its_client_has_too_much_unread(deployment, leader, monkeypatch):
+    monkeypatch.setattr(access, "MAX_UNSENT_BYTES_PER_CLIENT", 1 << 20)
+    leader.swaps_per_pool = 150
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server()
+    reader, writer = await open_connection(server)
+    writer.write(build_request("limit=10000&to_block=100"))
+    await read_head(reader)
+    subscriber = await server.subscribe(from_block=90)
+    for _ in range(2):
+        await subscriber.read_until("heartbeat")
+    assert subscriber.events == []
+    writer.close()
+    await subscriber.read_until("events", to_block=100)
+    assert subscriber.events == leader.list_events(90)
+
+
+async def test_streams_that_connect_together_are_not_counted_as_requests(server, monkeypatch):
+    monkeypatch.setattr(access, "MAX_OPEN_REQUESTS_PER_CLIENT", 2)
+    await asyncio.gather(*(server.subscribe() for _ in range(50)))
+
+
+@pytest.mark.parametrize(
+    "content",
+    [b"", b"GET / HT", SQL_HEAD, SQL_HEAD + SQL_EXPORT, build_request("to_block=110&limit=200") * 100],
+    ids=["no_request", "partial_head", "no_body", "sql_export", "pipelined_pages"],
+)
+async def test_idle_client_is_disconnected(deployment, leader, monkeypatch, content):
+    monkeypatch.setattr(responses, "WRITE_TIMEOUT_SECONDS", 0.3)
+    for module in (api_server, middleware):
+        monkeypatch.setattr(module, "IDLE_TIMEOUT_SECONDS", 1.0)
+    await leader.save_blocks(0, 100)
+    await leader.mine_blocks(10)
+    server = await deployment.start_server()
+    with socket.create_connection(("127.0.0.1", int(server.url.rpartition(":")[2]))) as connection:
+        connection.sendall(content)
+        await server.get("", headers={"Connection": "close"})  # The server has then accepted both.
+        await wait_for_disconnection(connection.getsockname()[1])
+
+
+class BulkSender(asyncio.Protocol):
+    """Closes at once, which waits for the client to read."""
+
+    def __init__(self):
+        self.is_disconnected = asyncio.Event()
+
+    def connection_made(self, transport):
+        self.monitor = ConnectionMonitor(transport)
+        transport.write(bytes(128 << 20))
+        transport.close()
+
+    def connection_lost(self, error):
+        self.monitor.stop_checks()
+        self.is_disconnected.set()
+
+
+@pytest.mark.parametrize(("read_bytes", "min_timeout_count"), [(0, 1), (40 << 20, 10)])
+def test_client_has_the_time_to_read_its_receive_buffer(monkeypatch, read_bytes, min_timeout_count):
+    """At 10 KB/s, a sixteenth of a buffer of 32 MiB takes 7 timeouts. uvloop is the loop of a real server."""
+    monkeypatch.setattr(responses, "WRITE_TIMEOUT_SECONDS", 0.2)
+
+    async def measure_stall():
+        loop, sender = asyncio.get_running_loop(), BulkSender()
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            client = socket.create_connection(listener.getsockname())
+            connection = listener.accept()[0]
+        with client:
+            client.setblocking(False)
+            await loop.connect_accepted_socket(lambda: sender, connection)
+            byte_count = 0
+            while byte_count < read_bytes:
+                byte_count += len(await loop.sock_recv(client, 1 << 20))
+            start_time = loop.time()
+            await asyncio.wait_for(sender.is_disconnected.wait(), 30)
+            return loop.time() - start_time
+
+    assert uvloop.run(measure_stall()) >= 0.2 * min_timeout_count
