@@ -12,4 +12,4 @@ Two more of the kind, from review: the check of timestamps counted as done after
 **Cost.** None.
 
 **Tests.** `test_deposed_leader_changes_no_request`, `test_repair_of_a_removed_chain_fails_and_goes_on_when_the_chain_returns`,
-`test_complete_chain_reports_a_deep_reorg_but_no_provider_outage`.
+`test_repair_waits_for_the_timestamps_that_it_has_to_check`, `test_complete_chain_reports_a_deep_reorg_but_no_provider_outage`.

@@ -152,13 +152,40 @@ def test_omitted_child_discards_no_row_below_its_creation(testbed):
     assert indexer.api.get_status()["last_error"].endswith("fetched again from block 2505")
 
 
-def test_timestamp_page_that_returns_needs_no_provider(testbed):
+def start_with_timestamp_pages(testbed):
     simulator = testbed.start_simulator("small,timestamps-absent", {"chain.block_time": 0})
     indexer = testbed.start_indexer(simulator.config_path)
     indexer.wait_for_head()
     indexer.wait_for_status(
         lambda status: status["timestamp_frontier"] == status["watermark"], "all timestamps"
     )
+    return simulator, indexer
+
+
+def test_repair_waits_for_the_timestamps_that_it_has_to_check(testbed):
+    _, indexer = start_with_timestamp_pages(testbed)
+    indexer.stop()
+    paths = list((indexer.data_directory / "objects").rglob("*.timestamps"))
+    for path in paths:
+        path.rename(testbed.directory / path.name)
+        path.mkdir()  # A read of it fails, as in an outage.
+    indexer.start()
+    command = [*CHAINFILL_COMMAND, "repair", "sim", "--data-dir", indexer.data_directory]
+    repair = subprocess.Popen([*command, "--from-block=100", "--to-block=200"])
+    testbed.call_on_exit(repair.kill)
+
+    wait_until(
+        lambda: indexer.process.read_log().count("Cannot update the timestamps") >= 4, "repeated reads"
+    )
+    assert repair.poll() is None
+    for path in paths:
+        path.rmdir()
+        (testbed.directory / path.name).rename(path)
+    assert repair.wait(120) == 0
+
+
+def test_timestamp_page_that_returns_needs_no_provider(testbed):
+    simulator, indexer = start_with_timestamp_pages(testbed)
     expected = indexer.api.list_events(to_block=1_000, timeout=10)
     simulator.close()
     indexer.stop()
