@@ -19,4 +19,7 @@ leader unverified, so two such copies can outvote the third.
 **Cost.** Store format 3, protocol 3, and 16 bytes a value. Each rejoin and each periodic check reads the whole store from every
 running member. A member waits for an operator if no running copy can be trusted.
 
+Reading 100 MiB from each of three members took 5.5 to 6.2 s on four shared cores. The first version read each member at one revision,
+which etcd would have compacted during the scan of a store of some GB, so no member could have rejoined. Each page now has its own.
+
 **Test.** `tests/supervisor/test_etcd_damage.py` and `tests/metastore/test_checksums.py`.

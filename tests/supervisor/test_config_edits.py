@@ -1,5 +1,6 @@
 """Which edits of a node's file count, and whose URLs each node uses afterwards."""
 
+import asyncio
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -7,15 +8,19 @@ import pytest
 
 from chainfill.cli.backup import back_up_metadata, restore_metadata
 from chainfill.metastore.active_config import ActiveConfig
-from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.backup import Backup
+from chainfill.metastore.connect import FORMAT_VERSION_KEY, create_metadata_store
+from chainfill.metastore.election import LEADER_KEY, acquire_leadership
 from chainfill.metastore.stored_config import read_definitions
 from chainfill.model.config.loader import parse_config
 from chainfill.settings import SqliteLocation
 from chainfill.supervisor.data_directory import get_embedded_locations
+from chainfill.supervisor.joining import publish_file, wait_for_config_migration
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_key_rotation import CONTRACT, SOURCE
 from tests.end_to_end.test_store_fixture import copy_fixture
-from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG
+from tests.fixtures.config_0_1_0 import create_backups
+from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.harness.scripted_chain import build_log
 from tests.supervisor.test_joining import (
     APPLIED_URL,
@@ -148,3 +153,26 @@ def test_restore_on_a_new_machine_keeps_applied_sources_and_chains(testbed):
     restored.wait_for_status(
         lambda status: "rpc_urls" in (status["stall_reason"] or ""), "the stall", 30, chain="other"
     )
+
+
+async def test_replacement_machine_with_an_outdated_file_reverts_nothing(store):
+    await start_node(store, "a", FILE_CONFIG)
+    await start_node(store, "a", EDITED_CONFIG + OTHER_CHAIN)
+    await publish_file(store, SECRET, "a", parse_config(FILE_CONFIG, Path()).chains, is_new_directory=True)
+    assert list(await read_definitions(store)) == ["main", "other"]
+    assert (await read_sources_and_urls(store))[0] == ["Edited"]
+
+
+async def test_migration_of_the_config_fences_the_first_release(store):
+    backup = Backup.decode(Path(create_backups.__file__).with_name("applied.backup").read_bytes())
+    old_leader = {LEADER_KEY: b'{"node":"b","url":"http://b","term":7}'}
+    await store.transact({}, {**backup.items, **old_leader, FORMAT_VERSION_KEY: b"1"})
+    worker_wait = asyncio.create_task(wait_for_config_migration(store))
+    assert not (await asyncio.wait([worker_wait], timeout=0.3))[0]
+
+    await start_node(store, "a", FILE_CONFIG)
+
+    await asyncio.wait_for(worker_wait, 30)
+    assert not await store.transact(old_leader, {"log/chain/head": b"1"})
+    assert b'"url"' not in await store.get(LEADER_KEY)
+    assert (await acquire_leadership(store, "a", "url")).term == 8

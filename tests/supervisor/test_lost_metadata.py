@@ -8,7 +8,9 @@ from types import SimpleNamespace
 import pytest
 
 from chainfill.api.replica_probe import ReplicaProbe
+from chainfill.cli.keys import list_keys
 from chainfill.metastore.connect import create_metadata_store
+from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.tls import ClusterTls
 from chainfill.supervisor.etcd_recovery import MemberReport, MemberState, exclude_earlier_clusters
 from chainfill.supervisor.etcd_wal import LogPosition
@@ -86,6 +88,8 @@ def test_run_does_not_replace_lost_metadata_with_an_empty_store(testbed):
     indexer = testbed.start_indexer(testbed.start_simulator("small", scale=0.01).config_path)
     indexer.stop()
     shutil.rmtree(indexer.data_directory / "metadata")
+    with pytest.raises(ChainfillError, match="This deployment had metadata"):
+        list_keys(indexer.data_directory)
     assert indexer.start(wait=False).process.wait(30) == 1
     assert "This deployment had metadata" in indexer.process.read_log()
     (indexer.data_directory / "has_metadata").unlink()

@@ -23,10 +23,13 @@ def run_on_store(
 
     from chainfill.metastore.connect import open_metadata_store
     from chainfill.metastore.store import MetadataUnavailableError
-    from chainfill.supervisor.data_directory import read_store_locations
+    from chainfill.settings import SqliteLocation
+    from chainfill.supervisor.data_directory import check_embedded_metadata, read_store_locations
 
     async def run_action() -> ResultT:
         location = read_store_locations(data_directory).metadata
+        if isinstance(location, SqliteLocation) and not must_exist:
+            await check_embedded_metadata(data_directory, location)
         async with await open_metadata_store(location, must_exist) as store:
             return await action(store)
 

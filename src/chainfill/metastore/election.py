@@ -88,6 +88,12 @@ class Leadership:
                 await self._store.transact(self.conditions, {LEADER_KEY: record})
 
 
+def encode_resignation(record: bytes | None) -> bytes:
+    """Return a record that ends the leadership of `record`, and that chainfill 0.1.0 cannot take over."""
+    leader = Leader("", 0) if record is None else _leader_decoder.decode(record)
+    return msgspec.json.encode(msgspec.structs.replace(leader, has_resigned=True))
+
+
 async def get_leader(store: MetadataStore) -> Leader | None:
     """Return the last elected leader, which may have died since."""
     return _parse_leader(await store.get(LEADER_KEY))

@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from chainfill.metastore.backends.sqlite import SqliteStore
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import create_directory, write_file
 from chainfill.runtime.tls import ClusterTls
@@ -91,10 +92,15 @@ def describe_lost_metadata(disk_description: str, marker_path: Path) -> str:
     )
 
 
-def check_embedded_metadata(directory: Path, location: SqliteLocation) -> None:
+async def check_embedded_metadata(directory: Path, location: SqliteLocation) -> None:
     """Refuse to create an empty store, which has no API keys, in place of a lost one."""
     marker_path = directory / METADATA_MARKER_FILE
-    if marker_path.exists() and not location.path.exists():
+    if not marker_path.exists():
+        return
+    # Any command that reads the store creates its file.
+    async with SqliteStore(location.path) as store:
+        items = await store.get_range("\0", "\U0010ffff", limit=1)
+    if not items:
         raise DataDirectoryError(describe_lost_metadata(str(location.path.parent), marker_path))
 
 

@@ -1,7 +1,7 @@
 """Finds the etcd members whose database is damaged.
 
 A joining member gets the Raft leader's database file, which has no checksums. So each member's items are
-read at one revision. A copy is damaged if an item fails its own checksum, or if most other copies differ.
+read at the same revisions. A copy is damaged if an item fails its checksum, or if most other copies differ.
 """
 
 import asyncio
@@ -12,13 +12,14 @@ from dataclasses import dataclass, field
 import xxhash
 
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
-from chainfill.metastore.backends.etcd.messages import RangeRequest, StatusRequest
+from chainfill.metastore.backends.etcd.messages import KeyValue, RangeRequest, StatusRequest
 from chainfill.metastore.backends.etcd.store import PROBE_KEY, build_logged_read
 from chainfill.metastore.checksums import is_damaged
 from chainfill.supervisor.etcd_server import CALL_TIMEOUT_SECONDS
 
 PAGE_ITEM_COUNT = 64
 PAGE_TIMEOUT_SECONDS = 30.0
+_FIRST_KEY = b"\0"
 _COMPACTED_MESSAGE = "required revision has been compacted"
 
 
@@ -47,9 +48,7 @@ async def verify_members(client: EtcdClient, urls: Iterable[str], key_prefix: st
     urls = list(urls)
     found = await asyncio.gather(*(_read_status(client, url) for url in urls))
     copies = {url: copy for url, copy in zip(urls, found, strict=True) if copy is not None}
-    revision = min((copy.revision for copy in copies.values()), default=0)
-    for url, copy in copies.items():
-        await _read_items(client, url, revision, key_prefix.encode(), copy)
+    await _read_items(client, copies, key_prefix.encode())
     return judge_copies(copies)
 
 
@@ -73,26 +72,46 @@ async def _read_status(client: EtcdClient, url: str) -> MemberCopy | None:
     return MemberCopy(header.member_id, status.leader_id == header.member_id, header.revision)
 
 
-async def _read_items(
-    client: EtcdClient, url: str, revision: int, key_prefix: bytes, copy: MemberCopy
-) -> None:
-    """Set the `digest` or the `damaged_key` of `copy`."""
-    digest, start_key = xxhash.xxh3_128(), b"\0"
-    while True:
+async def _read_items(client: EtcdClient, copies: Mapping[str, MemberCopy], key_prefix: bytes) -> None:
+    """Set the `digest` or the `damaged_key` of each copy.
+
+    Each page has its own revision, because etcd would compact a single one during a long scan.
+    """
+    digests = {url: xxhash.xxh3_128() for url in copies}
+    start_key: bytes | None = _FIRST_KEY
+    while digests and start_key is not None:
+        revision = min(copies[url].revision for url in digests)
         request = RangeRequest(start_key, b"\0", PAGE_ITEM_COUNT, is_serializable=True, revision=revision)
-        try:
-            items = (await client.call(url, request, PAGE_TIMEOUT_SECONDS)).items
-        except EtcdCallError as error:
-            if start_key == b"\0" and _COMPACTED_MESSAGE in str(error):
-                return
-            raise
-        for item in items:
-            key = item.key.removeprefix(key_prefix).decode(errors="replace")
-            if item.key < start_key or is_damaged(key, item.value):
-                copy.damaged_key = key
-                return
-            digest.update(xxhash.xxh3_128_digest(item.key) + xxhash.xxh3_128_digest(item.value))
-            start_key = item.key + b"\0"
-        if len(items) < PAGE_ITEM_COUNT:
-            copy.digest = digest.digest()
-            return
+        pages = {}
+        for url in list(digests):
+            if (items := await _read_page(client, url, request, key_prefix, copies[url])) is None:
+                del digests[url]
+            else:
+                pages[url] = items
+        end_keys = [items[-1].key + b"\0" for items in pages.values() if len(items) == PAGE_ITEM_COUNT]
+        start_key = min(end_keys, default=None)
+        for url, items in pages.items():
+            for item in items:
+                if start_key is None or item.key < start_key:
+                    digests[url].update(xxhash.xxh3_128_digest(item.key) + xxhash.xxh3_128_digest(item.value))
+    for url, digest in digests.items():
+        copies[url].digest = digest.digest()
+
+
+async def _read_page(
+    client: EtcdClient, url: str, request: RangeRequest, key_prefix: bytes, copy: MemberCopy
+) -> list[KeyValue] | None:
+    """Return None if `copy` can have no digest."""
+    try:
+        reply = await client.call(url, request, PAGE_TIMEOUT_SECONDS)
+    except EtcdCallError as error:
+        if request.key == _FIRST_KEY and _COMPACTED_MESSAGE in str(error):
+            return None
+        raise
+    copy.revision = reply.header.revision
+    for item in reply.items:
+        key = item.key.removeprefix(key_prefix).decode(errors="replace")
+        if item.key < request.key or is_damaged(key, item.value):
+            copy.damaged_key = key
+            return None
+    return reply.items

@@ -5,13 +5,21 @@ import logging
 
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.config_merge import merge_file, summarize_file
-from chainfill.metastore.election import ELECTION_PREFIX, RENEWAL_TIMEOUT_SECONDS, get_leader
+from chainfill.metastore.connect import FORMAT_VERSION_KEY
+from chainfill.metastore.election import (
+    ELECTION_PREFIX,
+    LEADER_KEY,
+    RENEWAL_TIMEOUT_SECONDS,
+    encode_resignation,
+    get_leader,
+)
 from chainfill.metastore.legacy_config import (
     LEGACY_CONFIG_KEY,
     LEGACY_DIGEST_PREFIX,
     decode_legacy_config,
     infer_previous_file,
 )
+from chainfill.metastore.manifest import FORMAT_VERSION
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import MetadataStore
 from chainfill.metastore.stored_config import (
@@ -26,6 +34,7 @@ from chainfill.metastore.stored_config import (
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, describe_version_mismatch
 from chainfill.supervisor.credentials import derive_config_key
+from chainfill.supervisor.waiting import Waiter
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +59,13 @@ async def wait_for_compatible_leader(store: MetadataStore, secret: str) -> None:
             logged_reason = reason
 
 
+async def wait_for_config_migration(store: MetadataStore) -> None:
+    """A migration fences the coordinators of 0.1.0, so a node that cannot lead leaves it to one that can."""
+    waiter = Waiter()
+    while await store.get(FORMAT_VERSION_KEY) == b"1":
+        await waiter.sleep("The store is of chainfill 0.1.0. This node waits for an upgraded coordinator.")
+
+
 async def _find_incompatibility(store: MetadataStore, secret: str) -> str | None:
     leader = await get_leader(store)
     if leader is not None and leader.protocol_version != PROTOCOL_VERSION:
@@ -72,11 +88,18 @@ async def _recover_definitions(store: MetadataStore, items: dict[str, bytes | No
     return StoredConfig(definitions) if definitions else None
 
 
-async def publish_file(store: MetadataStore, secret: str, node: str, chains: dict[str, ChainConfig]) -> None:
+async def publish_file(
+    store: MetadataStore,
+    secret: str,
+    node: str,
+    chains: dict[str, ChainConfig],
+    is_new_directory: bool = False,
+) -> None:
     """Store what has changed in the file of `node` since its last start, and migrate the records of 0.1.0.
 
     Without a stored config, the file becomes the config. A new node changes nothing, except that it
-    supplies the endpoints that `secret` does not decrypt.
+    supplies the endpoints that `secret` does not decrypt. With `is_new_directory`, the node may be a
+    replacement with an outdated file, so it removes no chain and repeats nothing that was ever published.
     """
     key, file_key, digest_key = derive_config_key(secret), FILE_KEY_PREFIX + node, LEGACY_DIGEST_PREFIX + node
     current_file, revision_key = summarize_file(chains), FILE_REVISION_PREFIX + node
@@ -100,12 +123,23 @@ async def publish_file(store: MetadataStore, secret: str, node: str, chains: dic
         elif previous_file is None and (digest := items[digest_key]) is not None:
             previous_file = infer_previous_file(secret, digest, stored, chains)
         if previous_file is not None:
-            merge_file(stored, previous_file, chains, int(items[revision_key] or 0))
+            file_revision = int(items[revision_key] or 0)
+            if is_new_directory:
+                previous_file = {name: chain for name, chain in previous_file.items() if name in chains}
+                file_revision = 0
+            merge_file(stored, previous_file, chains, file_revision)
         stored.add_missing_endpoints(chains)
         puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.
         if stored != decode_config(key, items[CONFIG_KEY]):
             puts[CONFIG_KEY] = await build_config_value(store, key, stored)
+        if await store.get(FORMAT_VERSION_KEY) == b"1":
+            # 0.1.0 would go on without its config, and accept an `apply` that this release never reads.
+            items |= {FORMAT_VERSION_KEY: b"1", LEADER_KEY: await store.get(LEADER_KEY)}
+            puts |= {
+                FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION,
+                LEADER_KEY: encode_resignation(items[LEADER_KEY]),
+            }
         if await store.transact(
             items, puts, [(name, name + "\0") for name in (LEGACY_CONFIG_KEY, digest_key)]
         ):

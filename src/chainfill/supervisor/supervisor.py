@@ -94,7 +94,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     is_resumed = check_identity(directory, deployment.identity, options.stores_only)
     metadata = plans[0].stores.metadata
     if isinstance(metadata, SqliteLocation):
-        check_embedded_metadata(directory, metadata)
+        await check_embedded_metadata(directory, metadata)
     registry = ProcessRegistry(directory)
     roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
     requires_endpoint = deployment.is_self_contained and not is_resumed
@@ -139,7 +139,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
             checks = await cleanup.enter_async_context(asyncio.TaskGroup())
             checks.create_task(check_replication_factor(plans[0]))
-        await _join_cluster(deployment, forks.config)
+        await _join_cluster(deployment, forks.config, is_resumed)
         if isinstance(metadata, SqliteLocation):
             record_metadata(directory)
         local_api = create_local_api(directory, plans)
@@ -232,10 +232,14 @@ async def _check_ports(plan: NodePlan, cleanup: contextlib.AsyncExitStack) -> No
                 await asyncio.sleep(0.05)
 
 
-async def _join_cluster(deployment: Deployment, config: "Config") -> None:
+async def _join_cluster(deployment: Deployment, config: "Config", is_resumed: bool) -> None:
     """Wait until the store answers, refuse another format version, and publish the edits in `config`."""
     from chainfill.metastore.connect import create_metadata_store, open_metadata_store
-    from chainfill.supervisor.joining import publish_file, wait_for_compatible_leader
+    from chainfill.supervisor.joining import (
+        publish_file,
+        wait_for_compatible_leader,
+        wait_for_config_migration,
+    )
 
     location, secret = deployment.nodes[0].stores.metadata, deployment.nodes[0].secret
     waiter = Waiter()
@@ -245,9 +249,11 @@ async def _join_cluster(deployment: Deployment, config: "Config") -> None:
                 # Opening the store may upgrade its format, which must not happen under an older leader.
                 async with create_metadata_store(location) as store:
                     await wait_for_compatible_leader(store, secret)
+                    if Role.COORDINATOR not in deployment.nodes[0].roles:
+                        await wait_for_config_migration(store)
             async with await open_metadata_store(location) as store:
                 for plan in deployment.nodes:
-                    await publish_file(store, secret, plan.name, config.chains)
+                    await publish_file(store, secret, plan.name, config.chains, not is_resumed)
             return
         except MetadataUnavailableError as error:
             if isinstance(location, SqliteLocation):
