@@ -2,7 +2,14 @@
 
 import pytest
 
-from chainfill.metastore.backup import Backup, BackupError, begin_restore, finish_restore, restore_backup
+from chainfill.metastore.backup import (
+    Backup,
+    BackupError,
+    begin_restore,
+    create_backup,
+    finish_restore,
+    restore_backup,
+)
 
 
 async def test_later_attempt_discards_and_fences_the_earlier_one(store):
@@ -18,3 +25,14 @@ async def test_later_attempt_discards_and_fences_the_earlier_one(store):
 
     keys = [key for key, _ in await store.get_range("\0", "\U0010ffff") if "/" in key]
     assert keys == ["api_keys/second", "storage/nodes/a"]
+
+
+async def test_deployment_with_a_nested_prefix_is_neither_saved_nor_changed(store):
+    nested_items = {"staging/format_version": b"3", "staging/log/chain/head": b"7"}
+    await store.transact({}, {**nested_items, "api_keys/own": b"key"})
+    assert list((await create_backup(store)).items) == ["api_keys/own"]
+
+    await begin_restore(store)
+    await restore_backup(store, Backup(2, {**nested_items, "staging/log/chain/head": b"1"}))
+
+    assert dict(await store.get_prefix("staging/")) == nested_items

@@ -61,13 +61,31 @@ class Backup(msgspec.Struct, frozen=True):
         return backup
 
 
+async def _read_items_outside_logs(store: MetadataStore) -> dict[str, bytes]:
+    log_start, log_end = get_prefix_range(LOG_PREFIX)
+    return dict(await store.get_range("\0", log_start) + await store.get_range(log_end, "\U0010ffff"))
+
+
+def _list_nested_prefixes(items: Mapping[str, bytes]) -> tuple[str, ...]:
+    """Return the outermost prefixes of other deployments whose `--etcd-prefix` begins with this one's."""
+    prefixes = {
+        key.removesuffix(FORMAT_VERSION_KEY)
+        for key, value in items.items()
+        if key.endswith(f"/{FORMAT_VERSION_KEY}") and (value.isdigit() or value == RESTORING)
+    }
+    return tuple(prefix for prefix in prefixes if not prefix.startswith(tuple(prefixes - {prefix})))
+
+
+def _exclude_nested_items(items: Mapping[str, bytes]) -> dict[str, bytes]:
+    prefixes = _list_nested_prefixes(items)
+    return {key: value for key, value in items.items() if not key.startswith(prefixes)}
+
+
 async def create_backup(store: MetadataStore) -> Backup:
     """Read a running store. Each chain is as of one commit, and chains do not depend on each other."""
-    log_start, log_end = get_prefix_range(LOG_PREFIX)
-    others = await store.get_range("\0", log_start) + await store.get_range(log_end, "\U0010ffff")
     items = {
         key: value
-        for key, value in others
+        for key, value in _exclude_nested_items(await _read_items_outside_logs(store)).items()
         if not key.startswith(
             (ELECTION_PREFIX, COORDINATOR_PREFIX, KEY_LEASE_PREFIX, STORAGE_PREFIX, FORMAT_VERSION_KEY)
         )
@@ -98,9 +116,14 @@ async def begin_restore(store: MetadataStore) -> Restore:
     puts = {**fence, _DEPLOYMENT_ID_KEY: deployment_id}
     # The storage nodes run, and have registered.
     kept_ranges = [*map(get_key_range, (*puts, STORE_ID_KEY)), get_prefix_range(STORAGE_PREFIX)]
-    if not await store.transact({FORMAT_VERSION_KEY: None}, puts) and not await store.transact(
-        {FORMAT_VERSION_KEY: RESTORING}, puts, _list_other_ranges(kept_ranges)
-    ):
+    if await store.get(FORMAT_VERSION_KEY) == RESTORING:
+        kept_ranges += map(get_prefix_range, _list_nested_prefixes(await _read_items_outside_logs(store)))
+        is_started = await store.transact(
+            {FORMAT_VERSION_KEY: RESTORING}, puts, _list_other_ranges(kept_ranges)
+        )
+    else:
+        is_started = await store.transact({FORMAT_VERSION_KEY: None}, puts)
+    if not is_started:
         raise BackupError(
             "The metadata store is not empty. Stop all nodes, move their metadata directories away, "
             "and start `cluster` or `node` with --stores-only before the restore."
@@ -119,7 +142,7 @@ def _mark_restored(store: MetadataStore, backup: Backup, namespaces: Mapping[str
     marker = MarkRestored(time.time_ns() // 1_000_000, draw_epoch_gap())
     # The id is written first, so a process that outlived the previous store applies no restored entry.
     store_id = {STORE_ID_KEY: create_store_id()}
-    items = {**store_id, **backup.items, **store_id, RESTORED_KEY: b"1"}
+    items = {**store_id, **_exclude_nested_items(backup.items), **store_id, RESTORED_KEY: b"1"}
     for name in {key.split("/")[1] for key in backup.items if key.startswith(LOG_PREFIX)}:
         mutations: list[Mutation] = [marker]
         if name in namespaces:
