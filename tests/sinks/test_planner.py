@@ -56,3 +56,10 @@ def test_tables_of_a_finalized_copy_follow_the_head_during_a_long_load():
     watermarks = {"a": 49_990, "b": -1}
     update = build_update(dict.fromkeys(watermarks, ()), 50_000, 50_000)
     assert summarize_loads(plan_loads(update, watermarks)) == [("a", 49_991, 50_000), ("b", 0, 50_000)]
+
+
+def test_table_that_has_reached_the_head_keeps_following_once_finality_overtakes_it():
+    watermarks = {"a": 49_998, "b": -1}
+    update = build_update(dict.fromkeys(watermarks, ()), 50_000, 49_999)
+    loads = plan_loads(update, watermarks, has_reached_head=True)
+    assert summarize_loads(loads) == [("a", 49_999, 50_000), ("b", 0, 49_999)]

@@ -50,7 +50,9 @@ def plan_correction(update: ChainUpdate, watermarks: Mapping[str, int]) -> Corre
     return Correction(corrected, list(replacements.values()))
 
 
-def plan_loads(update: ChainUpdate, watermarks: Mapping[str, int]) -> list[Load]:
+def plan_loads(
+    update: ChainUpdate, watermarks: Mapping[str, int], has_reached_head: bool = False
+) -> list[Load]:
     """Return the ranges that the tables lack, the most urgent first. Each is one transaction."""
     shared: list[Load] = []
     separate: list[Load] = []
@@ -64,7 +66,9 @@ def plan_loads(update: ChainUpdate, watermarks: Mapping[str, int]) -> list[Load]
         if update.finalized_block is not None and update.finalized_block - watermark > MAX_SHARED_BLOCKS:
             last_block = update.finalized_block  # A reorg of its end would void a long load.
         separate += [Load([table], watermark + 1, last_block) for table in tables]
-    return shared + separate if is_following_head(update, watermarks) else separate or shared
+    return (
+        shared + separate if has_reached_head or is_following_head(update, watermarks) else separate or shared
+    )
 
 
 def is_following_head(update: ChainUpdate, watermarks: Mapping[str, int]) -> bool:

@@ -43,15 +43,13 @@ _TEMPORARY_ERRORS = (
 )
 
 
-def _get_deadline(update: ChainUpdate, watermarks: Mapping[str, int]) -> float:
-    return time.monotonic() + (HEAD_LOAD_SECONDS if is_following_head(update, watermarks) else LOAD_SECONDS)
-
-
 class ChainFollower:
     def __init__(self, dsn: str, client: FeedClient, connection_count: int) -> None:
         self._dsn = dsn
         self._client = client
         self._connection_count = connection_count
+        self._has_reached_head = False
+        """Finality can overtake a table between two updates, so its watermark alone does not tell."""
         self._log_times: dict[int, float] = {}
 
     def run(self) -> NoReturn:
@@ -82,6 +80,7 @@ class ChainFollower:
             schema.save_update_time(update, update_time)
             watermarks = schema.get_watermarks(update)
             is_current = not plan_loads(update, watermarks)
+            self._has_reached_head |= update.to_block in watermarks.values()
             if update.to_block is not None and watermarks:
                 copied_block = max(0, min(watermarks.values()))
                 self._log_periodically(logging.INFO, f"watermark {copied_block:,} of {update.to_block:,}")
@@ -93,7 +92,7 @@ class ChainFollower:
         for table in update.tables:
             if watermarks[table.name] < stored_watermarks[table.name]:
                 schema.delete_rows(table, watermarks[table.name] + 1, stored_watermarks[table.name])
-        deadline = _get_deadline(update, watermarks)
+        deadline = self._get_deadline(update, watermarks)
         for load in sorted(replacements, key=attrgetter("first_block")):
             if not (tables := [table for table in load.tables if load.last_block < watermarks[table.name]]):
                 continue
@@ -108,7 +107,7 @@ class ChainFollower:
 
     def _load_tables(self, schema: ChainSchema, update: ChainUpdate) -> None:
         watermarks = schema.get_watermarks(update)
-        deadline = _get_deadline(update, watermarks)
+        deadline = self._get_deadline(update, watermarks)
 
         def run_load(schema: ChainSchema, load: Load) -> None:
             with schema.open_transaction(load.tables):
@@ -120,11 +119,15 @@ class ChainFollower:
                 with open_connection(self._dsn) as connection:
                     run_load(schema.use_connection(connection), load)
 
-        if len(loads := plan_loads(update, watermarks)) == 1:
+        if len(loads := plan_loads(update, watermarks, self._has_reached_head)) == 1:
             run_load(schema, loads[0])
         elif loads:
             with ThreadPoolExecutor(self._connection_count) as executor:
                 list(executor.map(run_parallel_load, loads))
+
+    def _get_deadline(self, update: ChainUpdate, watermarks: Mapping[str, int]) -> float:
+        is_at_head = self._has_reached_head or is_following_head(update, watermarks)
+        return time.monotonic() + (HEAD_LOAD_SECONDS if is_at_head else LOAD_SECONDS)
 
     def _copy_rows(self, schema: ChainSchema, update: ChainUpdate, load: Load, deadline: float) -> int:
         """Copy `load`, or its first blocks if `deadline` passes. Return the last complete block."""
