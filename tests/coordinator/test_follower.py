@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from chainfill.coordinator.head.commands import InconsistentEndpointError, Observation
+from chainfill.coordinator.head.commands import FetchBranchHashes, InconsistentEndpointError, Observation
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.metastore.manifest import ActivateDefinition, ProposeDefinition
@@ -137,6 +137,46 @@ def test_tip_is_not_confirmed_while_a_rollback_waits_for_an_endpoint_to_advance(
     poller.poll(0, new)
     assert poller.poll(0, new)
     assert poller.is_on(new)
+
+
+def test_endpoint_that_froze_just_before_a_shorter_reorg_does_not_confirm_the_old_branch(poller):
+    old = poller.fork(poller.world.chain.blocks, 0, 2)
+    new = poller.fork(old, 2, 1)
+    poller.poll(0, old, seconds=12)
+    assert poller.poll(1, old)
+    for _ in range(10):
+        poller.poll(0, new)
+        assert not poller.poll(1, old)
+    new = poller.fork(new, 0, 1)
+    poller.poll(0, new, seconds=6)
+    assert poller.poll(0, new)
+
+
+def test_delayed_endpoint_does_not_confirm_a_branch_that_the_other_has_returned_from(poller):
+    first = poller.world.chain.blocks
+    second = poller.fork(first, 1, 1)
+    for _ in range(2):
+        poller.poll(0, second)
+    poller.poll(1, second, seconds=3)
+    for _ in range(2):
+        poller.poll(0, first, seconds=2)
+    assert not poller.poll(1, second)
+
+
+def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_parent(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 2, 3)
+    poller.world.chain.by_hash.pop(new[-2].header.hash)
+    execute = poller.world.execute
+
+    def execute_on_either_backend(command):
+        if isinstance(command, FetchBranchHashes):
+            return {number: new[number].header.hash for number in command.blocks}
+        return execute(command)
+
+    poller.world.execute = execute_on_either_backend
+    for _ in range(30):
+        assert not poller.poll(0, [*old, new[-1]], seconds=1)
 
 
 def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):

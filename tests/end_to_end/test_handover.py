@@ -4,6 +4,8 @@ import contextlib
 import threading
 import time
 
+import pytest
+
 from chainfill.testbed.http import HttpError
 from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import LoadBalancer, UntimedChain, copy_chain
@@ -60,15 +62,19 @@ def test_chain_with_unlinked_parents_goes_live_while_finality_moves(testbed):
     assert status["watermark"] > status["finalized_block"]
 
 
+def start_limited_indexer(testbed, chain, calls_per_second):
+    testbed.call_on_exit(chain.close)
+    config = chain.format_config("main").replace(
+        f'"{chain.url}"', f'{{ url = "{chain.url}", max_requests_per_second = {calls_per_second} }}'
+    )
+    config += f'[sources.Contract]\nevents = ["Ping()"]\nchains.main = {{ addresses = ["{CONTRACT}"] }}\n'
+    return testbed.start_indexer(testbed.write_config(config))
+
+
 def test_catch_up_precedes_the_headers_for_timestamps(testbed):
     """The 8,000 headers take 200 s."""
     chain = UntimedChain(head_block=8_000, log_interval=1)
-    testbed.call_on_exit(chain.close)
-    config = chain.format_config("main").replace(
-        f'"{chain.url}"', f'{{ url = "{chain.url}", max_requests_per_second = 40 }}'
-    )
-    config += f'[sources.Contract]\nevents = ["Ping()"]\nchains.main = {{ addresses = ["{CONTRACT}"] }}\n'
-    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer = start_limited_indexer(testbed, chain, 40)
     indexer.wait_for_watermark(8_000)
     header_count = chain.call_counts["eth_getBlockByNumber"]
     wait_until(lambda: chain.call_counts["eth_getBlockByNumber"] > header_count + 60, "header calls", 30)
@@ -121,3 +127,11 @@ def test_block_with_rejected_logs_is_not_handed_to_the_workers_by_any_leader(tes
     for name, chain in chains.items():
         chain.cached_logs = None
         assert_follows_chain(indexer, name, chain)
+
+
+@pytest.mark.xfail(reason="no head is reported during a step of over 12 s")
+def test_chain_under_a_low_rate_limit_is_not_stalled(testbed):
+    chain = IrregularChain(head_block=100, log_interval=1)
+    indexer = start_limited_indexer(testbed, chain, 2)
+    status = indexer.wait_for_status(lambda status: status["state"] in ("stalled", "live"), "the head")
+    assert status["state"] == "live"

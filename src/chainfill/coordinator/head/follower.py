@@ -280,10 +280,11 @@ class HeadFollower:
         if conflict is not None:
             if view.conflict_time is None:
                 view.conflict_time = observation.monotonic_time
+            if is_stale:
+                yield from self._reorgs.record_stale_conflict(observation, conflict)
+                return False
             try:
-                self.is_behind = not is_stale and (
-                    yield from self._reorgs.resolve_conflict(observation, conflict)
-                )
+                self.is_behind = yield from self._reorgs.resolve_conflict(observation, conflict)
                 return False
             except BlockUnchangedError:
                 if not trusts_parent_hash or child.number != height + 1:

@@ -3,7 +3,7 @@
 Some chains put another kind of hash into `parentHash`, at an upgrade or in every block. A load balancer with
 a backend on an abandoned branch shows the same, but only for a moment. So a broken link is accepted only if
 
-- both blocks keep their hashes when they are read by number again and again,
+- both blocks keep their hashes when they are read by number again and again, also from the head's backend,
 - the endpoint knows no other block with that parent hash, and
 - it has lasted for `FIRST_BREAK_SECONDS`, unless the chain has had such a link before.
 
@@ -12,6 +12,7 @@ A hash above a broken link does not confirm the blocks below it, so each poll re
 
 from collections.abc import Sequence
 
+from chainfill.coordinator.head.block_search import confirm_ancestors
 from chainfill.coordinator.head.commands import (
     FetchHeadersByHash,
     InconsistentEndpointError,
@@ -67,6 +68,7 @@ class LinkVerifier:
             pairs = zip(found, parent_hashes.values(), strict=True)
             if any(header is not None and header.hash != expected for header, expected in pairs):
                 raise error
+        yield from confirm_ancestors([BlockId(*entry) for entry in hashes.items()])
         self._accepted_count += len(breaks)
         self._last_parent = breaks[-1][0]
 

@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from chainfill.coordinator.head.network_state import MIN_INTERVAL_SECONDS, NetworkState
+from chainfill.coordinator.head.network_state import MIN_INTERVAL_SECONDS, PASSES_AFTER_MISMATCH, NetworkState
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
@@ -56,6 +56,8 @@ class NetworkGuard:
         """By lagging endpoint, a block of the stored branch that it should have, and the branch epoch."""
         self._anchors: dict[int, _VerifiedAnchor] = {}
         """By endpoint, the block of the stored branch that its last check has found."""
+        self._mismatched_blocks: dict[int, tuple[int, int]] = {}
+        """By endpoint, the branch epoch and the block number of its last mismatch."""
         self._verified_findings: dict[int, SavedOmissionStats] = {}
         self._callbacks: deque[tuple[float, Callable[[], None]]] = deque()
         self._urgent_time = -math.inf
@@ -142,6 +144,7 @@ class NetworkGuard:
     async def _check_endpoint(self, endpoint_index: int) -> None:
         network, label = self._network, self._labels[endpoint_index]
         findings = self._permits.copy_findings(self._name, endpoint_index)
+        checked_block = self._state.branch_epoch, self._state.backfill_end_block or 0
         try:
             mismatch = await self._find_mismatch(endpoint_index)
         except RpcError as error:
@@ -153,6 +156,10 @@ class NetworkGuard:
             self._permits.restore_findings(self._name, endpoint_index, findings)
         if mismatch is None:
             self._verified_findings[endpoint_index] = findings
+            mismatched_block = self._mismatched_blocks.pop(endpoint_index, None)
+            if mismatched_block and self._state.is_abandoned(*mismatched_block):
+                # The endpoint had shown a reorg below the base, which has been followed since.
+                network.endpoints[endpoint_index].pass_count = PASSES_AFTER_MISMATCH
             if network.is_last_required_pass(endpoint_index):
                 # An exclusion stops neither the permits that workers hold nor calls that name the endpoint.
                 await self._discard_fetches()
@@ -160,6 +167,7 @@ class NetworkGuard:
             return
         is_new = network.endpoints[endpoint_index].mismatch is None
         network.record_mismatch(endpoint_index, mismatch)
+        self._mismatched_blocks[endpoint_index] = checked_block
         if is_new:
             logger.error("Chain %s stops fetching from %s: %s", self._name, label, mismatch)
             network.pending_discard_count += 1

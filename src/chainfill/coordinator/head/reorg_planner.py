@@ -101,11 +101,8 @@ class ReorgPlanner:
         head, tip, now = observation.head, state.blocks[-1], observation.monotonic_time
         assert head is not None and view.conflict_time is not None
         is_persistent = now - view.conflict_time >= CONFLICT_SECONDS
-        if self.is_abandoned(head):
-            # A lagging backend still shows the abandoned branch for a while.
-            is_reversible = head.hash in self._reversible_hashes and tip.number <= self._reversible_through
-            if not (is_reversible and is_persistent):
-                return False
+        if self.is_abandoned(head) and not self._may_have_returned(view, now):
+            return False
         entry = yield from self._record_conflicting_head(head, now)
         if entry.is_superseded or (entry.tip_hash != tip.hash and head.number < tip.number):
             return False
@@ -140,6 +137,27 @@ class ReorgPlanner:
         for other in self._views:
             other.conflict_time = None
         return True
+
+    def record_stale_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
+        """An endpoint that ranks below another causes no rollback, but may have seen a reorg first."""
+        view, head = self._views[observation.endpoint_index], observation.head
+        assert head is not None
+        has_seen_tip, now = self._state.blocks[-1].hash in view.seen_hashes, observation.monotonic_time
+        if view.rejection_reason or is_deep_reorg(self._state, conflict.number - 1) or not view.has_advanced:
+            return
+        if not self.is_abandoned(head) or (has_seen_tip and self._may_have_returned(view, now)):
+            entry = yield from self._record_conflicting_head(head, now)
+            if not has_seen_tip:
+                entry.delayed_view = view
+
+    def _may_have_returned(self, view: EndpointView, now: float) -> bool:
+        """A lagging backend still shows the abandoned branch for a while."""
+        assert view.head is not None and view.conflict_time is not None
+        return (
+            view.head.hash in self._reversible_hashes
+            and self._state.blocks[-1].number <= self._reversible_through
+            and now - view.conflict_time >= CONFLICT_SECONDS
+        )
 
     def _record_conflicting_head(self, head: BlockHeader, now: float) -> Steps[_ConflictingHead]:
         entries, tip = self._conflicting_heads, self._state.blocks[-1]

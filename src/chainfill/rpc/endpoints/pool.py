@@ -272,7 +272,9 @@ class EndpointPool:
             if all(causes) and is_lasting:
                 labels = (state.endpoint.label for state in chain.endpoints)
                 details = "; ".join(f"{label}: {cause}" for label, cause in zip(labels, causes, strict=True))
-                blocks = f"{request.priority}-{max(request.priority, request.last_block)}"
+                # The priority of headers may be above their blocks.
+                last_block = request.last_block or request.priority
+                blocks = f"{min(request.priority, last_block)}-{last_block}"
                 return f"no endpoint can serve blocks {blocks} ({details})"
         return chain.stalls[min(chain.stalls)][0] if chain.stalls else None
 
