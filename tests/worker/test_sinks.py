@@ -1,9 +1,13 @@
-"""Commits that wait for one chain's provider hold up only that chain."""
+"""The waiting commits and failing merges of one chain hold up only that chain."""
 
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from chainfill.metastore.manifest import RecordKind
+from chainfill.storage import ObjectStoreError
+from chainfill.worker.service import Worker
 from chainfill.worker.tasks.sinks import UPLOAD_BYTES, SinkPool, SinkTarget
 
 
@@ -19,3 +23,11 @@ async def test_uncommitted_segments_stop_the_fetching_of_their_own_chain_only():
         assert not pool.is_full
         assert not large.done()
         is_committed.set()
+
+
+@pytest.mark.parametrize(("is_merge", "expected_error"), [(True, None), (False, "timeout")])
+async def test_failed_read_of_a_merge_leaves_the_worker_available(is_merge, expected_error):
+    worker = Worker(*(Mock() for _ in range(6)))
+    runner = Mock(task=Mock(is_merge=is_merge), run=AsyncMock(side_effect=ObjectStoreError("timeout")))
+    await worker._run_task(runner)
+    assert worker._build_heartbeat().error == expected_error

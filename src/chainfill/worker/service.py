@@ -266,7 +266,9 @@ class Worker:
             reason = str(failure)
         except* Exception as errors:
             reason = self._report_failure(chain_key, errors)
-        if isinstance(failure, OSError | ObjectStoreError):
+        # An unreachable input of a merge is no reason to take this worker from all chains.
+        is_damage = isinstance(failure, MissingObjectError | CorruptObjectError)
+        if isinstance(failure, OSError | ObjectStoreError) and (is_damage or not runner.task.is_merge):
             await self._handle_store_error(chain_key, failure)
         self._runners.pop(runner.task.id, None)
         self._link.send(TaskFinished(runner.task.id, reason))
