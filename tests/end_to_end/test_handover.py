@@ -131,7 +131,7 @@ def test_block_with_rejected_logs_is_not_handed_to_the_workers_by_any_leader(tes
 
 @pytest.mark.xfail(reason="no head is reported during a step of over 12 s")
 def test_chain_under_a_low_rate_limit_is_not_stalled(testbed):
-    chain = IrregularChain(head_block=100, log_interval=1)
-    indexer = start_limited_indexer(testbed, chain, 2)
+    settings = {"provider.requests_per_second": 4, "chain.event_count": 20_000}
+    indexer = testbed.start_indexer(testbed.start_simulator("small", settings).config_path)
     status = indexer.wait_for_status(lambda status: status["state"] in ("stalled", "live"), "the head")
     assert status["state"] == "live"
