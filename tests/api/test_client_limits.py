@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+from collections import Counter
 
 import psutil
 import pytest
@@ -13,7 +14,9 @@ from chainfill.api import server as api_server
 from chainfill.api.admission.connection_monitor import ConnectionMonitor
 from chainfill.api.auth import access
 from chainfill.api.routes import stream
+from chainfill.query.scan import scanner
 from tests.api.test_admission import build_request, open_connection, read_head
+from tests.api.test_rpc import SWAP_FILTER, get_logs
 from tests.harness.waiting import wait_until_async
 
 SQL_EXPORT = json.dumps({"query": "SELECT i FROM range(10000000000) AS t(i)", "format": "csv"}).encode()
@@ -45,6 +48,39 @@ async def test_limit_on_unread_pages_applies_to_requests_that_are_already_open(
     assert sorted([(await read_head(reader))[0] for reader, _ in connections]) == [200, 503, 503, 503]
     for _, writer in connections:
         writer.close()
+
+
+@pytest.mark.parametrize("route", ["events", "rpc"])
+async def test_client_reads_two_large_pages_at_a_time(deployment, leader, monkeypatch, route):
+    monkeypatch.setattr(scanner, "LARGE_PAGE_DATA_BYTES", 16 << 10)
+    leader.swaps_per_pool = 100
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server()
+    read_batch, data_sizes, open_counts = scanner._MergedScan.read_batch, Counter(), []
+
+    async def record_batch(scan, *arguments):
+        logs = await read_batch(scan, *arguments)
+        data_sizes[scan] += logs.data_size
+        open_counts.append(sum(size > 64 << 10 for size in data_sizes.values()))
+        if scan.progress is None:
+            del data_sizes[scan]
+        await asyncio.sleep(0.005)
+        return logs
+
+    async def count_logs():
+        if route == "events":
+            return len(
+                (await server.get("events", address=SWAP_FILTER["address"], to_block=100, limit=10_000))[
+                    "events"
+                ]
+            )
+        return len((await get_logs(server, **SWAP_FILTER, toBlock=hex(100)))["result"])
+
+    monkeypatch.setattr(scanner._MergedScan, "read_batch", record_batch)
+    monkeypatch.setattr("chainfill.query.scan.partition_scan.MAX_ADVANCE_DATA_BYTES", 1)
+    expected_count = sum(event["address"] == SWAP_FILTER["address"] for event in leader.list_events())
+    assert await asyncio.gather(*(count_logs() for _ in range(6))) == [expected_count] * 6
+    assert 0 < max(open_counts) <= 2
 
 
 @pytest.mark.parametrize("max_shared_blocks", [0, 128])

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from chainfill.api.admission.ledger import Ledger
 from chainfill.api.auth.access import Client
+from chainfill.model.logs import LogBatch
 from chainfill.query.errors import UnavailableError
 from chainfill.runtime.fairness.accounts import Ticket, get_ticket
 from chainfill.runtime.fairness.backlog import LEVEL_COUNT, get_level
@@ -25,11 +26,32 @@ MAX_LOOKUP_DELAY_SECONDS = 2.0
 HOLDER_REJECTION_SECONDS = 0.02
 """After a storage node has rejected a client, those with as high a load are rejected here for this long."""
 EXPORT_READ_SLOTS = 16
-RENDER_SLOTS = 4
+LARGE_PAGE_SLOTS = 4
+MAX_SMALL_PAGE_ROWS = 1000
+MAX_SMALL_PAGE_DATA_BYTES = 1 << 20
 MAX_OPEN_EXPORTS = 128
 MAX_EXPORT_DELAY_SECONDS = 30.0
 MIN_REBALANCED_QUEUE_LENGTH = 6
 REBALANCE_INTERVAL_SECONDS = 0.05
+
+
+def is_large_page(logs: LogBatch) -> bool:
+    return len(logs) > MAX_SMALL_PAGE_ROWS or logs.data_size > MAX_SMALL_PAGE_DATA_BYTES
+
+
+class LargePageSlot:
+    """Limits the large pages that are being read or rendered, which do not count as unread responses yet."""
+
+    def __init__(self, queue: FairQueue, stack: contextlib.AsyncExitStack) -> None:
+        self._queue = queue
+        self._stack = stack
+        self._is_acquired = False
+
+    async def acquire(self) -> None:
+        """Hold a slot until the lookup ends. Further calls do nothing."""
+        if not self._is_acquired:
+            await self._stack.enter_async_context(self._queue.acquire(get_ticket()))
+            self._is_acquired = True
 
 
 class AdmissionControl:
@@ -42,8 +64,7 @@ class AdmissionControl:
         """Each may have one partition in a temporary file."""
         self.export_reads = FairQueue(EXPORT_READ_SLOTS, max_delay=None)
         """Exports that hold partitions in memory."""
-        self.large_renders = FairQueue(RENDER_SLOTS, max_delay=None)
-        """A large page counts toward its client's unread bytes only once it is rendered."""
+        self._large_pages = FairQueue(LARGE_PAGE_SLOTS, max_delay=None)
         self._lookups = FairQueue(MIN_LOOKUP_SLOTS, MAX_LOOKUP_DELAY_SECONDS)
         self._recent_lookup_count = self._lookup_end_time = 0.0
         self._rejection_end_times = [0.0] * LEVEL_COUNT
@@ -64,13 +85,14 @@ class AdmissionControl:
         )
 
     @contextlib.asynccontextmanager
-    async def admit_lookup(self) -> AsyncIterator[None]:
+    async def admit_lookup(self) -> AsyncIterator[LargePageSlot]:
         try:
             async with self._lookups.acquire(get_ticket()), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
                 self._resize_lookup_queue(ended_count=0)
                 try:
                     with self.transfer_pacer.track_lookup(get_ticket()):
-                        yield
+                        async with contextlib.AsyncExitStack() as stack:
+                            yield LargePageSlot(self._large_pages, stack)
                 except OverloadedError:
                     self._record_holder_rejection(get_ticket().load)
                     raise

@@ -9,6 +9,7 @@ import numpy as np
 from aiohttp import web
 from msgspec import UNSET, Struct, UnsetType
 
+from chainfill.api.admission.control import LargePageSlot, is_large_page
 from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain, Context
 from chainfill.api.jsonrpc.coverage import RpcFilter, check_coverage
@@ -142,14 +143,16 @@ class _Batch:
         return await reader.read(RangeRequest(to_block="finalized"), selection, search_range)
 
     async def _scan_logs(
-        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
+        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange, slot: LargePageSlot
     ) -> LogBatch:
         batches: list[LogBatch] = []
         row_count = data_size = 0
         while True:
             logs, resume = await self._context.scanner.read_page(
-                snapshot, event_filter, scan_range, MAX_RESULTS + 1 - row_count
+                snapshot, event_filter, scan_range, MAX_RESULTS + 1 - row_count, admit_large_page=slot.acquire
             )
+            if is_large_page(logs):
+                await slot.acquire()
             batches.append(logs)
             row_count += len(logs)
             if data_size + len(logs.data) > MAX_DATA_BYTES:
@@ -208,12 +211,12 @@ class _Batch:
             first_block = self._resolve_block(fields.from_block, pinned)
             if first_block > last_block:
                 raise InvalidRequestError(f"fromBlock ({first_block}) is above toBlock ({last_block}).")
-            async with self._context.admission.admit_lookup():
+            async with self._context.admission.admit_lookup() as slot:
                 await load_children(self._chain.children, snapshot, first_block)
                 child_sets = self._chain.children.get_child_sets(snapshot.definition)
                 check_coverage(snapshot.definition, child_sets, log_filter, first_block)
                 event_filter = selection.get_filter(snapshot.definition)
-                logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
+                logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block), slot)
                 result = await encode_in_slices(len(logs), lambda *rows: format_logs(logs.slice(*rows)))
                 self._request.hold_response(self._result_size + len(result))
                 self._result_size += len(result)

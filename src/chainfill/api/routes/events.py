@@ -5,6 +5,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
+from chainfill.api.admission.control import LargePageSlot, is_large_page
 from chainfill.api.context import CONTEXT, OPEN_REQUEST
 from chainfill.api.export import export_events
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, Query
@@ -16,29 +17,21 @@ from chainfill.query.cursors import encode_cursor
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.positions import Position, get_block_end
 from chainfill.query.snapshots import PinnedRange
-from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
-
-MAX_INLINE_DATA_BYTES = 1 << 20
-MAX_INLINE_ROWS = 1000
-"""Larger pages are rendered in a thread, by kernels that release the GIL."""
-
+from chainfill.runtime.fairness.accounts import run_in_thread
 
 routes = web.RouteTableDef()
 
 
 async def _render_events(
-    request: web.Request, renderer: EventRenderer, logs: LogBatch, finalized_block: int
+    slot: LargePageSlot, renderer: EventRenderer, logs: LogBatch, finalized_block: int
 ) -> msgspec.Raw:
-    if len(logs) > MAX_INLINE_ROWS or logs.data_size > MAX_INLINE_DATA_BYTES:
-        async with request.app[CONTEXT].admission.large_renders.acquire(get_ticket()):
-            events = await run_in_thread(
-                lambda: join_json_array(renderer.render_json_view(logs, finalized_block, b","))
-            )
-    else:
-        events = join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
-    # The page may still have to wait for the confirmation of its blocks.
-    request[OPEN_REQUEST].hold_response(len(events))
-    return events
+    """A large page is rendered in a thread, by kernels that release the GIL."""
+    if is_large_page(logs):
+        await slot.acquire()
+        return await run_in_thread(
+            lambda: join_json_array(renderer.render_json_view(logs, finalized_block, b","))
+        )
+    return join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
 
 
 def _describe_page(query: Query, pinned: PinnedRange, resume: Position | None) -> dict[str, object]:
@@ -76,15 +69,18 @@ async def get_events(request: web.Request) -> web.StreamResponse:
     async def read_page(pinned: PinnedRange) -> web.Response:
         definition = pinned.snapshot.definition
         renderer = chain.get_renderer(definition)
-        async with context.admission.admit_lookup():
+        async with context.admission.admit_lookup() as slot:
             logs, resume = await context.scanner.read_page(
                 pinned.snapshot,
                 selection.get_filter(definition),
                 pinned.scan_range,
                 limit,
                 allows_short_page=pinned.is_overdue,
+                admit_large_page=slot.acquire,
             )
-            events = await _render_events(request, renderer, logs, pinned.finalized_block)
+            events = await _render_events(slot, renderer, logs, pinned.finalized_block)
+        # The page may still have to wait for the confirmation of its blocks.
+        request[OPEN_REQUEST].hold_response(len(events))
         fields = _describe_page(query, pinned, resume)
         return create_json_response({"events": events, **fields})
 
@@ -121,7 +117,7 @@ async def get_children(request: web.Request) -> web.Response:
     async def read_page(pinned: PinnedRange) -> web.Response:
         definition = pinned.snapshot.definition
         renderer = chain.get_renderer(definition)
-        async with context.admission.admit_lookup():
+        async with context.admission.admit_lookup() as slot:
             page = await context.child_lister.read_page(
                 pinned.snapshot,
                 selection.get_filter(definition),
@@ -130,6 +126,8 @@ async def get_children(request: web.Request) -> web.Response:
                 chain.children,
                 allows_short_page=pinned.is_overdue,
             )
+            if is_large_page(page.logs):
+                await slot.acquire()
             children = await encode_in_slices(
                 len(page.logs), partial(_describe_children, renderer, pinned, page)
             )

@@ -131,9 +131,14 @@ class _Subscription:
                 events = self._render_events(pinned, filter_logs(shared.logs, event_filter), shared.resume)
                 shared.cache_events(key, events)
             return events
-        async with self._context.admission.admit_lookup(), self._chain.reader.guard_reads():
+        async with self._context.admission.admit_lookup() as slot, self._chain.reader.guard_reads():
             logs, resume = await self._context.scanner.read_page(
-                snapshot, event_filter, scan_range, self._page_rows, allows_short_page=True
+                snapshot,
+                event_filter,
+                scan_range,
+                self._page_rows,
+                allows_short_page=True,
+                admit_large_page=slot.acquire,
             )
             fitting_rows = (
                 len(logs) * MAX_MESSAGE_DATA_BYTES // logs.data_size if logs.data_size else HISTORY_PAGE_ROWS

@@ -47,7 +47,9 @@ class PartitionScan:
         event_filter: EventFilter,
         scan_range: ScanRange,
         fill_timestamps: TimestampFiller,
+        max_data_bytes: int | None,
     ) -> None:
+        self._max_data_bytes = max_data_bytes
         self._fill_timestamps = fill_timestamps
         self._client = client
         self._sources = sources
@@ -124,6 +126,7 @@ class PartitionScan:
             max_read_count,
             self._row_filter if row_target > MAX_UNFILTERED_ROWS and self._client.has_holders else None,
             self._filter.skipped_columns,
+            self._max_data_bytes,
         )
         results = await self._client.read_segments(query, reads)
         logs, position = self._merge_results(results)

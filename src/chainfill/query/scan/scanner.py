@@ -5,7 +5,7 @@ that all of them have passed, which joins the copies of a log that several parti
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -51,6 +51,8 @@ PAGE_BUDGET = 500_000
 """The work, in decoded rows, that a page may spend beyond one row group per requested row."""
 MAX_PAGE_DATA_BYTES = 32 << 20
 """A page ends early once its logs have this much data."""
+LARGE_PAGE_DATA_BYTES = 2 << 20
+"""Also the limit of each read for a page, so that a large page is noticed before it is in memory."""
 BATCH_ROWS = 16_384
 
 
@@ -131,19 +133,24 @@ class Scanner:
         kind: RecordKind = RecordKind.EVENTS,
         *,
         allows_short_page: bool = False,
+        admit_large_page: Callable[[], Awaitable[None]] | None = None,
     ) -> Page:
         """Return up to `limit` rows. A row's mask has the sources under which it passes the filter.
 
         If a row's timestamp is not fetched yet, raise `MissingTimestampsError`, or with `allows_short_page`
         return the rows before it, if there are any.
+
+        `admit_large_page` is awaited before each read that follows `LARGE_PAGE_DATA_BYTES` of data.
         """
-        scan = await self._open_scan(snapshot, event_filter, scan_range, kind)
+        scan = await self._open_scan(snapshot, event_filter, scan_range, kind, LARGE_PAGE_DATA_BYTES)
         budget = PAGE_BUDGET + limit * (READ_COST + 1)
         batches: list[LogBatch] = []
         row_count = target_sum = data_size = 0
         while scan.progress is not None and row_count <= limit:
             if (scan.cost >= budget or data_size >= MAX_PAGE_DATA_BYTES) and scan.has_passed_start:
                 break
+            if admit_large_page is not None and data_size >= LARGE_PAGE_DATA_BYTES:
+                await admit_large_page()
             # One extra row tells whether there is a next page. The target allows for rejected rows.
             missing_count = limit + 1 - row_count
             estimate = min(missing_count * target_sum // (row_count + 1), 4 * target_sum)
@@ -227,7 +234,12 @@ class Scanner:
         return self._indexes[chain_key]
 
     async def _open_scan(
-        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange, kind: RecordKind
+        self,
+        snapshot: Snapshot,
+        event_filter: EventFilter,
+        scan_range: ScanRange,
+        kind: RecordKind,
+        max_data_bytes: int | None = None,
     ) -> _MergedScan:
         if event_filter.definition.version != snapshot.definition.version:
             raise ValueError(
@@ -249,7 +261,7 @@ class Scanner:
             ]
         fill = partial(fill_timestamps, self._timestamps, snapshot)
         scans = [
-            PartitionScan(self._client, *item, event_filter, item_range, fill)
+            PartitionScan(self._client, *item, event_filter, item_range, fill, max_data_bytes)
             for item, item_range in zip(partitions, ranges, strict=True)
         ]
         return _MergedScan(scans, scan_range)

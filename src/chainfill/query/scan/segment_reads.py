@@ -59,6 +59,8 @@ class RowQuery(Struct, frozen=True, array_like=True):
     row_filter: bytes | None = None
     """From `encode_row_filter`."""
     skipped_columns: int = 0
+    max_data_bytes: int | None = None
+    """Lowers `MAX_BATCH_DATA_BYTES`."""
 
 
 class ReadResult(NamedTuple):
@@ -120,7 +122,8 @@ class _SegmentScan:
 
     async def read_result(self) -> ReadResult:
         decoder = self._decoder
-        decoder.start_batch(self._query.max_row_count, MAX_BATCH_DATA_BYTES)
+        max_data_bytes = min(self._query.max_data_bytes or MAX_BATCH_DATA_BYTES, MAX_BATCH_DATA_BYTES)
+        decoder.start_batch(self._query.max_row_count, max_data_bytes)
         position = await self._decode_rows()
         logs = decoder.take_batch()
         if self._query.row_filter is not None and len(logs):
