@@ -1,0 +1,73 @@
+"""Chains that contradict what is assumed about their finality or their timestamps."""
+
+import pytest
+
+from tests.end_to_end.test_consumers import add_ping, format_source
+from tests.end_to_end.test_timestamps import (
+    AVALANCHE_CHAIN_ID,
+    BASE_CHAIN_ID,
+    START_TIME,
+    start_untimed_chain,
+)
+from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
+
+
+class WrongAnswerError(AssertionError):
+    """The API has answered with something other than the chain's data."""
+
+
+def check_answer(actual, expected):
+    if actual != expected:
+        raise WrongAnswerError(f"expected {expected}, got {actual}")
+
+
+@pytest.mark.xfail(
+    reason="Without the finalized tag, blocks 256 below the head count as finalized",
+    raises=WrongAnswerError,
+    strict=True,
+)
+def test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag(testbed):
+    chain = IrregularChain(finalized_answer="invalid block tag")
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    events = indexer.api.list_events(to_block=chain.head_block, timeout=20)
+
+    chain.replace_branch(chain.head_block - 300, chain.head_block)
+
+    finalized_keys = {(event["block_number"], event["block_hash"]) for event in events if event["finalized"]}
+    check_answer(sorted(finalized_keys - set(chain.list_event_keys())), [])
+
+
+@pytest.mark.xfail(
+    reason="Only samples check the timestamps that a chain id's rule derives",
+    raises=WrongAnswerError,
+    strict=False,
+)
+def test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact(testbed):
+    chain, indexer = start_untimed_chain(
+        testbed, lambda number: START_TIME + 2 * number + (number == 1_230), BASE_CHAIN_ID
+    )
+    [event] = indexer.api.list_events(from_block=1_230, to_block=1_230, timeout=20)
+    check_answer(event["block_timestamp"], chain.get_timestamp(1_230))
+
+
+@pytest.mark.xfail(
+    reason="Until a decrease is seen, time filters assume ordered timestamps on a listed chain id",
+    raises=WrongAnswerError,
+    strict=False,
+)
+def test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_timestamp(testbed):
+    chain = testbed.start_scripted_chain(head_block=30_000, finality_depth=10, chain_id=AVALANCHE_CHAIN_ID)
+    chain.get_timestamp = lambda number: START_TIME + (1_005 if number == 25_010 else number)
+    for block_number in range(10, 30_000, 10):
+        del add_ping(chain, block_number)["blockTimestamp"]
+    # At this rate, the header of block 25,010 is due after 50 s.
+    config = chain.format_config("main").replace(
+        f'"{chain.url}"', f'{{ url = "{chain.url}", max_requests_per_second = 50 }}'
+    )
+    indexer = testbed.start_indexer(testbed.write_config(config + format_source()))
+    indexer.wait_for_watermark(30_000)
+
+    times = {"from_time": START_TIME + 1_000, "to_time": START_TIME + 1_010}
+    if page := indexer.api.get_if_available("events", to_block=29_000, **times, timeout=10):
+        check_answer([event["block_number"] for event in page["events"]], [1_000, 1_010, 25_010])
