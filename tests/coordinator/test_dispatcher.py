@@ -220,3 +220,17 @@ async def test_child_records_for_new_workers_are_spread_over_ticks(leader, monke
     for channel in channels:
         [sent] = (await channel.wait_for_message(ChainUpdate)).child_records
         assert (sent.logs, sent.children) == (None, record.children)
+
+
+@pytest.mark.parametrize(("last_saved_block", "is_cancelled"), [(499, False), (500, True), (999, True)])
+async def test_returning_worker_keeps_a_task_only_if_its_remaining_blocks_are_unsaved(
+    leader, last_saved_block, is_cancelled
+):
+    sources = list_fingerprints(DEFINITION, 0b001)
+    record = ManifestEntry("record", RecordKind.EVENTS, 0, last_saved_block, bytes(32), sources)
+    leader.state.apply(2, [AddRecord(record)])
+
+    channel = connect_fetching_worker(leader, 0b001, AcquirePermit(1, PermitRequest("test", 500, 1, 0)))
+
+    await channel.wait_for_message(GrantPermit)
+    assert channel.list_messages(CancelTask) == [CancelTask("1")] * is_cancelled

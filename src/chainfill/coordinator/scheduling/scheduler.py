@@ -171,6 +171,14 @@ class Scheduler:
         self._add_lease(task, definition)
         return True
 
+    def has_saved_blocks(self, status: TaskStatus) -> bool:
+        """Whether a record has some of the blocks that the task of `status` has yet to fetch."""
+        lease = self.leases[status.task_id]
+        return status.is_fetching and any(
+            blocks.overlaps(status.next_block, status.last_block)
+            for blocks in _get_sets(self._state.coverage, lease.task, lease.definition)
+        )
+
     def update_task(self, status: TaskStatus) -> None:
         lease = self.leases[status.task_id]
         if status.last_block < lease.task.last_block:

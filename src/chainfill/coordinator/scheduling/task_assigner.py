@@ -40,6 +40,8 @@ class TaskAssigner:
         self._sessions = sessions
         self._owners: dict[str, WorkerSession] = {}
         """By task id."""
+        self._adopted_ids: set[str] = set()
+        """Of the adopted tasks whose first status has not arrived."""
         self._save_times: dict[tuple[str, int], float] = {}
         """Since when each task has held a fetched block that the watermark or a frontier waits for."""
         self._pending_requests: dict[str, CommitRequest] = {}
@@ -52,10 +54,16 @@ class TaskAssigner:
     def adopt_task(self, session: WorkerSession, task: Task) -> bool:
         """Return whether `session` may keep a task from an earlier connection or leader."""
         if is_adopted := self._scheduler.adopt_task(task):
+            self._adopted_ids.add(task.id)
             self._bind_task(session, task)
         return is_adopted
 
     def update_task(self, status: TaskStatus) -> None:
+        # Only the first status is known to be newer than all of the task's own records.
+        if status.task_id in self._adopted_ids and self._scheduler.has_saved_blocks(status):
+            self.cancel_task(status.task_id)
+            return
+        self._adopted_ids.discard(status.task_id)
         self.chain.progress.record_status(status)
         self._scheduler.update_task(status)
         if not status.is_fetching:
@@ -76,6 +84,7 @@ class TaskAssigner:
     def release_task(self, task_id: str, is_finished: bool = False) -> None:
         session = self._owners.pop(task_id)
         del session.task_chains[task_id]
+        self._adopted_ids.discard(task_id)
         self._free_slot(session, task_id)
         self._scheduler.release_task(task_id, is_finished)
         self.chain.on_change()
