@@ -67,7 +67,7 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
         return BlockHeader(
             number,
             parse_bytes(value["hash"], 32),
-            parse_bytes(value["parentHash"], 32) if number else ZERO_HASH,
+            _parse_parent_hash(value.get("parentHash"), number),
             normalize_timestamp(parse_quantity(value["timestamp"])),
             _parse_bloom(value.get("logsBloom")),
             value.get("transactions") != [],
@@ -77,6 +77,12 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         name = f"0x{block.hex()}" if isinstance(block, bytes) else block
         raise InvalidResponseError(f"the header of block {name} is invalid: {error!r:.100}") from None
+
+
+def _parse_parent_hash(value: Any, number: int) -> bytes:
+    """An empty hash marks a chain's first block. Above block 1, null may mean that the parent is pruned."""
+    has_no_parent = number == 0 or value in ("", "0x", "0x0") or (number == 1 and value is None)
+    return ZERO_HASH if has_no_parent else parse_bytes(value, 32)
 
 
 def _parse_bloom(value: Any) -> bytes | None:

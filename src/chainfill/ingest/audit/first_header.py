@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.audit.diagnosis import bisect_boundary
 from chainfill.ingest.audit.reader import AuditReader
+from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
 
@@ -20,21 +22,37 @@ async def find_first_header(reader: AuditReader, blocks: range) -> FirstHeader:
     """Return the lowest of `blocks` that has a header or is skipped. Raises `RpcError`."""
     client, number = reader.client, max(1, blocks.start)
 
-    async def resolve_header() -> BlockHeader | None:
-        with contextlib.suppress(RpcError):
-            return (await client.get_headers([number]))[0]
-        return None
-
     async def has_header(number: int) -> bool:
         [found] = await client.get_headers([number], raises_if_pruned=False)
         return found is not None and found.hash != ZERO_HASH
 
     # A node that prunes headers keeps that of block 0.
-    genesis, header = await asyncio.gather(reader.read_headers([] if blocks.start else [0]), resolve_header())
+    genesis, header = await asyncio.gather(
+        reader.read_headers([] if blocks.start else [0]), resolve_header(client, [number])
+    )
     if genesis and number not in blocks:
         return FirstHeader(0)
     if header is not None and header.hash != ZERO_HASH:
         return FirstHeader(blocks.start) if genesis or blocks.start else FirstHeader(1, starts_chain=True)
-    if not await has_header(blocks[-1]):
-        raise client.build_error(f"it does not serve the header of block {blocks[-1]}")
-    return FirstHeader(await bisect_boundary(blocks[-1], number, has_header), starts_chain=header is not None)
+    if not await has_header(first_block := blocks[-1]):
+        raise client.build_error(f"it does not serve the header of block {first_block}")
+    # A lagging backend can make the bisection end too high, so only the block below its result decides.
+    while first_block > number:
+        first_block = await bisect_boundary(first_block, number, has_header)
+        parent = await resolve_header_below(client, first_block)
+        if parent is None or parent.hash == ZERO_HASH:
+            return FirstHeader(first_block, starts_chain=parent is not None)
+        first_block -= 1
+    raise client.build_error(f"it serves the header of block {number} only at times")
+
+
+async def resolve_header(client: EndpointClient, numbers: Sequence[int]) -> BlockHeader | None:
+    """Return the header of the first of `numbers`, or None. The others may prove that it is skipped."""
+    with contextlib.suppress(RpcError):
+        return (await client.get_headers(numbers, raises_if_pruned=False))[0]
+    return None
+
+
+async def resolve_header_below(client: EndpointClient, number: int) -> BlockHeader | None:
+    """Return the header of block `number` - 1. It has `ZERO_HASH` if the chain starts at `number`."""
+    return await resolve_header(client, range(number - 1, number + 2))

@@ -12,7 +12,7 @@ from chainfill.ingest.audit.comparison import (
     Sample,
     read_sample,
 )
-from chainfill.ingest.audit.first_header import FirstHeader, find_first_header
+from chainfill.ingest.audit.first_header import FirstHeader, find_first_header, resolve_header_below
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.pruning import find_history_start, find_pruning
 from chainfill.ingest.audit.query_checks import QueryChecks
@@ -40,6 +40,7 @@ from chainfill.rpc.endpoints.audit_findings import (
     ReferenceLog,
 )
 from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.headers import ZERO_HASH
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
 
@@ -194,9 +195,14 @@ class _HistoryAudit:
             return await self._has_log(log, first_block=omission.block_number) and await self._has_log(
                 log, wider
             )
+        headers = await self.reader.read_headers([omission.block_number])
+        header = None if headers else await resolve_header_below(self._client, omission.block_number + 1)
+        if header is not None and header.hash == ZERO_HASH:
+            return True  # The chain starts above that block. A failed call has hidden the proof.
         if await self._check_pruning_error(omission.block_number):
             return False
-        headers = await self.reader.read_headers([omission.block_number])
+        if header is not None and header.is_skipped:
+            return True
         verdicts = [await self.reader.judge_repeatedly(sampled, LogBatch.empty()) for sampled in headers]
         return Verdict.COMPLETE in verdicts or Verdict.UNKNOWN in verdicts
 
