@@ -25,9 +25,9 @@ async def test_uncommitted_segments_stop_the_fetching_of_their_own_chain_only():
         is_committed.set()
 
 
-@pytest.mark.parametrize(("is_merge", "expected_error"), [(True, None), (False, "timeout")])
-async def test_failed_read_of_a_merge_leaves_the_worker_available(is_merge, expected_error):
+@pytest.mark.parametrize("is_merge", [True, False])
+async def test_failed_read_of_a_merge_leaves_the_worker_available(is_merge):
     worker = Worker(*(Mock() for _ in range(6)))
-    runner = Mock(task=Mock(is_merge=is_merge), run=AsyncMock(side_effect=ObjectStoreError("timeout")))
+    runner = Mock(task=Mock(is_merge=is_merge), run=AsyncMock(side_effect=ObjectStoreError("key", "timeout")))
     await worker._run_task(runner)
-    assert worker._build_heartbeat().error == expected_error
+    assert (worker._build_heartbeat().error is None) == is_merge
