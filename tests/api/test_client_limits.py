@@ -14,7 +14,7 @@ from chainfill.api import server as api_server
 from chainfill.api.admission.connection_monitor import ConnectionMonitor
 from chainfill.api.auth import access
 from chainfill.api.routes import stream
-from chainfill.query.scan import scanner
+from chainfill.query.scan import scanner, segment_reads
 from tests.api.test_admission import build_request, open_connection, read_head
 from tests.api.test_rpc import SWAP_FILTER, get_logs
 from tests.harness.waiting import wait_until_async
@@ -53,6 +53,7 @@ async def test_limit_on_unread_pages_applies_to_requests_that_are_already_open(
 @pytest.mark.parametrize("route", ["events", "rpc"])
 async def test_client_reads_two_large_pages_at_a_time(deployment, leader, monkeypatch, route):
     monkeypatch.setattr(scanner, "LARGE_PAGE_DATA_BYTES", 16 << 10)
+    monkeypatch.setattr(segment_reads, "MAX_BATCH_DATA_BYTES", 16 << 10)
     leader.swaps_per_pool = 100
     await leader.save_blocks(0, 100)
     server = await deployment.start_server()
