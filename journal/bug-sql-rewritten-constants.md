@@ -12,7 +12,11 @@ column is also used as text.
 More name rules in the syntax tree were rejected, since they would repeat DuckDB's binder. The plan's references are positions, so the
 lineage depends on each operator's column layout, which the pinned minor version and the tests hold fixed. Constants in lambdas and folded ones have no location, and are matched by text.
 
-**Cost.** A query with a mixed-case constant is bound once more. `args->>'name'` is refused if `name` has both kinds of type on the chain.
+An independent tester (a model) broke the first version. It took every function for a comparison and a struct for one value, so it refused `a || name` and
+`(address, name) = (...)`. Now only different operands meet, structs field by field, and concatenation decides only where nothing is compared. It also lost offsets
+through scalar subqueries and unlisted functions. A constant that reaches a cast on a path that is not converted is now refused.
+
+**Cost.** `contains(args, '0xAb...')` is refused on a chain with `string` arguments, since it needs both cases. A query with a mixed-case constant is bound once more. `args->>'name'` is refused if `name` has both kinds of type on the chain.
 
 **Tests.** `test_constant_gets_the_case_of_the_column_that_it_meets`, `test_address_and_string_of_one_name_are_told_apart_or_refused`,
 `test_time_constant_keeps_its_offset_through_a_column`.

@@ -183,6 +183,12 @@ async def bridge_chain(tmp_path):
         "SELECT max({column}) AS value FROM Bridge_Sent GROUP BY address HAVING value = {text}",
         "FROM Bridge_Sent QUALIFY first({column}) OVER (PARTITION BY address, memo) = {text}",
         "SELECT {column} FROM Bridge_Sent INTERSECT SELECT {text}",
+        "FROM events WHERE {text} IN (args->>'{column}', args->>'absent')",
+        "FROM Bridge_Sent WHERE ({column}, sender, memo) = ({text}, {text}, {text})",
+        "FROM (SELECT t FROM Bridge_Sent AS t) WHERE t.{column} = {text}",
+        "FROM (SELECT arg_max({{'a': {column}, 'b': sender}}, memo) s FROM Bridge_Sent) WHERE s.a = {text}",
+        "WITH w(a) AS (SELECT {text}) SELECT a || sender || memo FROM Bridge_Sent JOIN w ON a = {column}",
+        "FROM Bridge_Sent WHERE coalesce(MAP {{{text}: 'x'}}[{column}], sender, memo) = 'x'",
     ],
 )
 def test_constant_gets_the_case_of_the_column_that_it_meets(bridge_chain, run_query, query, column):
@@ -226,6 +232,16 @@ async def test_stored_timestamp_beyond_the_year_9999_is_null(tmp_path, run_query
     event, chain = definition.sources[0].events[1], StoredChain(tmp_path, definition, 0)
     await chain.add_record([encode_log(event, [1, True], block_number=0, block_timestamp=17 * 10**17)], 0, 0)
     assert run_query("SELECT block_timestamp FROM events", chain) == [[None]]
+
+
+async def test_json_keys_that_differ_only_in_case_are_told_apart(tmp_path, run_query):
+    definition = parse_definition(
+        '[sources.A]\nevents = ["Set((address b, string B) t)"]\nchains.test.addresses = "*"'
+    )
+    chain, values = StoredChain(tmp_path, definition, 0), (MIXED_CASE_ADDRESS.lower(), MIXED_CASE_ADDRESS)
+    await chain.add_record([encode_log(definition.sources[0].events[0], [values], block_number=0)], 0, 0)
+    columns = ", ".join(f"(args->>'$.t.{key}') = '{MIXED_CASE_ADDRESS}'" for key in "bB")
+    assert run_query(f"SELECT {columns} FROM events", chain) == [[True, True]]
 
 
 def test_tuple_fields_that_differ_only_in_case_are_numbered(bridge_chain, run_query):

@@ -87,6 +87,22 @@ def test_time_constant_keeps_its_offset_through_a_column(evaluate_expression):
                 evaluate_expression(expression, clause)
 
 
+def test_time_constant_is_converted_or_refused_on_every_path_to_its_cast(evaluate_expression):
+    for expression in (
+        f"(SELECT {LOCAL_TIME})::TIMESTAMP",
+        f"(SELECT (SELECT t::TIMESTAMP FROM range(2) WHERE range = 1) FROM (VALUES ({LOCAL_TIME})) AS v(t))",
+        f"(FROM range({LOCAL_TIME}::TIMESTAMP, '2024-05-01'::TIMESTAMP, INTERVAL 1 DAY))",
+    ):
+        assert evaluate_expression(expression) == "2024-04-30 22:30:00"
+    for expression in (
+        f"(SELECT t::TIMESTAMP FROM unnest([{LOCAL_TIME}]) AS v(t))",
+        f"(SELECT s.f::TIMESTAMP FROM (SELECT {{'f': {LOCAL_TIME}}} AS s))",
+        f"trim({LOCAL_TIME})::TIMESTAMP",
+    ):
+        with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
+            evaluate_expression(expression)
+
+
 def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate_expression):
     assert evaluate_expression("abs(a) - 1e18", "GROUP BY abs(a) - 1e18") == "1"
     assert evaluate_expression("ABS(A) - 1e18 AS b", "GROUP BY ROLLUP (abs(a)) HAVING abs(a) > 0") == "1"

@@ -2,7 +2,7 @@
 
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Protocol
@@ -110,7 +110,7 @@ class ChainTable(Table):
 
     def list_text_fields(self) -> list[TextField]:
         parameters = {item for _, events in self.sources for event in events for item in event.parameters}
-        return [field for item in parameters for field in _list_text_fields(item, ("args", item.name))]
+        return [field for item in parameters for field in _list_text_fields(item, ("args", item.name), list)]
 
 
 @dataclass(frozen=True)
@@ -151,18 +151,24 @@ class EventTable(Table):
 
     def list_text_fields(self) -> list[TextField]:
         columns = zip(self.argument_names, self.event.parameters, strict=True)
-        return [field for column, item in columns for field in _list_text_fields(item, (column,))]
+        return [
+            field
+            for column, item in columns
+            for field in _list_text_fields(item, (column,), make_names_unique)
+        ]
 
 
-def _list_text_fields(parameter: Parameter, path: tuple[str, ...]) -> Iterator[TextField]:
+def _list_text_fields(
+    parameter: Parameter, path: tuple[str, ...], convert_names: Callable[[list[str]], list[str]]
+) -> Iterator[TextField]:
     if is_hashed(parameter) or parameter.type.startswith(("address", "bytes", "function")):
         yield TextField(path, keeps_case=False)
     elif parameter.type.startswith("string"):
         yield TextField(path, keeps_case=True)
     else:
-        names = make_names_unique([item.name for item in parameter.components])
+        names = convert_names([item.name for item in parameter.components])
         for name, component in zip(names, parameter.components, strict=True):
-            yield from _list_text_fields(component, (*path, name))
+            yield from _list_text_fields(component, (*path, name), convert_names)
 
 
 def make_fields_unique(array: pa.Array) -> pa.Array:

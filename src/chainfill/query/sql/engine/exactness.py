@@ -10,7 +10,7 @@ from decimal import Decimal
 
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.hex_literals import TextFields, list_lowered_literals
-from chainfill.query.sql.engine.plan_checks import PlanFindings, check_plan
+from chainfill.query.sql.engine.plan_checks import PlanFindings, check_plan, list_texts
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import (
     Location,
@@ -41,7 +41,7 @@ Edit = tuple[Node, Node]
 
 def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) -> bool:
     """Make constants and `abs` calls exact, and return whether any was not. Raises `InvalidRequestError`."""
-    original_text, has_changed = statement.text, False
+    original_text, has_changed = statement.text, _convert_cast_times(parser, statement.tree)
     utc_times = _convert_times_to_utc(parser, statement.tree)
     for _ in range(MAX_PASSES):
         has_changed |= _cast_large_integers(parser, statement.tree)
@@ -89,6 +89,20 @@ def _convert_times_to_utc(parser: Parser, tree: Node) -> dict[str, str]:
     utc_time = "nullif(TRY(text::TIMESTAMPTZ::TIMESTAMP), TRY_CAST(text AS TIMESTAMP))::VARCHAR"
     times = parser.evaluate_expression(f"[{utc_time} FOR text IN $1]", texts) if texts else []
     return {text: time for text, time in zip(texts, times, strict=True) if time}
+
+
+def _convert_cast_times(parser: Parser, tree: Node) -> bool:
+    """Convert the constants that are cast to TIMESTAMP directly. Return whether any has changed."""
+    constants = [
+        cast["child"]
+        for cast in find_nodes(tree, "CAST")
+        if cast["child"]["class"] == "CONSTANT"
+        and (cast.get("type_expr") or {}).get("type_name", "").lower() in _TIMESTAMP_TYPES
+    ]
+    utc_times = _convert_times_to_utc(parser, {"constants": constants})
+    for literal in (constant["literal"] for constant in constants):
+        literal["text"] = utc_times.get(literal["text"], literal["text"])
+    return bool(utc_times)
 
 
 def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
@@ -146,7 +160,16 @@ def _edit_times(
 ) -> Iterator[Edit]:
     time_use_counts = Counter(map(get_location, findings.time_constants))
     text_locations = set(map(get_location, findings.text_constants))
-    for constant in _find_literals(tree, "STRING"):
+    constants = _find_literals(tree, "STRING")
+    edited_locations = time_use_counts.keys() & map(get_location, constants)
+    for text in list_texts(
+        [node for node in findings.time_inputs if get_location(node) not in edited_locations]
+    ):
+        if text in utc_times:
+            raise InvalidRequestError(
+                f"A cast to TIMESTAMP would drop the offset of {text!r}. Use TIMESTAMPTZ."
+            )
+    for constant in constants:
         location, text = get_location(constant), constant["literal"]["text"]
         if text in utc_times and time_use_counts[location]:
             if time_use_counts[location] < use_counts[location] or location in text_locations:

@@ -1,22 +1,31 @@
 """Changes addresses and hashes to the lower case of the tables, since users paste checksummed ones.
 
 A `string` argument can hold an address in any case. So the bound plan decides: a constant stays as it is if
-its value meets that of a `string` argument, through any expressions, subqueries and joins.
+its value is compared with that of a `string` argument, through any expressions, subqueries and joins.
 """
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import permutations, product
 from typing import NamedTuple
 
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.engine.plan_checks import get_function_name, has_text
+from chainfill.query.sql.engine.plan_checks import (
+    get_function_name,
+    has_text,
+    list_texts,
+    list_value_operands,
+)
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import Location, Node, find_nodes, get_location, walk_nodes
 from chainfill.query.sql.messages import TextField
 
 _HEX_LITERAL = re.compile(r"0x([0-9a-f]{40}|[0-9a-f]{64})", re.IGNORECASE)
 _FIELD_ACCESS = re.compile(r"(struct|array|list)_(extract|element)|->>?|json_(extract\w*|value)")
+_COMBINATION = re.compile(r"\|\||concat(_ws)?|format|printf|list_value|map|json_(object|array)")
+"""They put their arguments together. Every other function may compare them."""
+_ARGUMENT_OF_EXTREME = re.compile(r"arg_?(min|max)\w*|(min|max)_by")
 _KEEPS_CASE_BY_FUNCTION = {"lower": False, "lcase": False, "upper": True, "ucase": True}
 
 TextFields = Mapping[str, Sequence[TextField]]
@@ -28,7 +37,17 @@ class _Constant(NamedTuple):
     location: Location
 
 
-_Origins = frozenset[_Constant | TextField]
+class _Field(NamedTuple):
+    name: str
+    position: int | None = None
+    """Known for a struct that the query builds."""
+
+
+class _Origin(NamedTuple):
+    value: _Constant | bool
+    """A constant, or whether a column's text keeps its case."""
+    path: tuple[_Field, ...] = ()
+    """Where it is within a struct or a JSON value."""
 
 
 def list_lowered_literals(tree: Node, plan: Node, lineage: PlanLineage, fields: TextFields) -> list[Node]:
@@ -45,7 +64,7 @@ def list_lowered_literals(tree: Node, plan: Node, lineage: PlanLineage, fields: 
         if "expression_class" in node:
             tracer.trace_value(node)
     for operands in lineage.operand_lists:
-        tracer.trace_operands(operands)
+        tracer.trace_operands(operands, is_comparison=True)
     return [node for constant, node in nodes.items() if not tracer.must_keep_case(constant)]
 
 
@@ -58,81 +77,108 @@ class _Tracer:
         self._copies: defaultdict[str, set[_Constant]] = defaultdict(set)
         for constant in constants:
             self._copies[constant.text].add(constant)
-        self._origins: dict[int, _Origins] = {}
-        self._neighbors: dict[_Constant, set[_Constant | TextField]] = {}
+        self._origins: dict[int, set[_Origin]] = {}
+        self._compared_values: dict[_Constant, set[_Constant | bool]] = {}
+        self._combined_values: defaultdict[_Constant, set[_Constant | bool]] = defaultdict(set)
 
     def must_keep_case(self, constant: _Constant) -> bool:
         # The plan has only one of the copies of an expression, as in GROUP BY.
-        members = {constant} if constant in self._neighbors else set(self._copies[constant.text])
-        pending, cases = list(members), set()
+        pending = [constant] if constant in self._compared_values else list(self._copies[constant.text])
+        values: set[_Constant | bool] = set(pending)
         while pending:
-            for neighbor in self._neighbors.get(pending.pop(), ()):
-                if isinstance(neighbor, TextField):
-                    cases.add(neighbor.keeps_case)
-                elif neighbor not in members:
-                    members.add(neighbor)
-                    pending.append(neighbor)
-        if len(cases) > 1:
+            new_values = self._compared_values.get(pending.pop(), set()) - values
+            pending += [value for value in new_values if isinstance(value, _Constant)]
+            values |= new_values
+        if {False, True} <= values:
             raise InvalidRequestError(
                 f"{constant.text!r} is compared with both lower-case hex and a string argument. Compare each "
-                "by itself, in its event's table, or apply lower() to the value."
+                "by itself, in its event's table, or write it in lower case."
             )
-        return any(cases)
+        return True in values or (False not in values and True in self._combined_values[constant])
 
-    def trace_value(self, node: Node) -> _Origins:
+    def trace_value(self, node: Node) -> set[_Origin]:
         if id(node) not in self._origins:
             self._origins[id(node)] = self._find_origins(node)
         return self._origins[id(node)]
 
-    def trace_operands(self, operands: Iterable[Node]) -> _Origins:
-        origins = frozenset[_Constant | TextField]().union(*map(self.trace_value, operands))
-        fields = {origin for origin in origins if isinstance(origin, TextField)}
-        for origin in origins:
-            if isinstance(origin, _Constant):
-                self._neighbors.setdefault(origin, set()).update(fields, origins & self._copies[origin.text])
-        return origins
+    def trace_operands(self, operands: Iterable[Node], is_comparison: bool) -> set[_Origin]:
+        groups = [origins for origins in map(self.trace_value, operands) if origins]
+        neighbors = self._compared_values if is_comparison else self._combined_values
+        for first, second in _pair_groups(groups):
+            for left, right in product(first, second):
+                if isinstance(left.value, _Constant) and _can_meet(left, right):
+                    neighbors[left.value].add(right.value)
+        return set().union(*groups)
 
-    def _find_origins(self, node: Node) -> _Origins:
+    def _find_origins(self, node: Node) -> set[_Origin]:
         if node["type"] == "TABLE_COLUMN":
             fields = [item for item in self._fields.get(node["table"], ()) if item.path[0] == node["name"]]
-            return frozenset(fields or [TextField((node["name"],), keeps_case=False)])
+            origins = {_Origin(item.keeps_case, tuple(map(_Field, item.path[1:]))) for item in fields}
+            return origins or {_Origin(False)}
         if node["type"] == "VALUE_CONSTANT":
-            return frozenset(self._find_constants(node))
-        operands = [
-            *self._lineage.get_origins(node),
-            *node.get("children", ()),
-            *(check["then_expr"] for check in node.get("case_checks", ())),
-            *filter(None, map(node.get, ("child", "else_expr", "input", "lower", "upper"))),
-        ]
-        name = get_function_name(node)
+            return set(map(_Origin, self._find_constants(node)))
+        name, operands = get_function_name(node), list_value_operands(node, self._lineage)
         if name in _KEEPS_CASE_BY_FUNCTION:
-            return frozenset([TextField((), _KEEPS_CASE_BY_FUNCTION[name])])
-        origins = self.trace_operands(operands)
-        if _FIELD_ACCESS.fullmatch(name):
-            origins = _select_field(origins, operands[1:])
-        return origins if has_text(node) else frozenset()
+            return {_Origin(_KEEPS_CASE_BY_FUNCTION[name])}
+        if name in ("row", "struct_pack"):
+            names = [entry["first"] for entry in node["return_type"]["type_info"]["child_types"]]
+            return {
+                origin._replace(path=(_Field(field_name, position), *origin.path))
+                for position, (field_name, operand) in enumerate(zip(names, operands, strict=False))
+                for origin in self.trace_value(operand)
+            }
+        is_combination = has_text(node) and (not name or _COMBINATION.fullmatch(name))
+        origins = self.trace_operands(
+            operands[: 1 if _ARGUMENT_OF_EXTREME.fullmatch(name) else None], not is_combination
+        )
+        if _FIELD_ACCESS.fullmatch(name) and (keys := list_texts(operands[1:])):
+            origins = {origin for key in keys for origin in _select_field(origins, key)}
+        return origins if has_text(node) else set()
 
-    def _find_constants(self, node: Node) -> Iterable[_Constant]:
+    def _find_constants(self, node: Node) -> Iterator[_Constant]:
         """A constant that is folded, or in a lambda, has no location. It can be any copy of its text."""
-        for text in _list_texts(node):
+        for text in list_texts(node):
             constant, copies = _Constant(text, get_location(node)), self._copies[text]
-            yield from [constant] if constant in copies else copies
+            for match in [constant] if constant in copies else copies:
+                self._compared_values.setdefault(match, set())
+                yield match
 
 
-def _list_texts(tree: object) -> list[str]:
-    return [node["value"] for node in walk_nodes(tree) if isinstance(node.get("value"), str)]
+def _pair_groups(groups: Sequence[set[_Origin]]) -> Iterable[tuple[set[_Origin], ...]]:
+    """The operands that have only constants count as one, so that a long list takes linear time."""
+    others = [group for group in groups if not all(isinstance(item.value, _Constant) for item in group)]
+    constants = set[_Origin]().union(*(group for group in groups if group not in others))
+    by_text: defaultdict[str, set[_Origin]] = defaultdict(set)
+    for origin in constants:
+        assert isinstance(origin.value, _Constant)
+        by_text[origin.value.text].add(origin)
+    return [*permutations([*others, constants], 2), *((group, group) for group in by_text.values())]
 
 
-def _select_field(origins: _Origins, keys: Sequence[Node]) -> _Origins:
-    """Keep all `origins` if none has the field, since the query itself may have built the struct."""
-    paths = [
-        [word.lower() for word in re.findall(r"[A-Za-z_$][\w$]*", key) if word != "$"]
-        for key in _list_texts(keys)
-    ]
-    selected = frozenset(
-        origin
-        for origin in origins
-        if isinstance(origin, TextField)
-        and any({name.lower() for name in origin.path[1:]}.issuperset(path) for path in paths)
+def _can_meet(constant: _Origin, other: _Origin) -> bool:
+    """Structs are compared field by field, by position or by name. Other constants have their own case."""
+    assert isinstance(constant.value, _Constant)
+    if isinstance(other.value, _Constant) and other.value.text != constant.value.text:
+        return False
+    return all(
+        left.name.lower() == right.name.lower()
+        if left.name and right.name
+        else None in (left.position, right.position) or left.position == right.position
+        for left, right in zip(constant.path, other.path, strict=False)
     )
-    return selected | {origin for origin in origins if isinstance(origin, _Constant)} if selected else origins
+
+
+def _select_field(origins: set[_Origin], key: str) -> set[_Origin]:
+    """`key` is a name or a JSON path. Text without known fields, such as a `string` argument, stays."""
+    if "*" in key or ".." in key:
+        return {_Origin(origin.value) for origin in origins}
+    for name in re.findall(r"[^\W\d][\w$]*|\$[\w$]+", key):
+        names = {origin.path[0].name for origin in origins if origin.path}
+        # A JSON key must have the same case, and a struct's field need not.
+        matches = {name} if name in names else {item for item in names if item.lower() == name.lower()}
+        origins = {
+            origin._replace(path=origin.path[1:])
+            for origin in origins
+            if not origin.path or origin.path[0].name in matches
+        }
+    return origins

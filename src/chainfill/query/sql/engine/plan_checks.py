@@ -53,6 +53,8 @@ class PlanFindings:
     """Strings that are cast to TIMESTAMP, which drops a UTC offset."""
     text_constants: list[Node] = field(default_factory=list)
     """Those of `time_constants` that reach their cast through a column which is also used as text."""
+    time_inputs: list[Node] = field(default_factory=list)
+    """All constants from which a string is computed that is cast to TIMESTAMP."""
     abs_calls: list[Node] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 
@@ -75,7 +77,11 @@ def check_plan(plan: Node, lineage: PlanLineage) -> PlanFindings:
 
 def _list_text_references(plan: Node, lineage: PlanLineage) -> list[Node]:
     """Return the references that are a result, or an operand of anything but a cast to TIMESTAMP."""
-    operands = [*lineage.results, *(item for items in lineage.operand_lists for item in items)]
+    operands = list(lineage.results)
+    for items in lineage.operand_lists:
+        # DuckDB joins a correlated subquery on copies of the outer columns.
+        if len({frozenset(map(id, _list_constants([item], lineage))) for item in items}) > 1:
+            operands += items
     for node in walk_nodes(plan):
         is_time_cast = _is_cast(node) and not _TIMESTAMP_TYPES.isdisjoint(_list_leaf_types(_get_type(node)))
         if "expression_class" in node and not (is_time_cast or _passes_operands(node)):
@@ -87,6 +93,7 @@ def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> Non
     for source, target in _pair_types(_get_type(cast["children"][0]), _get_type(cast)):
         if source == "VARCHAR" and target in _TIMESTAMP_TYPES:
             findings.time_constants += _list_constants(cast["children"], lineage)
+            findings.time_inputs += _list_text_inputs(cast, lineage)
         if source in _FRACTION_TYPES and target in (*_WIDE_INTEGER_TYPES, "BIGNUM"):
             findings.integer_constants += _list_constants(cast["children"])
         if (source, target) == ("DOUBLE", "BIGNUM"):
@@ -181,6 +188,30 @@ def _list_constants(operands: list[Node], lineage: PlanLineage | None = None) ->
     return [leaf for leaf in leaves.values() if leaf["type"] == "VALUE_CONSTANT"]
 
 
+def _list_text_inputs(cast: Node, lineage: PlanLineage) -> list[Node]:
+    nodes, pending = {}, list(cast["children"])
+    while pending:
+        if id(node := pending.pop()) not in nodes:
+            nodes[id(node)] = node
+            pending += list_value_operands(node, lineage) if has_text(node) else []
+    return [node for node in nodes.values() if node["type"] == "VALUE_CONSTANT"]
+
+
+def list_value_operands(node: Node, lineage: PlanLineage) -> list[Node]:
+    """Return what an expression computes its value from, without conditions, sort keys and partitions."""
+    return [
+        *lineage.get_origins(node),
+        *node.get("children", ()),
+        *(check["then_expr"] for check in node.get("case_checks", ())),
+        *filter(None, map(node.get, ("child", "else_expr", "input", "lower", "upper"))),
+    ]
+
+
+def list_texts(tree: object) -> list[str]:
+    """Return the strings of the constants in a part of a plan."""
+    return [node["value"] for node in walk_nodes(tree) if isinstance(node.get("value"), str)]
+
+
 def _list_leaves(operands: list[Node]) -> Iterator[Node]:
     for operand in operands:
         yield from _list_leaves(_list_operands(operand)) if _passes_operands(operand) else [operand]
@@ -190,7 +221,7 @@ def _passes_operands(node: Node) -> bool:
     name, children = get_function_name(node), node.get("children", [])
     return (
         node["type"] in ("CASE_EXPR", "OPERATOR_COALESCE", "BOUND_UNNEST")
-        or name in ("list_value", "row", "struct_pack")
+        or name in ("list_value", "row", "struct_pack", "first")
         or (_is_cast(node) and _get_type(node) == _get_type(children[0]))
         or (name == "-" and len(children) == 1)
     )
