@@ -6,6 +6,7 @@ Found by an independent tester (a model). It advanced under `--finalized` on a s
 
 **Fix.** `/changes` says whether the chain is current, and the time is written only after the round's loads have succeeded. Only listed SQLSTATE classes are retried.
 libpq gives a failed login no SQLSTATE, so its English message decides; in another language the sink retries as before.
+Reading the database's time back crashed the sink under a `DateStyle` other than ISO, so each transaction now sets it.
 
 **Cost.** One more statement in each round.
 

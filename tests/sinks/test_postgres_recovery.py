@@ -111,9 +111,10 @@ def test_index_survives_a_change_of_letter_case(testbed, copy, chain, indexer):
 @pytest.mark.skipif(not (PGBOUNCER_PATH or os.environ.get("CI")), reason="PgBouncer is not installed")
 def test_sink_follows_the_head_through_a_transaction_pooler(testbed, copy, chain, indexer):
     copy.run_query("ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'")
+    copy.run_query("CREATE ROLE writer SUPERUSER LOGIN; ALTER ROLE writer SET DateStyle = 'SQL, DMY'")
     ports = PortRange()
     testbed.call_on_exit(ports.release)
-    (users_path := testbed.directory / "users.txt").write_text('"postgres" ""\n')
+    (users_path := testbed.directory / "users.txt").write_text('"writer" ""\n')
     (config_path := testbed.directory / "pgbouncer.ini").write_text(f"""
 [databases]
 postgres = host=127.0.0.1 port={psycopg.conninfo.conninfo_to_dict(copy.server.url)["port"]}
@@ -130,7 +131,7 @@ server_reset_query_always = 1
     pooler = BackgroundProcess([*prefix, PGBOUNCER_PATH, config_path], testbed.directory / "pgbouncer.log")
     testbed.call_on_exit(pooler.kill)
     wait_until(lambda: "process up" in pooler.read_log(), "PgBouncer to start")
-    dsn = f"postgresql://postgres@127.0.0.1:{ports.first_port}/postgres"
+    dsn = f"postgresql://writer@127.0.0.1:{ports.first_port}/postgres"
     command = [*CHAINFILL_COMMAND, "sink", "postgres", dsn, "--url", indexer.api.url]
     copy.sinks.append(BackgroundProcess(command, testbed.directory / "sink.log"))
 
@@ -142,7 +143,11 @@ server_reset_query_always = 1
     assert [row["block_timestamp"].timestamp() for row in rows] == list(map(chain.get_timestamp, (5, 50)))
 
 
-def test_long_replacement_lowers_only_its_own_watermark(copy, chain, indexer, monkeypatch):
+@pytest.mark.parametrize(("max_block_count", "expected_watermark"), [(30, 49), (100, 100)])
+def test_long_replacement_lowers_only_its_own_watermark(
+    copy, chain, indexer, monkeypatch, max_block_count, expected_watermark
+):
+    monkeypatch.setattr(follower, "MAX_SHARED_BLOCKS", max_block_count)
     indexer.wait_for_head()
     monkeypatch.setattr(follower, "HEAD_LOAD_SECONDS", 0)
     snapshots = []
@@ -165,5 +170,5 @@ def test_long_replacement_lowers_only_its_own_watermark(copy, chain, indexer, mo
     with pytest.raises(KeyboardInterrupt):
         follower.ChainFollower(copy.server.url, ChangingClient(indexer.api.url, None, "main", False), 4).run()
 
-    assert {"token_ping": 49, "token_named": 100} in snapshots
+    assert snapshots[-1] == {"token_ping": expected_watermark, "token_named": 100}
     assert list_pings(copy) == [5, 50]

@@ -19,7 +19,7 @@ import psycopg
 
 from chainfill.api_requests import ApiRequestError
 from chainfill.sinks.feed_client import FeedClient
-from chainfill.sinks.planner import Load, is_following_head, plan_correction, plan_loads
+from chainfill.sinks.planner import MAX_SHARED_BLOCKS, Load, is_following_head, plan_correction, plan_loads
 from chainfill.sinks.postgres.connection import is_permanent_error, open_connection
 from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection
 from chainfill.table_feed import ChainUpdate
@@ -92,12 +92,13 @@ class ChainFollower:
         for table in update.tables:
             if watermarks[table.name] < stored_watermarks[table.name]:
                 schema.delete_rows(table, watermarks[table.name] + 1, stored_watermarks[table.name])
-        deadline = self._get_deadline(update, watermarks)
         for load in sorted(replacements, key=attrgetter("first_block")):
             if not (tables := [table for table in load.tables if load.last_block < watermarks[table.name]]):
                 continue
             for table in tables:
                 schema.delete_rows(table, load.first_block, load.last_block)
+            is_long = load.last_block - load.first_block >= MAX_SHARED_BLOCKS
+            deadline = self._get_deadline(update, watermarks) if is_long else float("inf")
             last_block = self._copy_rows(schema, update, load._replace(tables=tables), deadline)
             # The rest of a long range must not hold up the other tables, so it is loaded like new blocks.
             for table in tables if last_block < load.last_block else ():

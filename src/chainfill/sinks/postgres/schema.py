@@ -26,6 +26,7 @@ SYSTEM_COLUMNS = frozenset({"tableoid", "xmin", "xmax", "cmin", "cmax", "ctid"})
 _SETUP_LOCK_ID = int.from_bytes(b"chainfil")
 _TRANSACTION_SETTINGS = """
 SET LOCAL TimeZone = 'UTC';
+SET LOCAL DateStyle = 'ISO';
 SET LOCAL statement_timeout = 0;
 SET LOCAL tcp_keepalives_idle = 4;
 SET LOCAL tcp_keepalives_interval = 2
