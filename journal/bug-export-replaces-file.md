@@ -4,7 +4,7 @@ Found by an independent tester (a model). Of two overlapping exports to one name
 
 **Cause.** The name was checked only at the start.
 
-**Fix.** The name is created exclusively just before the rename. A hard link would do both in one step, but FAT and some network
-file systems have none. A SIGKILL between the two calls leaves an empty file.
+**Fix.** A hard link gives the file its name only if that is free. Without hard links, as on FAT, the name is tested just before the rename.
+The first fix created the name exclusively and then renamed; an independent tester (a model) saw that the file then appears empty for a moment.
 
-**Test.** `test_file_that_appears_during_an_export_is_kept`.
+**Test.** `test_file_that_appears_during_an_export_is_kept`, `test_file_is_complete_when_it_gets_its_name`.

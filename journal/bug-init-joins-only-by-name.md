@@ -4,6 +4,6 @@ Found by an independent tester (a model). A second factory with the same ABI fil
 
 **Cause.** The name was always derived from the file's name.
 
-**Fix.** Without `--name`, the source that has the ABI file is used. If several have it and none has the derived name, `init` asks for `--name`.
+**Fix.** Without `--name`, the source that has the ABI file is used, unless it has factories: joining one failed for a `--start-block` above the factory's. If several have it and none has the derived name, `init` asks for `--name`.
 
 **Test.** `test_contract_joins_the_source_that_has_its_abi_file_under_another_name`.

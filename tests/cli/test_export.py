@@ -99,6 +99,16 @@ async def test_file_that_appears_during_an_export_is_kept(tmp_path):
     assert {item: item.read_text() for item in tmp_path.iterdir()} == {path: "other export"}
 
 
+async def test_file_is_complete_when_it_gets_its_name(server, tmp_path):
+    path = tmp_path / "events.ndjson"
+    export = asyncio.create_task(run_command(server.url, "export", path))
+    while not (path.exists() or export.done()):
+        await asyncio.sleep(0)
+    first_size = path.stat().st_size
+    await export
+    assert first_size == path.stat().st_size > 0
+
+
 async def test_sql_prints_a_table_or_the_refusal(server):
     query = "SELECT block_number AS block, amount FROM Pool_Swap LIMIT 1"
     result = await run_command(server.url, "sql", query, "--to-block", 20)

@@ -70,6 +70,11 @@ def test_contract_joins_the_source_that_has_its_abi_file_under_another_name(run_
     factory, _ = load_config(tmp_path / "chainfill.toml").chains["base"].definition.sources
     assert (factory.name, len(factory.addresses)) == ("Exchange", 2)
 
+    (tmp_path / "chainfill.toml").write_text(
+        (tmp_path / "chainfill.toml").read_text().replace("sources.Pool]", "sources.Pair]")
+    )
+    assert "in source Pool " in run_init("--start-block", "100", abi="Pool.json")
+
     run_init("--name", "Other")
     with pytest.raises(ChainfillError, match=r"Exchange, Other.*--name"):
         run_init("--address", "0x" + "cd" * 20)

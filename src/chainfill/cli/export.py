@@ -88,10 +88,12 @@ def _create_atomically(output: Path, overwrite: bool) -> Iterator[BinaryIO]:
             with (path := Path(directory) / "partial").open("w+b") as file:
                 yield file
             if not overwrite:
-                output.touch(exist_ok=False)  # Unlike a hard link, this works on every file system.
+                with suppress(OSError):  # Some file systems have no hard links, so only the test below.
+                    output.hardlink_to(path)
+                    return
+                if output.exists():
+                    raise _create_exists_error(output)
             path.replace(output)
-    except FileExistsError:
-        raise _create_exists_error(output) from None
     except OSError as error:
         raise ChainfillError(f"Cannot write {output}: {error.strerror or error}") from None
 

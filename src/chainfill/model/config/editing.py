@@ -11,11 +11,12 @@ from chainfill.model.config.template import ConfigTemplate
 
 
 def find_source_name(text: str, abi_path: Path, base_directory: Path, default_name: str) -> str:
-    """Return the source of the valid config `text` that has the ABI file, or else `default_name`."""
+    """Return the source in `text` that has the ABI file and no factories, or else `default_name`."""
     names = [
         name
         for name, source in tomllib.loads(text)["sources"].items()
         if (base_directory / source.get("abi", "")).resolve() == abi_path.resolve()
+        and "factories" not in source
     ]
     if not names or default_name in names:
         return default_name
