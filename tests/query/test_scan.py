@@ -20,7 +20,7 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.block_timestamps import BlockTimestamps
-from chainfill.query.errors import MissingTimestampsError
+from chainfill.query.errors import IncompleteRangeError, MissingTimestampsError
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.planning import merged_index
 from chainfill.query.planning.index_runs import RunProber
@@ -553,6 +553,13 @@ async def test_page_that_exhausts_its_budget_resumes_inside_the_range(
     scan_range = ScanRange(100, 500, descending)
     _, resume = await chain.scanner.read_page(chain.snapshot, event_filter, scan_range, 1)
     assert get_block_start(100) < resume < get_block_end(500)
+
+
+async def test_time_bounds_are_refused_over_timestamps_that_were_stored_in_milliseconds(tmp_path, entries):
+    chain, logs = StoredChain(tmp_path, DEFINITION, LAST_BLOCK), select_logs(entries, 0, 49)
+    await chain.add_record([replace(log, block_timestamp=17 * 10**11) for log in logs], 0, 49)
+    with pytest.raises(IncompleteRangeError, match="repair"):
+        await chain.read_logs(build_event_filter(DEFINITION, to_time=18 * 10**8), ScanRange(0, 49))
 
 
 async def test_time_bounds_are_refused_over_blocks_without_timestamps(tmp_path, entries):

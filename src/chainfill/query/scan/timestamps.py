@@ -8,8 +8,8 @@ import numpy as np
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.timestamp_requests import MAX_REQUESTED_BLOCKS, TimestampRequest
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP
-from chainfill.query.errors import MissingTimestampsError
+from chainfill.model.logs.block_timestamps import MAX_TIMESTAMP, UNKNOWN_TIMESTAMP
+from chainfill.query.errors import IncompleteRangeError, MissingTimestampsError
 from chainfill.query.filters import EventFilter
 from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.positions import ScanRange
@@ -26,6 +26,13 @@ async def narrow_by_time(
     """Return the part of `scan_range` in which the partition can have rows within the time bounds."""
     timeline, from_time, to_time = snapshot.timestamps, event_filter.from_time, event_filter.to_time
     records, (highest, lowest) = catalog.timed_records, catalog.time_bounds
+    latest_times = [*highest[-1:], *(page.max_timestamp for page in timeline.pages)]
+    latest_times += [record.last_timestamp for record in catalog.partly_timed_records]
+    if max(latest_times, default=0) > MAX_TIMESTAMP:
+        raise IncompleteRangeError(
+            "Some stored timestamps are not in seconds. Run `chainfill repair` on all blocks.",
+            watermark=snapshot.watermark,
+        )
     start = bisect_left(highest, from_time or 0)
     stop = len(records) if to_time is None else bisect_right(lowest, to_time)
     # Only on an ordered chain do the records and the timeline bound each other's rows.
