@@ -24,18 +24,22 @@ class ProgressCache:
     async def run(self) -> None:
         """Observe the changes until cancelled."""
         while True:
-            await self.get_progress()
+            async with self._lock:
+                await self._read_progress()
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def get_progress(self) -> Progress | None:
         """Return None if no leader has published recently."""
         async with self._lock:
             if time.monotonic() - self._refresh_time > REFRESH_INTERVAL_SECONDS:
-                with contextlib.suppress(MetadataUnavailableError, TimeoutError):
-                    async with asyncio.timeout(REFRESH_INTERVAL_SECONDS):
-                        self._record_progress(await get_progress(self._store))
+                await self._read_progress()
                 self._refresh_time = time.monotonic()
         return self._progress if time.monotonic() - self._change_time < MAX_AGE_SECONDS else None
+
+    async def _read_progress(self) -> None:
+        with contextlib.suppress(MetadataUnavailableError, TimeoutError):
+            async with asyncio.timeout(REFRESH_INTERVAL_SECONDS):
+                self._record_progress(await get_progress(self._store))
 
     def _record_progress(self, progress: Progress | None) -> None:
         if progress is not None and progress != self._progress:
