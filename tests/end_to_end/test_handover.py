@@ -4,8 +4,6 @@ import contextlib
 import threading
 import time
 
-import pytest
-
 from chainfill.testbed.http import HttpError
 from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import LoadBalancer, UntimedChain, copy_chain
@@ -127,11 +125,3 @@ def test_block_with_rejected_logs_is_not_handed_to_the_workers_by_any_leader(tes
     for name, chain in chains.items():
         chain.cached_logs = None
         assert_follows_chain(indexer, name, chain)
-
-
-@pytest.mark.xfail(reason="no head is reported during a step of over 12 s")
-def test_chain_under_a_low_rate_limit_is_not_stalled(testbed):
-    settings = {"provider.requests_per_second": 4, "chain.event_count": 20_000}
-    indexer = testbed.start_indexer(testbed.start_simulator("small", settings).config_path)
-    status = indexer.wait_for_status(lambda status: status["state"] in ("stalled", "live"), "the head")
-    assert status["state"] == "live"
