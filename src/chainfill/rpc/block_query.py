@@ -154,7 +154,7 @@ async def fetch_block_receipts(client: EndpointClient, header: BlockHeader) -> C
         return CallResult()
     client.has_served_receipts |= bool(logs)
     is_doubtful = result.is_empty_array or header.logs_bloom or has_omitted_logs(client)
-    if not logs and header.has_transactions and is_doubtful:
+    if not result.raw_log_count and header.has_transactions and is_doubtful:
         logs = await fetch_transaction_logs(client, header) or logs
     return replace(result, logs=validate_receipt_logs(client, logs, header))
 
