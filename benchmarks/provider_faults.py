@@ -144,6 +144,9 @@ class CampaignRun:
     def _classify_stall(self, stall, healthy_settings):
         is_right = self._scenario.may_stall and self._status.get("stall_reason")
         last_blocks = [self._status.get("watermark"), self._status.get("finalized_block")]
+        if "other_network" in self._scenario.kinds:
+            # An export above this block needs headers, which no endpoint may serve until the fault ends.
+            last_blocks.append(self._status.get("timestamp_frontier"))
         if None not in last_blocks:
             self._verify_events(min(last_blocks))
         self._change_provider(None, healthy_settings)
