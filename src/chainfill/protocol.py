@@ -61,6 +61,8 @@ class Task(Struct, frozen=True):
     inputs: tuple[ManifestEntry, ...] | None = None
     """Stored records that hold all of the task's rows, which it copies instead of fetching them."""
     fetch_epoch: int = 0
+    saved_mask: int = 0
+    """Sources that have stored events in the task's blocks, which it must not fetch again."""
 
     @property
     def is_merge(self) -> bool:

@@ -463,9 +463,20 @@ class Scheduler:
             replaces=replaces,
             inputs=inputs,
             keeps_block_counts=gap.last_block > (state.backfill_end_block or 0),
+            saved_mask=0 if replaces else self._get_saved_mask(definition, gap),
         )
         self._add_lease(task, definition)
         return task
+
+    def _get_saved_mask(self, definition: ChainDefinition, gap: Gap) -> int:
+        coverage = self._state.coverage
+        return sum(
+            coverage.get_blocks(RecordKind.EVENTS, source.fingerprint).overlaps(
+                gap.first_block, gap.last_block
+            )
+            << index
+            for index, source in enumerate(definition.sources)
+        )
 
     def _add_lease(self, task: Task, definition: ChainDefinition) -> None:
         self.leases[task.id] = Lease(task, definition, TaskStatus(task.id, task.first_block, task.last_block))

@@ -171,6 +171,7 @@ class TaskRunner:
             None if task.hint is None else msgspec.msgpack.decode(task.hint, type=FetchHint),
             creation_only=not task.event_mask,
             merge_budget=self._resources.merge_budget,
+            saved_mask=task.saved_mask,
         )
         ranges = self._fetch_ranges(self._fetcher)
         for kind, mask in stages:

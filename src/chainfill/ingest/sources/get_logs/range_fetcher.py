@@ -50,7 +50,7 @@ class RangeFetcher:
     are not known yet, so all rows with their events match; where that costs more than a discovery pass, the
     fetcher lowers `last_block`. `creation_only` fetches only creation events. Fetchers that run at the same
     time must share one `merge_budget`. Raises `AddressFilterRequiredError` if there are ungated sources and
-    no endpoint serves a topic scan.
+    no endpoint serves a topic scan. The events of the sources in `saved_mask` are not used as sentinels.
     """
 
     def __init__(
@@ -66,6 +66,7 @@ class RangeFetcher:
         *,
         creation_only: bool = False,
         merge_budget: MergeBudget | None = None,
+        saved_mask: int = 0,
     ) -> None:
         self.last_block = last_block
         self.discovery_gain = 0.0
@@ -77,6 +78,12 @@ class RangeFetcher:
         self._matcher = matcher
         self._pending_discovery_mask = pending_discovery_mask & source_mask
         self._creation_only = creation_only
+        self._saved_topics = {
+            event.topic0
+            for index, source in enumerate(matcher.definition.sources)
+            if saved_mask >> index & 1
+            for event in source.events
+        }
         self._next_block = first_block
         self._head_block = head_block
         hint = hint or FetchHint()
@@ -226,7 +233,9 @@ class RangeFetcher:
         return FilterStream(
             self._client,
             log_filter,
-            SentinelEvents(log_filter, self._planner.statistics.sentinel_events, self._get_limits()),
+            SentinelEvents(
+                log_filter, self._planner.statistics.sentinel_events, self._get_limits(), self._saved_topics
+            ),
             sizer,
             self._numbering,
             self._next_block,

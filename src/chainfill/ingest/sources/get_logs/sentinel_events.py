@@ -5,6 +5,7 @@ See journal/completeness-witnesses.md.
 """
 
 from collections import Counter
+from collections.abc import Collection
 
 import numpy as np
 from msgspec import Struct
@@ -34,8 +35,18 @@ class SentinelEvent(Struct, frozen=True, array_like=True):
 class SentinelEvents:
     """No I/O and no clock."""
 
-    def __init__(self, log_filter: LogFilter, events: list[SentinelEvent], limits: EndpointLimits) -> None:
-        """`events` are those of the last sample of any filter, and get those of this one's samples."""
+    def __init__(
+        self,
+        log_filter: LogFilter,
+        events: list[SentinelEvent],
+        limits: EndpointLimits,
+        saved_topics: Collection[bytes],
+    ) -> None:
+        """`events` are those of the last sample of any filter, and get those of this one's samples.
+
+        No sentinel has one of `saved_topics`, since its logs might be stored ones.
+        """
+        self._saved_topics = saved_topics
         self.query_filter = self._log_filter = log_filter
         """A new object whenever the events change."""
         self._shared_events = events
@@ -68,15 +79,20 @@ class SentinelEvents:
     def drop_events(self) -> None:
         self.query_filter, self._events = self._log_filter, []
 
+    def _is_allowed(self, topic: bytes | None) -> bool:
+        return not self._saved_topics if topic is None else topic not in self._saved_topics
+
     def _select_events(self, logs: LogBatch, scale: float, limits: EndpointLimits) -> list[SentinelEvent]:
         """Return events of `logs` whose counts, times `scale`, come near `TARGET_LOG_COUNT`."""
         others, max_count = logs.take(~self._log_filter.match(logs)), _get_log_budget(limits) / 2 / scale
-        if len(others) <= min(max_count, 2 * TARGET_LOG_COUNT / scale) and not limits.requires_address:
+        allows_all_logs = self._is_allowed(None) and not limits.requires_address
+        if len(others) <= min(max_count, 2 * TARGET_LOG_COUNT / scale) and allows_all_logs:
             return [SentinelEvent(None, None)]
         pairs = [
             SentinelEvent(None if self._log_filter.addresses is None else bytes(others.address[row]), topic)
             for row in range(len(others))
             for topic in others.get_topics(row)[:1]
+            if self._is_allowed(topic)
         ]
         counts = [(event, count) for event, count in Counter(pairs).most_common() if count - 1 <= max_count]
         sufficient = [event for event, count in counts if (count - 1) * scale >= TARGET_LOG_COUNT]
@@ -91,6 +107,7 @@ class SentinelEvents:
 
     def _set_events(self, events: list[SentinelEvent], limits: EndpointLimits) -> None:
         topics, addresses = self._log_filter.topics, self._log_filter.addresses
+        events = [event for event in events if self._is_allowed(event.topic)]
         if set(events) == set(self._events) or limits.max_range is None:
             return
         added_topics, added_addresses = [event.topic for event in events], [event.address for event in events]
