@@ -11,7 +11,7 @@ from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.backup import Backup
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, create_metadata_store
 from chainfill.metastore.election import LEADER_KEY, acquire_leadership
-from chainfill.metastore.stored_config import read_definitions
+from chainfill.metastore.stored_config import CONFIG_KEY, decode_config, read_definitions
 from chainfill.model.config.loader import parse_config
 from chainfill.settings import SqliteLocation
 from chainfill.supervisor.data_directory import get_embedded_locations
@@ -176,3 +176,41 @@ async def test_migration_of_the_config_fences_the_first_release(store):
     assert not await store.transact(old_leader, {"log/chain/head": b"1"})
     assert b'"url"' not in await store.get(LEADER_KEY)
     assert (await acquire_leadership(store, "a", "url")).term == 8
+
+
+EDITS = pytest.mark.parametrize(
+    ("original", "edited"),
+    [(FILE_CONFIG, EDITED_CONFIG), (FILE_CONFIG, ROTATED_CONFIG), (FILE_CONFIG + OTHER_CHAIN, FILE_CONFIG)],
+    ids=["source", "url", "removal"],
+)
+
+
+async def assert_stored_config(store, text):
+    assert decode_config(KEY, await store.get(CONFIG_KEY)).chains == parse_config(text, Path()).chains
+
+
+@EDITS
+async def test_node_with_an_ephemeral_directory_makes_and_reverts_edits(store, original, edited):
+    for text in (original, edited) * 2:
+        await publish_file(store, SECRET, "a", parse_config(text, Path()).chains, is_new_directory=True)
+        await assert_stored_config(store, text)
+
+
+@EDITS
+@pytest.mark.parametrize("rollout_order", ["ab", "ba"])
+async def test_edit_is_rolled_out_after_its_rollback_on_one_node(store, original, edited, rollout_order):
+    for node, text in zip("abaa", (original, original, edited, original), strict=True):
+        await start_node(store, node, text)
+    for node in rollout_order:
+        await start_node(store, node, edited)
+    await assert_stored_config(store, edited)
+
+
+@EDITS
+async def test_edit_is_repeated_after_its_rollback_by_apply(store, original, edited):
+    for text in (original, edited):
+        await start_node(store, "a", text)
+    await apply_text(store, original)
+    for text in (original, edited):
+        await start_node(store, "a", text)
+        await assert_stored_config(store, text)

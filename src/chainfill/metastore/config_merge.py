@@ -33,9 +33,10 @@ def merge_file(
         if current in known:
             continue
         if current is None:
-            providers.last_edits[name] = None
             if providers.is_published_after(file_revision, name, None):
+                providers.last_edits.pop(name, None)
                 continue
+            providers.last_edits[name] = None
             providers.record_values(name, None)
             providers.endpoint_layouts.pop(name, None)
             stored.definitions.pop(name, None)
@@ -58,12 +59,14 @@ def _merge_chain(
     name, providers = chain.definition.name, stored.providers
     has_new_definition = all(other.version != chain.definition.version for other in known)
     has_new_endpoints = all(other.endpoints != chain.endpoints for other in known)
-    providers.last_edits[name] = FileChain(
-        chain.definition.version if has_new_definition else known[-1].version,
-        chain.endpoints if has_new_endpoints else known[-1].endpoints,
-    )
-    has_new_definition &= not providers.is_published_after(file_revision, name, chain.definition.version)
-    has_new_endpoints &= not providers.is_published_after(file_revision, name, chain.endpoints)
+    last_version = chain.definition.version if has_new_definition else known[-1].version
+    last_endpoints = chain.endpoints if has_new_endpoints else known[-1].endpoints
+    # A skipped edit leaves an empty value in `last_edits`, so another node can still make the same edit.
+    if has_new_definition and providers.is_published_after(file_revision, name, last_version):
+        has_new_definition, last_version = False, ""
+    if has_new_endpoints and providers.is_published_after(file_revision, name, last_endpoints):
+        has_new_endpoints, last_endpoints = False, ()
+    providers.last_edits[name] = FileChain(last_version, last_endpoints)
     if has_new_definition:
         providers.record_values(name, chain.definition.version)
         stored.definitions[name] = chain.definition

@@ -41,6 +41,8 @@ logger = logging.getLogger(__name__)
 FILE_KEY_PREFIX = "config/files/"
 FILE_REVISION_PREFIX = "config_revisions/"
 """By node, the `ProviderConfig.revision` after its file was last merged."""
+PERSISTENT_NODE_PREFIX = "config_persistent/"
+"""By node, b"1" if its file was last merged at a restart on an existing data directory."""
 
 
 async def wait_for_compatible_leader(store: MetadataStore, secret: str) -> None:
@@ -98,15 +100,17 @@ async def publish_file(
     """Store what has changed in the file of `node` since its last start, and migrate the records of 0.1.0.
 
     Without a stored config, the file becomes the config. A new node changes nothing, except that it
-    supplies the endpoints that `secret` does not decrypt. With `is_new_directory`, the node may be a
-    replacement with an outdated file, so it removes no chain and repeats nothing that was ever published.
+    supplies the endpoints that `secret` does not decrypt. With `is_new_directory`, a node that kept its
+    directory across its last edit is a replacement, whose file may be outdated. It removes no chain and
+    repeats nothing that was ever published.
     """
     key, file_key, digest_key = derive_config_key(secret), FILE_KEY_PREFIX + node, LEGACY_DIGEST_PREFIX + node
     current_file, revision_key = summarize_file(chains), FILE_REVISION_PREFIX + node
+    persistent_key = PERSISTENT_NODE_PREFIX + node
     while True:
         items = {
             name: await store.get(name)
-            for name in (CONFIG_KEY, file_key, revision_key, LEGACY_CONFIG_KEY, digest_key)
+            for name in (CONFIG_KEY, file_key, revision_key, persistent_key, LEGACY_CONFIG_KEY, digest_key)
         }
         stored = decode_config(key, items[CONFIG_KEY])
         previous_file = decrypt_value(key, items[file_key], dict[str, FileChain])
@@ -124,12 +128,21 @@ async def publish_file(
             previous_file = infer_previous_file(secret, digest, stored, chains)
         if previous_file is not None:
             file_revision = int(items[revision_key] or 0)
-            if is_new_directory:
+            if is_new_directory and items[persistent_key] == b"1":
+                logger.warning(
+                    "%s has a new data directory and a changed file, which may be outdated. The file removes "
+                    "no chain and restores no earlier config. `chainfill apply FILE` does.",
+                    node,
+                )
                 previous_file = {name: chain for name, chain in previous_file.items() if name in chains}
                 file_revision = 0
             merge_file(stored, previous_file, chains, file_revision)
         stored.add_missing_endpoints(chains)
-        puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
+        puts = {
+            file_key: encrypt_value(key, current_file),
+            revision_key: b"%d" % stored.providers.revision,
+            persistent_key: b"0" if is_new_directory else b"1",
+        }
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.
         if stored != decode_config(key, items[CONFIG_KEY]):
             puts[CONFIG_KEY] = await build_config_value(store, key, stored)
