@@ -20,6 +20,7 @@ from tests.rpc.fake_provider import (
     list_batch_keys,
     open_client,
 )
+from tests.rpc.test_head_logs import CountingProvider
 
 
 def create_provider(log_count, seed):
@@ -249,14 +250,15 @@ async def test_head_range_over_the_result_cap_is_halved():
             raise RefusalError("query returned more than 40 results")
         return logs
 
-    provider = FakeProvider(range(64), 63)
+    provider = CountingProvider(range(64), 63)
     provider.corrupt = refuse_many
     async with open_client(provider) as (client, _):
         headers = await client.get_headers(range(64), 0)
-        provider.call_count = 0
+        provider.method_counts.clear()
         logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == provider.list_keys(0, 63)
-    assert provider.call_count < 12 + len(headers)  # Each block takes one call for its receipts.
+    assert provider.method_counts.pop("eth_getBlockReceipts") == len(headers)
+    assert provider.method_counts.total() < 12
 
 
 async def test_block_with_a_round_log_count_needs_no_block_receipts():

@@ -43,6 +43,13 @@ def test_response_that_shares_only_lower_blocks_with_another_filter_is_verified(
     assert list_numbers(links) == [100, 98]
 
 
+def test_response_of_another_network_is_verified_although_it_lies_within_earlier_ones():
+    links = HashLinks()
+    record_response(links, range(0, 101, 10))
+    record_response(links, range(0, 96, 5), fork_block=0)
+    assert list_numbers(links) == [100, 95]
+
+
 def test_repeated_block_is_verified():
     links = HashLinks()
     for _ in range(3):

@@ -101,6 +101,8 @@ def change_source(random, sources, events, is_addition, other_offset):
 
 
 class IndexedChain(StoredChain):
+    narrows_addresses = True
+
     def __init__(self, directory, definition, logs):
         super().__init__(directory, definition, LAST_BLOCK)
         self.logs = logs
@@ -109,8 +111,8 @@ class IndexedChain(StoredChain):
     async def apply_definition(self, definition, max_inline_bytes=1 << 20):
         """Fetch what `definition` lacks, and return the log indexes of the events that were fetched."""
         restored = ChainState.decode_checkpoint(self.state.sequence, self.state.encode_checkpoint())
-        restored.apply(restored.sequence + 1, [ProposeDefinition(definition, True)])
-        self.commit(ProposeDefinition(definition, True))
+        restored.apply(restored.sequence + 1, [ProposeDefinition(definition, self.narrows_addresses)])
+        self.commit(ProposeDefinition(definition, self.narrows_addresses))
         assert restored.query_definitions == self.state.query_definitions
         if self.state.pending_definition:
             self.commit(ActivateDefinition())
@@ -152,12 +154,16 @@ class IndexedChain(StoredChain):
 
 
 @pytest.mark.parametrize(("seed", "other_offset"), [(seed, 0 if seed < 6 else 10) for seed in range(9)])
-async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(tmp_path, seed, other_offset):
+@pytest.mark.parametrize("narrows_addresses", [True, False], ids=["format_3", "format_2"])
+async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(
+    tmp_path, seed, other_offset, narrows_addresses
+):
     """With an `other_offset` of 10, the source `Other` shares no address with another."""
     random, sources = Random(seed), create_sources()
     sources["Other"]["addresses"] = CONTRACTS[other_offset:][:2]
     logs = generate_logs(random)
     chain = IndexedChain(tmp_path / "changed", build_definition(sources), logs)
+    chain.narrows_addresses = narrows_addresses
     await chain.apply_definition(chain.definition)
     for step in range(24):
         previous_events = await chain.read_events()
