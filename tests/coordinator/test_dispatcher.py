@@ -87,7 +87,7 @@ class Leader:
         self.permits = LocalPermitSource(chains)
         self.permits.report(CallReport("test", 0, is_probe=True, audit=AuditReport(history=HistoryReport())))
         replica = Mock(state=self.state, log=AsyncMock())
-        chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits)
+        chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits, Mock())
         self._dispatcher = Dispatcher(["test"], self.permits)
         self.tasks = [asyncio.gather(self._dispatcher.serve_chain(chain), self._dispatcher.run())]
 

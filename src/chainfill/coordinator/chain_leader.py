@@ -4,11 +4,13 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from functools import partial
 
 from msgspec.structs import replace
 
-from chainfill.coordinator.committer import CommitCallback, Committer
+from chainfill.coordinator.committer import CommitCallback, Committer, PutsContext
+from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
@@ -59,7 +61,6 @@ from chainfill.storage.record_builder import create_id
 
 logger = logging.getLogger(__name__)
 
-ENDPOINT_STATE_KEY = "endpoints"
 MAINTENANCE_SECONDS = 0.25
 MERGE_INTERVAL_SECONDS = 5.0
 MERGE_SCAN_RECORDS_PER_SECOND = 4000
@@ -83,6 +84,7 @@ class ChainLeader:
         blobs: BlobStore,
         transport: RpcTransport,
         permits: LocalPermitSource,
+        endpoint_state: EndpointStateWriter,
     ) -> None:
         self.name = chain.definition.name
         self.key = chain.definition.key
@@ -93,7 +95,8 @@ class ChainLeader:
             self.key, self.state, self.scheduler.repairs, partial(permits.list_trust_states, self.name)
         )
         self.committer.decide_bookkeeping = self._suspect_ranges.decide_additions
-        self.committer.build_puts = self._build_puts
+        self.committer.lock_puts = self._lock_puts
+        self._endpoint_state = endpoint_state
         self.on_change: Callable[[], None] = lambda: None
         self.worker_error: str | None = None
         self.cancels_tasks = False
@@ -311,11 +314,11 @@ class ChainLeader:
             operations.append(SetStallReason(stall_reason))
         return operations
 
-    def _build_puts(self, operations: Sequence[Operation]) -> dict[str, bytes]:
+    def _lock_puts(self, operations: Sequence[Operation]) -> PutsContext:
         """The next leader must know which blocks each endpoint has served, and the fault behind a repair."""
         if self._suspect_ranges.needs_saved_findings(operations):
-            return {ENDPOINT_STATE_KEY: self._permits.export_state()}
-        return {}
+            return self._endpoint_state.lock_puts()
+        return nullcontext({})
 
     def _log_stall(self, reason: str | None) -> None:
         if reason is None:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
 
 import msgspec
 
@@ -28,6 +29,7 @@ REJECTION_STALL_SECONDS = 5.0
 """A rejected operation stalls the chain for this long. Its sender repeats it while the cause lasts."""
 
 CommitCallback = Callable[[str | None], None]
+PutsContext = AbstractAsyncContextManager[dict[str, bytes]]
 
 
 class Committer:
@@ -41,8 +43,8 @@ class Committer:
         self.worker_count = 0
         self.decide_bookkeeping: Callable[[], Sequence[Operation]] = list
         """Returns what must be committed no later than the workers' next records."""
-        self.build_puts: Callable[[Sequence[Operation]], dict[str, bytes]] = lambda _: {}
-        """Returns the keys outside the log that must be written together with these operations."""
+        self.lock_puts: Callable[[Sequence[Operation]], PutsContext] = lambda _: nullcontext({})
+        """Its context has the keys outside the log that must be written together with these operations."""
         self._state = state
         self._log = log
         self.leadership = leadership
@@ -110,7 +112,8 @@ class Committer:
         if entry.mutations:
             payload = msgspec.msgpack.encode(entry.mutations)
             sequence = self._state.sequence + 1
-            await self._log.append(self.leadership, sequence, payload, self.build_puts(entry.operations))
+            async with self.lock_puts(entry.operations) as puts:
+                await self._log.append(self.leadership, sequence, payload, puts)
             self._state.apply(sequence, entry.mutations)
             self._log_bytes += len(payload) + ENTRY_OVERHEAD_BYTES
             self._on_commit(entry.operations)

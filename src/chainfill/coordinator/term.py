@@ -9,8 +9,9 @@ from functools import partial
 import msgspec
 
 from chainfill.coordinator.chain_cache import ChainCache
-from chainfill.coordinator.chain_leader import ENDPOINT_STATE_KEY, ChainLeader
+from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.endpoint_state import ENDPOINT_STATE_KEY, EndpointStateWriter
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.pruning import Pruner
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
@@ -59,6 +60,7 @@ class Term:
         self._cache = cache
         self._transport = transport
         self._permits = LocalPermitSource(chains)
+        self._endpoint_state = EndpointStateWriter(store, leadership, self._permits.export_state)
         self._boundaries = {
             name: FaultBoundary(
                 f"Chain {name} on the leader {node}", partial(redact_endpoints, chain.endpoints)
@@ -117,6 +119,7 @@ class Term:
                 self._cache.blobs,
                 self._transport,
                 self._permits,
+                self._endpoint_state,
             )
             await leader.resume_repairs()
             pruner = Pruner(
@@ -184,9 +187,7 @@ class Term:
                     if (reason := boundary.failure_reason)
                 },
             )
-            puts = {
-                PROGRESS_KEY: msgspec.msgpack.encode(progress),
-                ENDPOINT_STATE_KEY: self._permits.export_state(),
-            }
+            puts = {PROGRESS_KEY: msgspec.msgpack.encode(progress)}
             with contextlib.suppress(MetadataUnavailableError):
                 await self._store.transact(self._leadership.conditions, puts)
+                await self._endpoint_state.save_state()
