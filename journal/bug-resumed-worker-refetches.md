@@ -12,6 +12,12 @@ did not look at the records.
 whose start is usually in the task's own records, so it waits for the status that follows the worker's greeting. Later statuses are
 not compared: they are sent in batches, and can be older than the task's own last record.
 
-**Cost.** None measured. The protocol is unchanged.
+That alone left 17,000 events, about one response for each task. A task can get a permit before its cancellation reaches its calls, in
+two ways, and we closed both without measuring them apart. The worker read grants from before the pause on its old connection; it now
+ends a session whose next frame comes after the silence timeout. And it repeated its open permit requests with its greeting, so that
+grants and cancellations shared a frame; it now repeats them after the leader's first frame. Then no event was fetched again.
 
-**Test.** `test_returning_worker_keeps_a_task_only_if_its_remaining_blocks_are_unsaved` in `tests/coordinator/test_dispatcher.py`.
+**Cost.** One more round trip to the leader before a task's first call in a new session. The protocol is unchanged.
+
+**Tests.** `test_returning_worker_keeps_a_task_only_if_its_remaining_blocks_are_unsaved` in `tests/coordinator/test_dispatcher.py`, and
+`tests/worker/test_session_resumption.py`.

@@ -230,11 +230,9 @@ class LeaderLink:
             # They precede the open commit requests, whose blocks they may make suspect.
             for report in self.unsaved_findings.repeat_reports(time.monotonic()):
                 channel.send(ReportCall(report))
-            for message, future in self._requests.values():
-                if not future.done():
-                    channel.send(message)
+            self._repeat_requests([key for key in self._requests if key not in self._permit_requests])
             async with asyncio.TaskGroup() as group:
-                receiver = group.create_task(self._receive_messages(channel))
+                receiver = group.create_task(self._receive_messages(channel, list(self._permit_requests)))
                 watcher = group.create_task(self._watch_session())
                 await asyncio.wait([receiver, watcher], return_when=asyncio.FIRST_COMPLETED)
                 receiver.cancel()
@@ -247,10 +245,21 @@ class LeaderLink:
                 async with asyncio.timeout(CLOSE_SECONDS):
                     await socket.close()
 
-    async def _receive_messages(self, channel: Channel[LeaderMessage]) -> None:
+    def _repeat_requests(self, keys: Sequence[int | str]) -> None:
+        for message, future in (self._requests[key] for key in keys if key in self._requests):
+            if not future.done():
+                self.send(message)
+
+    async def _receive_messages(self, channel: Channel[LeaderMessage], open_request_ids: list[int]) -> None:
+        """`open_request_ids` are repeated after the first frame, which cancels the stale tasks."""
         with contextlib.suppress(ConnectionError):
             while True:
-                for message in await channel.receive():
+                previous_time, messages = channel.receive_time, await channel.receive()
+                if channel.receive_time - previous_time > SILENCE_INTERVALS * self._leader_idle_seconds:
+                    return  # The frame may be from before a pause, during which the tasks have moved.
+                self._repeat_requests(open_request_ids)
+                open_request_ids = []
+                for message in messages:
                     match message:
                         case GrantPermit(request_id, permit):
                             self._accept_permit(request_id, permit)
