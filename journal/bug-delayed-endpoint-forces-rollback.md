@@ -5,7 +5,10 @@
 **Cause.** The late endpoint showed an orphan that the prompt one had passed over. A new hash counted as an advance, and the later advance won.
 
 **Fix.** An endpoint that has never shown the stored tip may just not have got there. While another endpoint has the tip, it causes a rollback only
-once its branch has grown and the stored one has not. An endpoint that showed the tip and then left it has seen both, and is believed as before.
+once its branch has overtaken the other's head. Accepting any growth was a mistake that a second tester showed with an orphaned branch of two blocks.
+Growth is enough only for a branch that was stored before, or once the other endpoint has stopped.
+A block that the late endpoint had left is followed if it returns there.
+An endpoint that showed the tip and then left it has seen both, and is believed as before.
 
 **Cost.** `latest` is refused while the late endpoint shows the orphan.
 

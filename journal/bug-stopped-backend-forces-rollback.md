@@ -8,6 +8,10 @@
 was abandoned or first seen. For a head below the tip, 8 separate requests must also fail to find the tip. Never returning to an abandoned head
 would stall a real A-B-A reorg on an idle chain, so that stays possible until the new branch grows.
 
+The first version knew that only from the term's last rollback. A second tester showed that A-B-A across a restart was then ignored, so that a late
+endpoint kept confirming B. An abandoned head that is as high as the tip may now always return, and a lower one contests the tip if its endpoint
+has left the tip for it (`test_return_to_an_abandoned_branch_is_seen_by_the_next_leader`).
+
 **Cost.** 8 calls for a shorter reorg. A return to a branch that was outgrown waits for its next block. Up to 35 KB in a checkpoint.
 
 **Test.** `test_backend_on_an_abandoned_branch_causes_no_rollback_in_this_term_or_the_next`.

@@ -163,6 +163,44 @@ def test_delayed_endpoint_does_not_confirm_a_branch_that_the_other_has_returned_
     assert not poller.poll(1, second)
 
 
+@pytest.mark.parametrize("length", [2, 3])
+def test_return_to_an_abandoned_branch_is_seen_by_the_next_leader(poller, length):
+    """With `length` 3 the stored branch has outgrown the other, so the rollback waits for a block."""
+    first = poller.world.chain.blocks
+    second = poller.fork(first, 2, length)
+    for _ in range(2):
+        poller.poll(0, second)
+    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    for endpoint_index in (0, 1):
+        poller.poll(endpoint_index, second)
+    for _ in range(2):
+        poller.poll(0, first, seconds=2)
+    assert not poller.poll(1, second)
+    for _ in range(3):
+        for endpoint_index in (1, 0):
+            poller.poll(endpoint_index, first, seconds=2)
+    assert poller.is_on(first if length == 2 else second)
+
+
+def test_delayed_endpoint_does_not_bring_back_an_orphaned_branch_that_grows(poller):
+    blocks = poller.world.chain.blocks
+    orphaned, canonical = poller.fork(blocks, 0, 2), poller.fork(blocks, 0, 2)
+    assert poller.poll(0, canonical, seconds=12)
+    for branch in orphaned[:-1], orphaned, orphaned:
+        assert not poller.poll(1, branch, seconds=3)
+    assert poller.poll(1, canonical)
+    assert poller.state.branch_epoch == 0
+
+
+def test_block_that_a_delayed_endpoint_had_left_is_followed_once_it_returns_there(poller):
+    blocks = poller.world.chain.blocks
+    first, second = poller.fork(blocks, 0, 1), poller.fork(blocks, 0, 1)
+    assert poller.poll(0, first, seconds=12)
+    for branch in second, first, second, second:
+        poller.poll(1, branch, seconds=3)
+    assert poller.is_on(second)
+
+
 def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_parent(poller):
     old = poller.world.chain.blocks
     new = poller.fork(old, 2, 3)

@@ -466,6 +466,8 @@ class HeadDriver:
         elif view.rejection_reason:
             self._last_error = f"cannot follow the head: {view.label}: {view.rejection_reason}"
             self.network_guard.request_check(observation.endpoint_index)
+        else:
+            self._last_error = f"cannot follow the head: {view.label}: {reason}, which needs a further block"
         self._log_finality_warning()
         return True
 

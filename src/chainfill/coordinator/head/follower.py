@@ -281,7 +281,7 @@ class HeadFollower:
             if view.conflict_time is None:
                 view.conflict_time = observation.monotonic_time
             if is_stale:
-                yield from self._reorgs.record_stale_conflict(observation, conflict)
+                yield from self._reorgs.record_conflict(observation, conflict)
                 return False
             try:
                 self.is_behind = yield from self._reorgs.resolve_conflict(observation, conflict)

@@ -10,7 +10,7 @@ An endpoint, or one backend behind it, may also have stopped on an abandoned bra
   still has the tip,
 - below finality to a head below the tip, until its branch has grown,
 - for one of several endpoints, until it has advanced in this term or all have left the stored branch, or
-- for an endpoint that has never shown the tip while another one has it, until only its branch has grown.
+- for an endpoint that has never shown the tip while another one has it, until its branch has overtaken that.
 
 While a rollback waits for such evidence, the tip is contested, and no poll confirms it.
 """
@@ -62,7 +62,11 @@ class _ConflictingHead:
     """Of the stored tip when `head` was first seen."""
     has_grown: bool
     """`head` descends from an earlier head that conflicted with the same tip."""
+    continues_abandoned: bool
+    """`head` descends from a block that a rollback has removed."""
     poll_time: float = 0.0
+    has_recurred: bool = False
+    """Its endpoint has shown it again after the tip."""
     is_deep: bool = False
     delayed_view: EndpointView | None = None
     """Of the endpoint that shows `head`, if it may only be late in getting to the tip."""
@@ -101,10 +105,12 @@ class ReorgPlanner:
         head, tip, now = observation.head, state.blocks[-1], observation.monotonic_time
         assert head is not None and view.conflict_time is not None
         is_persistent = now - view.conflict_time >= CONFLICT_SECONDS
-        if self.is_abandoned(head) and not self._may_have_returned(view, now):
+        # A lagging backend still shows the abandoned branch for a while.
+        if self.is_abandoned(head) and not (is_persistent and self._is_reversible(head)):
+            yield from self.record_conflict(observation, conflict)
             return False
         entry = yield from self._record_conflicting_head(head, now)
-        if entry.is_superseded or (entry.tip_hash != tip.hash and head.number < tip.number):
+        if entry.tip_hash != tip.hash and head.number < tip.number:
             return False
         yield StartChainIdCheck()
         search = self._rejected_searches.pop(observation.endpoint_index, None)
@@ -138,26 +144,27 @@ class ReorgPlanner:
             other.conflict_time = None
         return True
 
-    def record_stale_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
-        """An endpoint that ranks below another causes no rollback, but may have seen a reorg first."""
+    def record_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
+        """Contest the tip for an endpoint that may cause no rollback, but may have seen a reorg first."""
         view, head = self._views[observation.endpoint_index], observation.head
-        assert head is not None
+        assert head is not None and view.conflict_time is not None
         has_seen_tip, now = self._state.blocks[-1].hash in view.seen_hashes, observation.monotonic_time
-        if view.rejection_reason or is_deep_reorg(self._state, conflict.number - 1) or not view.has_advanced:
+        if view.rejection_reason or is_deep_reorg(self._state, conflict.number - 1):
             return
-        if not self.is_abandoned(head) or (has_seen_tip and self._may_have_returned(view, now)):
+        if self.is_abandoned(head):
+            may_be_reorg = has_seen_tip and now - view.conflict_time >= CONFLICT_SECONDS
+        else:
+            may_be_reorg = view.has_advanced
+        if may_be_reorg:
             entry = yield from self._record_conflicting_head(head, now)
             if not has_seen_tip:
                 entry.delayed_view = view
 
-    def _may_have_returned(self, view: EndpointView, now: float) -> bool:
-        """A lagging backend still shows the abandoned branch for a while."""
-        assert view.head is not None and view.conflict_time is not None
-        return (
-            view.head.hash in self._reversible_hashes
-            and self._state.blocks[-1].number <= self._reversible_through
-            and now - view.conflict_time >= CONFLICT_SECONDS
-        )
+    def _is_reversible(self, head: BlockHeader) -> bool:
+        """Tell whether the stored branch has not outgrown the abandoned `head`."""
+        tip_number = self._state.blocks[-1].number
+        is_recent = head.hash in self._reversible_hashes and tip_number <= self._reversible_through
+        return is_recent or head.number >= tip_number
 
     def _record_conflicting_head(self, head: BlockHeader, now: float) -> Steps[_ConflictingHead]:
         entries, tip = self._conflicting_heads, self._state.blocks[-1]
@@ -172,7 +179,12 @@ class ReorgPlanner:
                     or (yield from fetch_block_hash(last.head.number)) == last.head.hash
                 )
             )
-            entry = _ConflictingHead(head, tip.hash, has_grown)
+            continues_abandoned = head.parent_hash in self._state.header_chain.abandoned_hashes or (
+                last is not None and has_grown and last.continues_abandoned
+            )
+            entry = _ConflictingHead(head, tip.hash, has_grown, continues_abandoned)
+        elif entry.is_superseded:
+            entry.delayed_view, entry.has_recurred = None, True
         entries[head.hash], entry.poll_time = entry, now
         if len(entries) > MAX_CONFLICTING_HEADS:
             del entries[next(iter(entries))]
@@ -185,13 +197,14 @@ class ReorgPlanner:
         needs_growth = entry.is_deep and head.number < tip.number
         if not (view.has_advanced or is_unanimous) or (needs_growth and not entry.has_grown):
             return f"it is on another branch, which has shown no block after {head.number}"
-        for other in () if entry.has_grown or tip.hash in view.seen_hashes else self._views:
+        for other in () if tip.hash in view.seen_hashes else self._views:
             if other.conflict_time is None and other.head is not None and other.head.number >= tip.number:
-                entry.delayed_view = view
-                return f"it is on another branch, but {other.label} has the stored block {tip.number}"
-        is_suspect = (
-            head.number < tip.number or self.is_abandoned(head) or (entry.is_deep and not entry.has_grown)
-        )
+                is_ahead = head.number > other.head.number or other.has_stopped(view)
+                if not (entry.has_grown and (is_ahead or entry.continues_abandoned)):
+                    entry.delayed_view = view
+                    return f"it is on another branch, but {other.label} has the stored block {tip.number}"
+        is_suspect = head.number < tip.number or self.is_abandoned(head) or entry.has_recurred
+        is_suspect |= entry.is_deep and not entry.has_grown
         if is_suspect and (yield ProbeBlock(tip)):
             return f"it is on another branch, but one of its backends has the stored block {tip.number}"
         return None
