@@ -11,7 +11,7 @@ blocks, a mock served 78,000 of 600,000.
 sentinel. A repair still uses all events. In the test, the rereads of 20,000 saved logs fell from 22,473 to 1,357, which are the samples.
 
 **Cost.** Where the saved sources are the chain's only active contracts, the added source's sparse ranges take about 2 calls instead of
-1.17, and are proven by agreeing responses and checks, like those of any chain without other logs.
+1.2 to 1.3, and are proven by agreeing responses and checks, like those of any chain without other logs.
 
 **Not changed.** The audit reads whole blocks, so its samples grow with their size: about 120,000 logs at 2,000 logs a block.
 

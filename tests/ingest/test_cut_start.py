@@ -23,7 +23,8 @@ LOGS_PER_BLOCK = 7
     [
         pytest.param(2, 17, 1_000, 10, id="lacks known logs of the first block"),
         pytest.param(LOGS_PER_BLOCK, 17, 100, 10, id="largest response so far"),
-        pytest.param(0, 0, 1_000, 29, id="whole response"),
+        pytest.param(LOGS_PER_BLOCK, 17, 1_000, 10, id="below an earlier count"),
+        pytest.param(0, 0, 1_000, 29, id="whole response of a padded range"),
     ],
 )
 async def test_first_cut_of_an_unpadded_range_proves_no_block(
@@ -44,7 +45,8 @@ async def test_first_cut_of_an_unpadded_range_proves_no_block(
 
     for _ in range(2):
         add_response(RangeQuery(9, 10), range(LOGS_PER_BLOCK))
-    add_response(RangeQuery(10, 29), [*range(added_count), *range(cut_count, len(result.logs))])
+    query = RangeQuery(10, 29) if cut_count else RangeQuery(9, 29, is_padded=True)
+    add_response(query, [*range(added_count), *range(cut_count, len(result.logs))])
     assert proof.next_block == expected_next_block
 
 
@@ -71,3 +73,17 @@ async def test_cut_in_the_middle_block_of_a_narrow_range_loses_no_log(max_range,
     )
     async with open_client(provider) as (client, _), asyncio.timeout(60):
         assert await fetch_keys(client, 0, 149) == provider.list_keys(0, 149)
+
+
+@pytest.mark.parametrize("max_range", [3, 4, 10])
+async def test_cut_start_that_begins_later_below_an_earlier_count_loses_no_log(max_range):
+    def cut_start(logs, first_block, _):
+        if first_block < 300:
+            return logs
+        return [log for log in logs[:-result_cap] if get_block(log) == first_block] + logs[-result_cap:]
+
+    result_cap = 12 * (max_range - 2) + 7
+    provider = FakeProvider([*range(100)] * 30 + [*range(100, 400)] * 12, HEAD_BLOCK)
+    provider.max_range, provider.corrupt = max_range, cut_start
+    async with open_client(provider) as (client, _), asyncio.timeout(60):
+        assert await fetch_keys(client, 0, 399) == provider.list_keys(0, 399)

@@ -24,7 +24,6 @@ from chainfill.ingest.sources.get_logs.range_response import (
     MIN_PADDED_BLOCKS,
     RangeQuery,
     RangeResponse,
-    needs_padding,
 )
 from chainfill.ingest.sources.get_logs.range_sizer import FAILURES_BEFORE_SHRINKING, RangeSizer
 from chainfill.model.config.model import MAX_BLOCK
@@ -33,8 +32,6 @@ from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
-PADDING_INTERVAL_BLOCKS = 256
-"""Narrower ranges of an endpoint without known faults are padded only once in this many blocks."""
 MAX_WINDOW_QUERIES = 320
 
 
@@ -305,5 +302,4 @@ class FilterCursor:
     def _choose_padding(self, anchor_block: int, block_count: int, limits: EndpointLimits) -> int:
         """Return 1 if a range should start below its anchor, whose logs then can't be added ones."""
         is_free = limits.max_range is None and not self.buffer.count_logs(anchor_block - 1, anchor_block - 1)
-        is_due = needs_padding(limits) or anchor_block % PADDING_INTERVAL_BLOCKS < block_count
-        return int(is_free or (is_due and block_count >= MIN_PADDED_BLOCKS - 1))
+        return int(is_free or block_count >= MIN_PADDED_BLOCKS - 1)

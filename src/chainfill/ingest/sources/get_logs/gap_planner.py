@@ -21,7 +21,6 @@ from chainfill.ingest.sources.get_logs.range_proof import Gap, RangeProof
 from chainfill.ingest.sources.get_logs.range_response import (
     MIN_PADDED_BLOCKS,
     RangeQuery,
-    needs_padding,
 )
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.model.config.model import MAX_BLOCK
@@ -267,12 +266,9 @@ class GapPlanner:
     ) -> RangeQuery | None:
         """Return a query with a log on both sides of `gap`. Beyond the task's ends that is a guess."""
         anchor_block = self._buffer.find_last_block(gap.first_block - (not gap.starts_at_log))
-        padding = int(needs_padding(limits) or gap.last_block - (anchor_block or 0) + 1 < max_count)
-        first_block = gap.first_block if anchor_block is None else anchor_block - padding
+        first_block = gap.first_block if anchor_block is None else anchor_block - 1
         # The log after the gap must not be in the last block, whose logs an endpoint may add after a cut.
-        is_end_padded = limits.has_sent_unrequested_logs or (
-            needs_padding(limits) and gap.last_block < limits.lowest_head
-        )
+        is_end_padded = limits.has_sent_unrequested_logs or gap.last_block < limits.lowest_head
         last_block = gap.last_block + (gap.ends_at_log and is_end_padded)
         free_block_count = max_count - (last_block - first_block + 1)
         margin = max(self._sizer.get_margin(), last_block - first_block) * MARGIN_GROWTH ** (
@@ -304,7 +300,7 @@ class GapPlanner:
             first_block, max(last_block, gap.first_block), gap.first_block, limits
         )
         has_lower_end = query.first_block <= (
-            gap.first_block - 1 if anchor_block is None else anchor_block - padding
+            gap.first_block - 1 if anchor_block is None else anchor_block - 1
         )
         has_upper_end = query.last_block >= gap.last_block + (not gap.ends_at_log)
         log_count = self._buffer.count_logs(*query[:2])

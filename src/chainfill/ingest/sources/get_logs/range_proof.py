@@ -206,7 +206,7 @@ class RangeProof:
         `known_block` is the highest block of the query that had a known log before.
         """
         limits, blocks, query = self._limits[endpoint_index], response.blocks, response.query
-        runs = response.list_runs(limits, self._buffer.count_logs(query.first_block, query.first_block))
+        runs = response.list_runs(self._buffer.count_logs(query.first_block, query.first_block))
         lowest_row = max(runs[1].start, int(blocks.searchsorted(query.first_block + 1)))
         summary = ResponseSummary(
             query,

@@ -10,7 +10,6 @@ from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import (
     MAX_UNREQUESTED_LOG_COUNT,
     MIN_HIDDEN_CAP,
-    SURPRISING_GAP_LOG_COUNT,
     has_outlying_tail,
     is_possibly_truncated,
     is_suspicious_count,
@@ -44,7 +43,7 @@ class RangeResponse(NamedTuple):
     has_unrequested_logs: bool
     """This response or an earlier one of the endpoint had logs that were not requested."""
 
-    def list_runs(self, limits: EndpointLimits, first_block_log_count: int) -> list[range]:
+    def list_runs(self, first_block_log_count: int) -> list[range]:
         """Return three runs of rows. An endpoint may have added the first and the last to a cut response.
 
         `first_block_log_count` logs are known in the query's first block. A response with fewer was cut.
@@ -60,7 +59,7 @@ class RangeResponse(NamedTuple):
             query.is_padded
             or start < first_block_log_count
             or (has_added_logs and start <= MAX_UNREQUESTED_LOG_COUNT)
-            or self._may_lack_logs_after(start, limits)
+            or self._may_lack_logs_after(start)
         ):
             start = 0
         return [range(start), range(start, max(start, stop)), range(max(start, stop), len(blocks))]
@@ -89,25 +88,9 @@ class RangeResponse(NamedTuple):
             or has_outlying_tail(self.blocks)
         )
 
-    def _may_lack_logs_after(self, first_count: int, limits: EndpointLimits) -> bool:
+    def _may_lack_logs_after(self, first_count: int) -> bool:
         """Whether the endpoint may have cut the start, and added the first block's `first_count` logs."""
-        blocks = self.blocks[first_count:]
         # Without a block between the first and the last, a cut shows in the count of one of the two.
         if not first_count or self.query.block_count <= 2:
             return False
-        if self.query.block_count < MIN_PADDED_BLOCKS and len(blocks) < MIN_HIDDEN_CAP:
-            return False
-        if needs_padding(limits) or len(blocks) < MIN_HIDDEN_CAP:
-            return needs_padding(limits)
-        # The first response that a cap cuts is at least as large as all earlier ones.
-        if len(self.blocks) >= limits.max_log_count:
-            return True
-        expected_count = (blocks[0] - self.query.first_block - 1) * len(blocks) / (blocks[-1] - blocks[0] + 1)
-        is_round = is_suspicious_count(len(blocks), limits) and is_possibly_truncated(len(blocks) - 1, limits)
-        return is_round or expected_count >= max(SURPRISING_GAP_LOG_COUNT, len(blocks) / 2)
-
-
-def needs_padding(limits: EndpointLimits) -> bool:
-    """Whether logs in the first block of a range never count, since the endpoint is new or has had faults."""
-    has_faults = limits.has_sent_unrequested_logs or limits.has_omitted_logs
-    return has_faults or limits.truncation_count is not None or limits.is_new
+        return self.query.block_count >= MIN_PADDED_BLOCKS or len(self.blocks) - first_count >= MIN_HIDDEN_CAP
