@@ -11,15 +11,12 @@ from tests.ingest.faulty_node import (
     OWN_ADDRESS,
     FaultyNode,
     StalledError,
-    fetch_logs,
     get_block,
     open_nodes,
     run_backfill,
 )
 from tests.ingest.test_sudden_faults import report_clean_answers
 from tests.rpc.fake_provider import FakeProvider, list_batch_keys, open_client
-
-STALL_SECONDS = 10
 
 
 class MissingLogsError(AssertionError):
@@ -91,20 +88,6 @@ async def test_system_log_that_is_served_only_by_block_hash_is_indexed():
     empty_fields = {"logsBloom": "0x" + "00" * 256, "transactions": []}
     node.edit_header = lambda header: header | (empty_fields if header["number"] == hex(system_block) else {})
     await check_exact_or_stalled(node)
-
-
-@expect_missing_logs("Above the highest known log, a header is the only check of an empty range")
-async def test_finalized_logs_that_trail_their_headers_are_awaited():
-    node = FaultyNode(10, 10)
-    node.head_block = indexed_block = HEAD_BLOCK - 200
-    node.omits = lambda log, _: get_block(log) > indexed_block
-    async with open_nodes(node) as (client, permits):
-        await run_backfill(client, permits, indexed_block)
-        node.head_block = HEAD_BLOCK
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(STALL_SECONDS):
-                logs = await fetch_logs(client, indexed_block + 1, HEAD_BLOCK)
-            check_keys(list_batch_keys(logs), node.list_keys(indexed_block + 1, HEAD_BLOCK))
 
 
 @expect_missing_logs("Two agreeing responses prove a sparse range")

@@ -98,6 +98,7 @@ class _HistoryAudit:
         history, start_block = self._history, self._blocks.start
         recent, is_due = await asyncio.gather(self._read_recent_logs(self._blocks), self._choose_blocks())
         if is_due:
+            history.audited_through = self._blocks[-1]
             omission = self.report.omission = await self._check_samples(recent)
             if omission is not None and omission.workaround is None:
                 if history.history_start <= omission.block_number:

@@ -51,6 +51,8 @@ class ServedRange(NamedTuple):
     """The sorted logs of `log_filter` in `blocks`, which a proof has accepted as complete."""
     queries: Sequence[ServedQuery]
     gaps: GapTracker
+    unindexed_block: int | None = None
+    """It has seemed to lack logs for longer than a log index lags."""
 
 
 async def audit_range(client: ChainClient, served: ServedRange) -> bool:
@@ -86,6 +88,8 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
         ]
     # All range queries may share the hole, so that only the blooms show it.
     edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, header_count)]
+    if served.unindexed_block is not None:
+        edge_blocks, gap = range(served.unindexed_block, served.unindexed_block + 1), range(0)
     if not (sample_count or new_shapes or edge_blocks or gap):
         return True
 

@@ -82,6 +82,8 @@ class HistoryReport(Struct, omit_defaults=True):
     first_block: int = 0
     """Of the chain."""
     audited_from: int | None = None
+    audited_through: int = 0
+    """0 if an earlier audit still holds."""
     is_cured: bool = False
     """`AuditFindings.omission` no longer repeats."""
     highest_reference_log: ReferenceLog | None = None
@@ -109,6 +111,8 @@ class AuditReport(Struct, omit_defaults=True):
 class AuditFindings(Struct, frozen=True, omit_defaults=True):
     audited_from: int | None = None
     """The history from this block on has passed."""
+    audited_through: int = 0
+    """The last block of that history."""
     shapes: tuple[FilterShape, ...] = ()
     workaround: Workaround = Workaround()
     omission: Omission | None = None

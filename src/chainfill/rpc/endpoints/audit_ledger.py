@@ -18,6 +18,8 @@ CALL_SHARE = 0.025
 """Both lie below the documented 50 calls and 3%, since a new filter shape is audited even without credit."""
 SAMPLE_CALL_COUNT = 4
 PERMITS_PER_SAMPLE = 400
+MIN_SAMPLE_INTERVAL = 2
+"""For new blocks, and after an unexplained omission, the permits per sample start here and double."""
 RESERVED_CALL_COUNT = 14
 """Random samples leave this much credit for the gaps in a filter's logs."""
 CALL_COUNT_AFTER_OMISSION = 400
@@ -34,6 +36,9 @@ class AuditLedger(Struct, omit_defaults=True):
     permit_count: int = 0
     """Since the last sample."""
     extra_sample_count: int = 0
+    sample_interval: int = PERMITS_PER_SAMPLE
+    sampled_block: int | None = None
+    """The head as of the first permit, or of the last one that was for a block above it."""
     served_blocks: BlockRange | None = None
     """From the lowest to the highest block that the endpoint has served since its last omission."""
     suspect_blocks: BlockRange | None = None
@@ -74,9 +79,19 @@ class AuditLedger(Struct, omit_defaults=True):
         """None of them is audited, so they bring the next sample closer."""
         self.permit_count += permit_count
 
-    def grant_sample(self) -> bool:
+    def restart_sampling(self) -> None:
+        self.sample_interval, self.permit_count = MIN_SAMPLE_INTERVAL, 0
+
+    def grant_sample(self, last_block: int, head_block: int) -> bool:
         """Return whether the response to the next permit is audited, and charge that in advance."""
+        if self.sampled_block is None or last_block > self.sampled_block:
+            if self.sampled_block is not None:
+                self.restart_sampling()
+            self.sampled_block = max(last_block, head_block)
         self.permit_count += 1
+        if self.sample_interval <= self.permit_count and self.sample_interval < PERMITS_PER_SAMPLE:
+            self.sample_interval, self.permit_count = 2 * self.sample_interval, 0
+            return True  # These few samples need no credit.
         is_due = self.permit_count >= PERMITS_PER_SAMPLE or self.extra_sample_count > 0
         if is_sampled := is_due and self.credit >= RESERVED_CALL_COUNT + SAMPLE_CALL_COUNT:
             self.permit_count %= PERMITS_PER_SAMPLE
@@ -129,6 +144,7 @@ class AuditLedger(Struct, omit_defaults=True):
             findings,
             workaround=workaround,
             audited_from=history.audited_from,
+            audited_through=history.audited_through or findings.audited_through,
             has_state_roots=history.has_state_roots,
             lacks_logs=history.lacks_logs,
         )

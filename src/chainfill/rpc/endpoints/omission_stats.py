@@ -148,6 +148,8 @@ class EndpointOmissionStats:
         ):
             self.lowest_log_block = report.lowest_log_block
         if report.omission_count:
+            if (self.omission_count + report.omission_count).bit_length() > self.omission_count.bit_length():
+                self.audit.restart_sampling()  # No proof shows whether it also has a persistent fault.
             self.omission_count += report.omission_count
             retained = (1 - RECENT_WEIGHT) ** report.omission_count
             self._recent_omission_share = 1 - (1 - self._recent_omission_share) * retained

@@ -435,7 +435,8 @@ class EndpointPool:
             endpoint_index,
             call_count,
             limits,
-            is_sampled=key.is_log_query and state.trust.audit.grant_sample(),
+            is_sampled=key.is_log_query
+            and state.trust.audit.grant_sample(request.last_block, state.trust.head_block or 0),
             prefetched_ids=prefetched_ids,
             is_count_binding=state.limiter.window.has_limit,
         )

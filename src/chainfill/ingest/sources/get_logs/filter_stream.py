@@ -1,8 +1,11 @@
 """Sends the calls that a `FilterCursor` plans, with retries and hedges, and reports what they show."""
 
+import asyncio
+import time
 from functools import partial
 from itertools import takewhile
 
+from chainfill.ingest.audit import index_lag
 from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.ranges import (
     ServedQuery,
@@ -39,6 +42,7 @@ from chainfill.rpc.validation import list_ambiguous_blocks
 from chainfill.runtime.hedging import HedgedAttempts
 
 REQUEST_TIMEOUT = 120.0
+LAG_RETRY_SECONDS = 0.5
 MAX_CONCURRENT_ATTEMPTS = 3
 MAX_HEDGE_GROWTH = 8
 CONCURRENT_BLOCK_COUNT = 32
@@ -85,6 +89,10 @@ class FilterStream:
         self._bounds = bounds._replace(get_last_block=lambda: max(bounds.get_last_block(), self.next_block))
         self._is_scan_avoidable = is_scan_avoidable
         self._stall = StallTracker(client.report)
+        self._lag_stall = StallTracker(client.report)
+        """A response is no progress for it."""
+        self._lag_time: float | None = None
+        """When the end of the task first lacked logs."""
         self._retries = RetryState()
         self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
         self._hedge_count = 0
@@ -123,7 +131,7 @@ class FilterStream:
 
         Raises `FilterRefusedError` and `NumberingChangedError`.
         """
-        with self._stall:
+        with self._stall, self._lag_stall:
             while True:
                 await self._attempts.run_until(self._has_new_blocks, self._make_attempt)
                 proof = self._cursor.proof
@@ -133,8 +141,7 @@ class FilterStream:
                 logs = self._select_own_logs(self._cursor.take_logs(blocks[0], blocks[-1]))
                 queries = [entry for entry in self._queries if entry.query.blocks.start < blocks.stop]
                 self._queries = [entry for entry in self._queries if entry.query.blocks.start >= blocks.stop]
-                served = ServedRange(self.log_filter, blocks, logs, queries, self._gaps)
-                if await audit_range(self._client, served):
+                if await self._audit_range(ServedRange(self.log_filter, blocks, logs, queries, self._gaps)):
                     break
                 self._restart()
         for index, limits in self._client.limits.items() if proof.has_weak_gap else ():
@@ -145,6 +152,23 @@ class FilterStream:
         self._gaps.record_logs(logs.block_number)
         self.next_block = blocks.stop
         return logs
+
+    async def _audit_range(self, served: ServedRange) -> bool:
+        """Return False if `served` has to be fetched again."""
+        client, blocks = self._select_endpoint(self._endpoint_index), served.blocks
+        is_new = blocks[-1] > client.limits.audit.audited_through
+        if is_new and served.queries and blocks[-1] >= self._bounds.get_last_block():
+            query = Query(self.log_filter, blocks)
+            if (number := await index_lag.find_unindexed_block(client, query, served.logs)) is not None:
+                self._lag_time = self._lag_time or time.monotonic()
+                if time.monotonic() - self._lag_time < index_lag.MAX_LAG_SECONDS:
+                    cause = f"its log index lacks block {number}"
+                    self._lag_stall.record_failure(client.endpoint, blocks[0], blocks[-1], cause)
+                    self._failed_endpoints = 1 << self._endpoint_index
+                    await asyncio.sleep(LAG_RETRY_SECONDS)
+                    return False
+                served = served._replace(unindexed_block=number)
+        return await audit_range(self._client, served)
 
     def _has_new_blocks(self) -> bool:
         return self._cursor.proof.next_block > self.next_block

@@ -1,0 +1,77 @@
+"""Faults in blocks that the history audit has not seen, since the chain has grown after it."""
+
+import asyncio
+
+import pytest
+
+from chainfill.ingest.audit import index_lag
+from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
+from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
+from chainfill.rpc.endpoints.permits import CallReport
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_index, open_nodes, run_backfill
+from tests.rpc.fake_provider import list_batch_keys
+
+AUDITED_BLOCK, HEAD_BLOCK = 1_000, 2_000
+
+
+async def index_history(node, client, permits):
+    node.head_block = AUDITED_BLOCK
+    await run_backfill(client, permits, AUDITED_BLOCK)
+    node.head_block = HEAD_BLOCK
+
+
+async def test_filter_that_omits_logs_only_in_new_blocks_is_found():
+    node = FaultyNode(0.25, 0.5, head_block=HEAD_BLOCK)
+    node.max_range = 10
+    node.omits = lambda log, query: (
+        "topics" in (query or {}) and AUDITED_BLOCK < get_block(log) < HEAD_BLOCK - 10 and get_index(log) % 2
+    )
+    async with open_nodes(node) as (client, permits):
+        await index_history(node, client, permits)
+        await fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK)
+        first_block, last_block = permits.list_trust_states("test")[0].audit.suspect_blocks
+        assert first_block <= AUDITED_BLOCK < last_block
+        assert list_batch_keys(await run_backfill(client, permits, HEAD_BLOCK)) == node.list_keys(
+            0, HEAD_BLOCK
+        )
+
+
+def test_unexplained_omission_brings_the_next_samples_closer():
+    stats = EndpointOmissionStats()
+    assert not any(stats.audit.grant_sample(100, 100) for _ in range(10))
+    stats.record_report(CallReport("test", 0, omission_count=1), 0.0)
+    assert sum(stats.audit.grant_sample(100, 100) for _ in range(PERMITS_PER_SAMPLE)) == 7
+
+
+@pytest.mark.parametrize("has_receipts", [True, False])
+@pytest.mark.parametrize("is_partial", [True, False])
+async def test_finalized_logs_that_trail_their_headers_are_awaited(is_partial, has_receipts):
+    node = FaultyNode(200, 10, head_block=HEAD_BLOCK)
+    late_block = HEAD_BLOCK - 150
+    node.blocks = [number for number in node.blocks if number < late_block] + [late_block] * 2
+    node.other_blocks = [number for number in node.other_blocks if number != late_block]
+    late_key = late_block, len(node.blocks) - 2 + is_partial
+    if is_partial and not has_receipts:
+        node.other_blocks = sorted([*node.other_blocks, late_block])  # Only then does the bloom differ.
+    node.omits = lambda log, query: (
+        (query is not None or not has_receipts) and (get_block(log), get_index(log)) >= late_key
+    )
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        task = asyncio.create_task(fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK))
+        while not (task.done() or f"block {late_block}" in (permits.get_stall_reason("test") or "")):
+            await asyncio.sleep(0.1)
+        node.omits = lambda log, query: False
+        assert list_batch_keys(await task) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+        assert permits.list_trust_states("test")[0].list_suspect_ranges() == []
+
+
+async def test_last_block_that_stays_out_of_the_log_index_is_read_from_receipts(monkeypatch):
+    monkeypatch.setattr(index_lag, "MAX_LAG_SECONDS", 0.5)
+    node = FaultyNode(10, 10, head_block=HEAD_BLOCK)
+    node.blocks = [*node.blocks, HEAD_BLOCK]
+    node.omits = lambda log, query: query is not None and get_block(log) == HEAD_BLOCK
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        logs = await fetch_logs(client, HEAD_BLOCK - 50, HEAD_BLOCK)
+    assert list_batch_keys(logs) == node.list_keys(HEAD_BLOCK - 50, HEAD_BLOCK)
