@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any, Literal
 
@@ -84,6 +84,8 @@ class EndpointClient:
         self.has_served_receipts = False
         self.known_transaction_hash: bytes | None = None
         """Of an indexed transaction, whose receipt shows whether the endpoint serves any."""
+        self.unanswered_methods: set[str] = set()
+        """A gateway may block these in any way, so until one answers, its failures affect no other call."""
         self._first_header_failures: dict[int, Failure] = {}
         """By signature."""
         self._header_failure_signatures: set[int] = set()
@@ -107,6 +109,10 @@ class EndpointClient:
         """Send `calls` in batches. A failure remains if it outlasts the retries or satisfies `is_final`."""
         results = [CallResult()] * len(calls)
         pending = list(range(len(calls)))
+        if calls and calls[0].method in self.unanswered_methods:
+            results[pending.pop(0)] = result = await self._try_method(calls[0], is_final)
+            if result.failure is not None:
+                return [result] * len(calls)
         failure_count = timeout_count = 0
         max_batch_size = len(calls)
         while pending:
@@ -146,6 +152,25 @@ class EndpointClient:
                 break
             await wait_before_retry(failure_count)
         return results
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._transport.start_background_task(coroutine)
+
+    async def _try_method(self, call: Call, is_final: Callable[[CallResult], bool]) -> CallResult:
+        for failure_count in range(1, MAX_ATTEMPTS + 1):
+            if (permit := await self._acquire_permit(1)).pause_seconds:
+                return CallResult(failure=Failure(Outcome.RATE_LIMITED, PAUSE_MESSAGE))
+            context = RequestContext(self.definition, self.endpoint, permit, self._transport, self._permits)
+            with context:
+                result = await context.send_without_penalty(call)
+            self.call_count += 1
+            if (failure := result.failure) is None:
+                self.unanswered_methods.discard(call.method)
+                break
+            if is_final(result) or failure.outcome not in _RETRIED_OUTCOMES - {Outcome.TIMEOUT}:
+                break
+            await wait_before_retry(failure_count)
+        return result
 
     async def _acquire_permit(self, call_count: int) -> Permit:
         permit = await self._permits.acquire(

@@ -26,8 +26,10 @@ from chainfill.rpc.block_query import (
     validate_block_logs,
     validate_receipt_logs,
 )
+from chainfill.rpc.check_budget import CheckBudget
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.head_refusals import NO_RECEIPTS, BlockEvidence, HeadRefusals
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses, subtract_logs
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, compute_logs_bloom
@@ -38,15 +40,11 @@ MAX_CONCURRENT_REQUESTS = 16
 MAX_BLOOM_LOG_COUNT = 1_024
 """The bloom of a larger block is too full to show a missing log."""
 EVIDENCE_TIMEOUT = 60.0
-"""A block whose receipts fail, or whose bloom shows more logs, is refused for this many seconds."""
+"""A block whose receipts fail, or whose bloom shows more logs, is refused for at least this many seconds."""
 FIRST_EVIDENCE_TIMEOUT = 5.0
 """The same, if the endpoint has never served a receipt: a gateway may fail every such call."""
 MIN_METHOD_BACKOFF = 2.0
 MAX_METHOD_BACKOFF = 600.0
-EXPIRY_MEMORY_SECONDS = 3_600.0
-"""A cause that has outlasted its timeout may be a trait of the chain, and delays no block for this long."""
-
-_NO_RECEIPTS = "its receipts are not available"
 
 Result = TypeVar("Result")
 
@@ -87,7 +85,7 @@ class _ReceiptMethod:
             return result
         if time.monotonic() >= self._retry_time:
             self._retry_time = time.monotonic() + self._backoff
-            self._backoff = min(2 * self._backoff, MAX_METHOD_BACKOFF)
+            self._backoff = min((4 if self.has_failed else 2) * self._backoff, MAX_METHOD_BACKOFF)
         return None
 
 
@@ -99,10 +97,9 @@ class ReceiptChecker:
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._block_method, self._transaction_method = _ReceiptMethod(), _ReceiptMethod()
         self._has_exact_blooms = False
-        self._refusal_times: dict[bytes, float] = {}
-        """By block hash, the first refusal."""
-        self._expiry_times: dict[str, float] = {}
-        """By cause of a refusal, when it last outlasted its timeout."""
+        self._refusals = HeadRefusals(client, self._read_evidence)
+        self._budget = CheckBudget()
+        client.unanswered_methods |= {"eth_getBlockReceipts", "eth_getTransactionReceipt"}
 
     async def fetch_checked_logs(
         self,
@@ -118,19 +115,37 @@ class ReceiptChecker:
             for header in headers
             if header.has_transactions and may_have_logs(header, log_filter, has_omitted)
         ]
-        prefetch = asyncio.create_task(self._prefetch_receipts(candidates, log_filter))
+        prefetched = [] if self._budget.is_suspended else candidates
+        prefetch = asyncio.create_task(self._prefetch_receipts(prefetched, log_filter))
         try:
             logs = await fetch_logs()
-            evidence = await prefetch
+            # A block may have logs although its bloom rules them out.
+            numbers = {header.number for header in candidates} | set(np.unique(logs.block_number).tolist())
+            checked = None
+            if not self._budget.is_suspended:
+                self._refusals.start_due_checks()
+                check = self._check_logs(headers, numbers, log_filter, logs, prefetch)
+                checked = await self._budget.run_check(headers, check)
         finally:
             prefetch.cancel()
-        # A block may have logs although its bloom rules them out.
-        numbers = {header.number for header in candidates} | set(np.unique(logs.block_number).tolist())
+        logs, unverified = checked or (logs, numbers)
+        return CheckedLogs(logs, {item.number for item in headers} if client.has_system_logs else unverified)
+
+    async def _check_logs(
+        self,
+        headers: Sequence[BlockHeader],
+        numbers: set[int],
+        log_filter: LogFilter,
+        logs: LogBatch,
+        prefetch: Awaitable[dict[int, LogBatch]],
+    ) -> CheckedLogs:
+        """Compare the blocks with `numbers`."""
+        evidence = await prefetch
         remaining = [item for item in headers if item.number in numbers and item.number not in evidence]
         results = await asyncio.gather(
             *(self._check_block(header, log_filter) for header in remaining), return_exceptions=True
         )
-        unverified = {header.number for header in headers} if client.has_system_logs else set()
+        unverified: set[int] = set()
         for header, result in zip(remaining, results, strict=True):
             if isinstance(result, BaseException):
                 raise result
@@ -171,43 +186,50 @@ class ReceiptChecker:
                         logs = validate_receipt_logs(client, result.logs, header)
                         content = _BlockContent(logs, result.receipt_count, result.invalid_log_count)
                         if not self._find_defect(header, content):
-                            evidence[header.number] = self._accept_block(header, logs, log_filter).logs
+                            evidence[header.number] = logs.take(log_filter.match(logs))
+                            self._refusals.record_verified_block(header.number)
 
         if self._block_method.has_answered and client.limits.supports_receipts:
-            starts = range(0, len(headers), BLOCKS_PER_BATCH)
-            await asyncio.gather(
-                *(fetch_batch(headers[start : start + BLOCKS_PER_BATCH]) for start in starts)
-            )
+            size = min(BLOCKS_PER_BATCH, client.limits.max_batch_size)
+            starts = range(0, len(headers), size)
+            await asyncio.gather(*(fetch_batch(headers[start : start + size]) for start in starts))
         return evidence
 
     async def _check_block(self, header: BlockHeader, log_filter: LogFilter) -> CheckedLogs:
+        evidence = await self._read_evidence(header)
+        if evidence.defect is not None:
+            await self._refusals.check_defect(header, evidence, evidence.defect)
+        elif evidence.is_verified:
+            self._refusals.record_verified_block(header.number)
+        logs = evidence.logs.take(log_filter.match(evidence.logs))
+        return CheckedLogs(logs, set() if evidence.is_verified else {header.number})
+
+    async def _read_evidence(self, header: BlockHeader) -> BlockEvidence:
         client = self._client
         async with self._slots:
             receipts = await self._block_method.fetch_result(partial(self._fetch_block_receipts, header))
             known = receipts or await self._fetch_unfiltered_logs(header)
-            defect = known and self._find_defect(header, known)
+            defect = self._find_defect(header, known) if known else None
             if receipts and not defect:
-                return self._accept_block(header, receipts.logs, log_filter)
+                return BlockEvidence(receipts.logs, is_verified=True)
             if receipts and (logs := await self._add_system_logs(header, receipts)):
-                return CheckedLogs(logs.take(log_filter.match(logs)), {header.number})
+                return BlockEvidence(logs)
             logs = known.logs if known else None
             complete = await self._transaction_method.fetch_result(
                 partial(self._fetch_transaction_logs, header, None if defect else logs)
             )
         if complete is not None:
-            return self._accept_block(header, complete, log_filter)
-        if defect:
-            self._refuse_block(header, defect, EVIDENCE_TIMEOUT)
-        elif not header.has_transactions:
-            pass
-        elif self._transaction_method.has_answered or (
+            return BlockEvidence(complete, is_verified=True)
+        logs = logs or LogBatch.empty()
+        if defect or not header.has_transactions:
+            return BlockEvidence(logs, False, defect, EVIDENCE_TIMEOUT)
+        if self._transaction_method.has_answered or (
             self._block_method.has_answered and client.limits.supports_receipts
         ):
-            self._refuse_block(header, _NO_RECEIPTS, EVIDENCE_TIMEOUT)
-        elif self._block_method.has_failed or self._transaction_method.has_failed:
-            self._refuse_block(header, _NO_RECEIPTS, FIRST_EVIDENCE_TIMEOUT)
-        logs = logs or LogBatch.empty()
-        return CheckedLogs(logs.take(log_filter.match(logs)), {header.number})
+            return BlockEvidence(logs, False, NO_RECEIPTS, EVIDENCE_TIMEOUT)
+        if self._block_method.has_failed or self._transaction_method.has_failed:
+            return BlockEvidence(logs, False, NO_RECEIPTS, FIRST_EVIDENCE_TIMEOUT)
+        return BlockEvidence(logs)
 
     async def _fetch_block_receipts(self, header: BlockHeader) -> _BlockContent | None:
         client = self._client
@@ -264,21 +286,3 @@ class ReceiptChecker:
         bloom, rebuilt = int.from_bytes(header.logs_bloom), compute_logs_bloom(logs)
         self._has_exact_blooms |= bloom == rebuilt or self._client.limits.audit.has_exact_blooms
         return self._has_exact_blooms and bloom != rebuilt and not rebuilt & ~bloom
-
-    def _accept_block(self, header: BlockHeader, logs: LogBatch, log_filter: LogFilter) -> CheckedLogs:
-        self._refusal_times.pop(header.hash, None)
-        self._expiry_times.pop(_NO_RECEIPTS, None)
-        return CheckedLogs(logs.take(log_filter.match(logs)), set())
-
-    def _refuse_block(self, header: BlockHeader, cause: str, timeout: float) -> None:
-        """Raise `MissingLogsError`, until the block has been refused for `timeout` seconds."""
-        now = time.monotonic()
-        if now - self._expiry_times.get(cause, -math.inf) < EXPIRY_MEMORY_SECONDS:
-            return
-        self._refusal_times = {
-            key: start for key, start in self._refusal_times.items() if now - start < 10 * EVIDENCE_TIMEOUT
-        }
-        if now - self._refusal_times.setdefault(header.hash, now) < timeout:
-            label = self._client.endpoint.label
-            raise MissingLogsError(f"{label}: block {header.number} may lack logs, since {cause}")
-        self._expiry_times[cause] = now

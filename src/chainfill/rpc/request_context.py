@@ -95,6 +95,12 @@ class RequestContext:
                 await asyncio.wait([search])  # Retries would take the rate that the search needs.
         return results
 
+    async def send_without_penalty(self, call: Call) -> CallResult:
+        """A failure counts against neither the endpoint's health nor its rate, and starts no search."""
+        self.report.call_count += 1
+        [result] = await self._post_calls([call], PROBE_TIMEOUT_HEDGE_DELAYS * self.limits.hedge_delay)
+        return result if result.failure is None else CallResult(failure=self._redact_failure(result.failure))
+
     def record_failure(self, failure: Failure) -> None:
         self.report.outcome = failure.outcome
         self.report.error = failure.message
