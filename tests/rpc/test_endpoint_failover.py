@@ -3,7 +3,9 @@
 import asyncio
 import bisect
 import dataclasses
+import itertools
 import random
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -13,7 +15,7 @@ from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, QueryShape, RecountReport
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import UNFILTERED
-from tests.ingest.faulty_node import FaultyNode, fetch_logs, open_nodes
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, open_nodes
 from tests.rpc.fake_provider import list_batch_keys
 from tests.rpc.test_endpoint_pool import Driver, build_chain, raise_rate
 
@@ -128,3 +130,19 @@ async def test_head_blocks_come_from_another_endpoint_while_log_queries_hang():
         finally:
             has_finished.set()
     assert list_batch_keys(logs) == healthy.list_keys(50, 59)
+
+
+async def test_history_audit_of_the_only_archive_waits_for_its_retry_after():
+    async def refuse_one_audit_call(request):
+        is_refused = "eth_getLogs" in await request.text() and next(log_request_counts) == 3
+        refusal = web.Response(status=429, headers={"Retry-After": "6"})
+        return refusal if is_refused else await serve_request(request)
+
+    archive, pruned = (FaultyNode(10, 10, head_block=2_000) for _ in range(2))
+    pruned.omits, log_request_counts = lambda log, _: get_block(log) < 1_000, itertools.count()
+    serve_request, archive.handle_request = archive.handle_request, refuse_one_audit_call
+    async with open_nodes(archive, pruned) as (client, permits), asyncio.timeout(60):
+        permits.report = Mock(wraps=permits.report)
+        assert list_batch_keys(await fetch_logs(client, 0, 500)) == archive.list_keys(0, 500)
+        reports = [call.args[0] for call in permits.report.call_args_list]
+    assert [report.error for report in reports if report.is_probe and report.error] == []

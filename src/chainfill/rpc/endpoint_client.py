@@ -67,6 +67,7 @@ class EndpointClient:
         self.limits = EndpointLimits()
         """As of the last permit."""
         self.call_count = 0
+        self.is_audit = False
         self.has_skipped_calls = False
         """Some were not sent because the endpoint was paused, so an audit has proved nothing."""
         self.latency = 0.0
@@ -174,7 +175,9 @@ class EndpointClient:
 
     async def _acquire_permit(self, call_count: int) -> Permit:
         permit = await self._permits.acquire(
-            PermitRequest(self.definition.name, self._priority, call_count, self._endpoint_index)
+            PermitRequest(
+                self.definition.name, self._priority, call_count, self._endpoint_index, is_audit=self.is_audit
+            )
         )
         self.limits = permit.limits
         return permit

@@ -58,6 +58,7 @@ class AuditReader:
 
     def __init__(self, client: EndpointClient, log_filter: LogFilter) -> None:
         self.client = client
+        client.is_audit = True
         self.has_exact_blooms = client.limits.audit.has_exact_blooms
         self.workaround = client.limits.audit.workaround
         """As of the start of the audit."""

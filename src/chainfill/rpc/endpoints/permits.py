@@ -73,6 +73,8 @@ class PermitRequest(Struct, omit_defaults=True):
     prefetch_count: int = 0
     """How many more such requests the caller expects to make soon."""
     is_discovery: bool = False
+    is_audit: bool = False
+    """A refusal would discard the caller's earlier calls."""
 
 
 class EndpointLimits(Struct, frozen=True, omit_defaults=True):

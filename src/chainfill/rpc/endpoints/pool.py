@@ -38,6 +38,7 @@ from chainfill.rpc.endpoints.state import EndpointState
 REQUEUE_INTERVAL = 0.5
 PERMIT_LIFETIME = 150.0
 PROBE_TIMEOUT = 5.0
+MAX_AUDIT_PAUSE_SECONDS = 15.0
 MAX_PROBE_ADDRESSES = 3
 HISTORY_PROBE_INTERVAL = 15.0
 HEAD_PROBE_INTERVAL = 30.0
@@ -470,11 +471,21 @@ class EndpointPool:
                 request.endpoint_index is not None
                 and (state := chain.endpoints[request.endpoint_index]).is_paused
             ):
-                self._remove(chain, ticket)
                 pause_seconds = state.limiter.get_pause_seconds(now)
+                if request.is_audit and self._must_audit_wait(chain, state, pause_seconds):
+                    continue
+                self._remove(chain, ticket)
                 limits = state.get_limits()
                 permits.append(Permit(ticket, request.endpoint_index, 1, limits, pause_seconds=pause_seconds))
         return permits
+
+    def _must_audit_wait(self, chain: _Chain, state: EndpointState, pause_seconds: float) -> bool:
+        """An audit may need more calls than fit between two pauses, so that it would never end otherwise."""
+        has_replacement = any(
+            other.is_healthy and other.is_audited and self._serves_all_blocks(chain, other)
+            for other in chain.endpoints
+        )
+        return pause_seconds <= MAX_AUDIT_PAUSE_SECONDS or not has_replacement
 
     def _start_probes(self, chain: _Chain, now: float) -> list[Permit]:
         """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""

@@ -168,6 +168,8 @@ class FilterStream:
                     await asyncio.sleep(LAG_RETRY_SECONDS)
                     return False
                 served = served._replace(unindexed_block=number)
+            elif client.has_skipped_calls:
+                return False
         return await audit_range(self._client, served)
 
     def _has_new_blocks(self) -> bool:
