@@ -116,6 +116,7 @@ class ChainLeader:
             self._has_backlog,
             lambda: self.scheduler.sizer.ignores_slow_start,
         )
+        self._head.network_guard.restore_mismatches()
         self.collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
         self._objects = objects
         self._store = replica.store

@@ -72,6 +72,13 @@ class NetworkGuard:
                 await asyncio.sleep(MIN_INTERVAL_SECONDS)
                 self._publish_change()
 
+    def restore_mismatches(self) -> None:
+        """An endpoint that an earlier leader has excluded needs as many passes as it did then."""
+        for index, mismatch in enumerate(self._permits.list_mismatches(self._name)):
+            if mismatch is not None and self._state.tip is not None:
+                self._network.record_mismatch(index, mismatch)
+        self._publish_change()
+
     def call_when_verified(self, callback: Callable[[], None], is_urgent: bool = False) -> None:
         """Call `callback` once all earlier responses are known to be from the stored branch, or discarded."""
         self._callbacks.append((time.monotonic(), callback))
@@ -125,6 +132,7 @@ class NetworkGuard:
         for index, state in enumerate(self._network.endpoints):
             reason = self._head_conflicts.get(index) or state.exclusion_reason
             self._permits.set_endpoint_excluded(self._name, index, reason)
+            self._permits.set_mismatch(self._name, index, state.mismatch)
         self._change.set()
         self._change = asyncio.Event()
 

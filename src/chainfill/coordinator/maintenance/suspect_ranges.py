@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import SetSuspectRanges, SuspectRange
+from chainfill.metastore.manifest import DiscardFetches, SetSuspectRanges, SuspectRange
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
@@ -44,7 +44,9 @@ class SuspectRanges:
             for blocks in (ledger.served_blocks, ledger.pending_recount_blocks, ledger.failed_recount_blocks)
         ]
         has_changed, self._saved_ranges = ranges != self._saved_ranges, ranges
-        return has_changed or any(isinstance(operation, SetSuspectRanges) for operation in operations)
+        return has_changed or any(
+            isinstance(operation, SetSuspectRanges | DiscardFetches) for operation in operations
+        )
 
     def decide_additions(self) -> list[Operation]:
         """Return the operation that saves the endpoints' new suspect ranges, if they have any."""

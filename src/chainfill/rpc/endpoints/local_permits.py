@@ -68,6 +68,12 @@ class LocalPermitSource:
         self._pool.set_endpoint_excluded(chain, endpoint_index, reason)
         self._request_dispatch()
 
+    def set_mismatch(self, chain: str, endpoint_index: int, mismatch: str | None) -> None:
+        self._pool.set_mismatch(chain, endpoint_index, mismatch)
+
+    def list_mismatches(self, chain: str) -> list[str | None]:
+        return self._pool.list_mismatches(chain)
+
     def copy_findings(self, chain: str, endpoint_index: int) -> SavedOmissionStats:
         return self._pool.copy_findings(chain, endpoint_index)
 

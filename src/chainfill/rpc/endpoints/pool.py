@@ -69,6 +69,7 @@ class _SavedEndpoint(msgspec.Struct):
     estimated_limit: float | None
     trust: SavedOmissionStats = msgspec.field(default_factory=SavedOmissionStats)
     rate: float = 0.0
+    mismatch: str | None = None
 
 
 @dataclass
@@ -205,6 +206,12 @@ class EndpointPool:
             self._chains[chain_name].limits_epoch += 1
             self._requeue_time = -math.inf
 
+    def set_mismatch(self, chain_name: str, endpoint_index: int, mismatch: str | None) -> None:
+        self._chains[chain_name].endpoints[endpoint_index].mismatch = mismatch
+
+    def list_mismatches(self, chain_name: str) -> list[str | None]:
+        return [state.mismatch for state in self._chains[chain_name].endpoints]
+
     def copy_findings(self, chain_name: str, endpoint_index: int) -> SavedOmissionStats:
         return copy.deepcopy(self._chains[chain_name].endpoints[endpoint_index].trust.export_state())
 
@@ -287,6 +294,7 @@ class EndpointPool:
                     state.limiter.estimated_limit,
                     state.trust.export_state(),
                     state.limiter.rate,
+                    state.mismatch,
                 )
                 for chain in self._chains.values()
                 for state in chain.endpoints
@@ -303,6 +311,7 @@ class EndpointPool:
                     continue
                 state.caps.restore(saved.caps, now)
                 state.trust.import_state(saved.trust)
+                state.mismatch = saved.mismatch
                 state.limiter.restore(saved.estimated_limit, saved.rate)
             for key, saved in saved_endpoints.items():
                 if key.startswith(f"{chain.config.definition.key} "):

@@ -41,6 +41,8 @@ class EndpointState:
         self.trust = EndpointOmissionStats()
         self.has_alternative = False
         self.exclusion_reason: str | None = None
+        self.mismatch: str | None = None
+        """How it has contradicted the stored branch. The next leader's network guard starts from this."""
         self.wrong_chain_reason: str | None = None
         self.is_audited = False
         """Its history has passed in this term, and since its last persistent fault."""
