@@ -96,10 +96,16 @@ class RequestContext:
         return results
 
     async def send_without_penalty(self, call: Call) -> CallResult:
-        """A failure counts against neither the endpoint's health nor its rate, and starts no search."""
+        """A failure starts no search, and counts against the endpoint only if other calls draw it too."""
         self.report.call_count += 1
         [result] = await self._post_calls([call], PROBE_TIMEOUT_HEDGE_DELAYS * self.limits.hedge_delay)
-        return result if result.failure is None else CallResult(failure=self._redact_failure(result.failure))
+        if result.failure is None:
+            return result
+        failure = self._redact_failure(result.failure)
+        if failure.outcome is Outcome.UNKNOWN_ERROR:
+            self.record_failure(failure)
+            self.report.outcome, self.report.failed_count = Outcome.CANCELLED, 1
+        return CallResult(failure=failure)
 
     def record_failure(self, failure: Failure) -> None:
         self.report.outcome = failure.outcome
