@@ -82,6 +82,21 @@ async def test_block_is_refused_while_its_receipts_trail_the_head(has_served_rec
         assert await count_logs(client, 50, 50) == 3
 
 
+@pytest.mark.parametrize("receipts", ["block", "transaction"])
+async def test_first_block_of_a_term_is_refused_while_its_receipts_trail_the_head(receipts):
+    def get_trailing_result(method, *parameters):
+        result = get_result(method, *parameters)
+        is_new = "Receipt" in method and 100 in (int(parameters[0], 16), int(parameters[0], 16) >> 32)
+        return None if is_new else result
+
+    node = LateLogNode(receipts)
+    node.delay_logs(100)
+    get_result, node._get_result = node._get_result, get_trailing_result
+    async with open_nodes(node) as (client, _):
+        with pytest.raises(MissingLogsError, match="receipts are not available"):
+            await count_logs(client, 100, 100)
+
+
 async def test_block_is_refused_while_its_receipts_lack_transactions_too():
     node = LateLogNode("block")
     async with open_nodes(node) as (client, _):

@@ -43,6 +43,7 @@ EVIDENCE_TIMEOUT = 60.0
 """A block whose receipts fail, or whose bloom shows more logs, is refused for at least this many seconds."""
 FIRST_EVIDENCE_TIMEOUT = 5.0
 """The same, if the endpoint has never served a receipt: a gateway may fail every such call."""
+OLDER_BLOCK_DISTANCES = (range(64, 65), range(1, 33))
 MIN_METHOD_BACKOFF = 2.0
 MAX_METHOD_BACKOFF = 600.0
 
@@ -216,7 +217,7 @@ class ReceiptChecker:
                 return BlockEvidence(logs)
             logs = known.logs if known else None
             complete = await self._transaction_method.fetch_result(
-                partial(self._fetch_transaction_logs, header, None if defect else logs)
+                partial(self._fetch_trailing_receipts, header, None if defect else logs)
             )
         if complete is not None:
             return BlockEvidence(complete, is_verified=True)
@@ -235,11 +236,21 @@ class ReceiptChecker:
         client = self._client
         if (result := await fetch_block_receipts(client, header)).logs is not None:
             return _BlockContent(result.logs, result.receipt_count, result.invalid_log_count)
-        known_log = client.limits.highest_reference_log
-        if known_log and client.limits.supports_receipts and not self._block_method.has_answered:
-            # An older block tells receipts that trail the head from a method that always answers `null`.
-            [result] = await client.call([build_receipts_call(known_log.block_hash)], is_conclusive)
-            self._block_method.has_answered |= bool(result.logs)
+        if client.limits.supports_receipts and not self._block_method.has_answered:
+            known_log = client.limits.highest_reference_log
+            older = None if known_log else await self._find_older_header(header)
+            if block_hash := known_log.block_hash if known_log else older and older.hash:
+                [result] = await client.call([build_receipts_call(block_hash)], is_conclusive)
+                self._block_method.has_answered |= bool(result.logs)
+        return None
+
+    async def _find_older_header(self, header: BlockHeader) -> BlockHeader | None:
+        """Its receipts tell receipts that trail the head from a method that always answers `null`."""
+        for distances in OLDER_BLOCK_DISTANCES:
+            numbers = sorted(header.number - distance for distance in distances if distance < header.number)
+            for older in await self._client.get_headers(numbers, raises_if_pruned=False) if numbers else ():
+                if older is not None and older.logs_bloom is not None:
+                    return older
         return None
 
     async def _add_system_logs(self, header: BlockHeader, receipts: _BlockContent) -> LogBatch | None:
@@ -259,6 +270,16 @@ class ReceiptChecker:
                 if result.logs is not None and not result.invalid_log_count:
                     return _BlockContent(validate_block_logs(self._client, result.logs, header, UNFILTERED))
         return None
+
+    async def _fetch_trailing_receipts(self, header: BlockHeader, known: LogBatch | None) -> LogBatch | None:
+        """Like `_fetch_transaction_logs`, but find out whether missing receipts only trail the head."""
+        try:
+            return await self._fetch_transaction_logs(header, known)
+        except MissingLogsError:
+            if not self._transaction_method.has_answered and (older := await self._find_older_header(header)):
+                last_logs = await fetch_transaction_logs(self._client, older, older.transaction_count or 0)
+                self._transaction_method.has_answered |= last_logs is not None
+            raise
 
     async def _fetch_transaction_logs(self, header: BlockHeader, known: LogBatch | None) -> LogBatch | None:
         """If the `known` logs skip no index, only the transactions from their last one on can have more."""
