@@ -12,9 +12,10 @@ transactions from the last log's on, or of all if a log index is skipped. A bloc
 than are served. One that no receipts verify stays pending until its [recount](bug-skipped-head-recount.md).
 
 **Rejected.** Delaying each block until a second query agrees: no delay is known to suffice, and every block would be late. Refusing a block
-without a time limit: some chains have bloom bits of reverted transactions, and a receipt may be unavailable for good, so a refusal ends after 60 s.
+without a time limit: some chains have bloom bits of reverted transactions, and a receipt may be unavailable for good, so a refusal [can end](bug-expired-head-refusal.md).
 A first version refused blocks for 5 s on gateways that answer `null` to every receipt call. A request for the receipts of an old block now tells
-those from a node whose receipts trail the head.
+those from a node whose receipts trail the head. At first it needed a known log and `eth_getBlockReceipts`, so an independent tester (a model) got partial
+blocks after a restart, and from an older node. Now any older block with logs serves, for both methods.
 
 **Cost.** One call, with the block's receipts, for each head block that may have events: 819 calls instead of 219 for 600 such blocks in polls of three.
 About four calls for a block on an endpoint without `eth_getBlockReceipts`.

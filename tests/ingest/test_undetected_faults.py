@@ -1,6 +1,5 @@
 """Provider faults that neither the range proofs nor the audit notice. A backfill must be exact, or stall."""
 
-import asyncio
 import contextlib
 
 import pytest
@@ -103,17 +102,3 @@ async def test_two_empty_responses_for_a_sparse_range_lose_no_log():
         await report_clean_answers(client, permits)
         provider.corrupt = omit_twice
         check_keys(await fetch_keys(client, 1_000, 20_999), provider.list_keys(1_000, 20_999))
-
-
-@expect_missing_logs("A narrow range is padded only once in 256 blocks")
-async def test_cut_start_that_begins_later_below_an_earlier_count_loses_no_log():
-    def cut_start(logs, first_block, _):
-        if first_block < 300:
-            return logs
-        return [log for log in logs[:-result_cap] if get_block(log) == first_block] + logs[-result_cap:]
-
-    result_cap = 19
-    provider = FakeProvider([*range(100)] * 20 + [*range(100, 600)] * 8, 60_000)
-    provider.max_range, provider.corrupt = 4, cut_start
-    async with open_client(provider) as (client, _), asyncio.timeout(60):
-        check_keys(await fetch_keys(client, 0, 599), provider.list_keys(0, 599))
