@@ -100,6 +100,31 @@ class CachingChain(IrregularChain):
         return backend.answer(request)
 
 
+def test_block_whose_transaction_has_no_receipt_goes_to_the_workers_even_after_a_rejected_one(testbed):
+    chain = CachingChain()
+    get_header = chain._eth_getblockbynumber
+
+    def get_header_with_system_transaction(*parameters):
+        header = get_header(*parameters)
+        if header is not None and header["number"] in (hex(3_000), hex(3_020)):
+            header["transactions"] = [compute_hash("system")]
+        return header
+
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    with chain._lock:
+        chain._eth_getblockbynumber = get_header_with_system_transaction
+        chain._eth_gettransactionreceipt = lambda _: None
+        chain.cached_logs = chain._logs[FAULTY_BLOCK]
+        chain.replace_branch(2_990, 3_005)
+    indexer.wait_for_status(lambda status: "hash" in (status["stall_reason"] or ""), "a stall", 30)
+    chain.cached_logs = None
+    for head_block in 3_021, 3_045:
+        chain.mine_through(head_block)
+        indexer.wait_for_watermark(head_block - 10, timeout=40)
+    assert_follows_chain(indexer, "main", chain)
+
+
 def test_block_with_rejected_logs_is_not_handed_to_the_workers_by_any_leader(testbed):
     chains = {name: CachingChain() for name in ("same_term", "next_term")}
     indexer = start_irregular_indexer(testbed, chains)

@@ -220,6 +220,7 @@ async def fetch_transaction_logs(
     if header.is_skipped:
         return LogBatch.empty()
     [block] = await _call_until_found(client, [build_header_call(header.number)])
+    has_receipt_logs = False
     if has_hash(block.value, "hash", header):
         hashes = block.value.get("transactions")
         hashes = hashes[min(first_index, len(hashes) - 1) :] if isinstance(hashes, list) else []
@@ -227,6 +228,7 @@ async def fetch_transaction_logs(
             client, [Call("eth_getTransactionReceipt", (value,)) for value in hashes]
         )
         client.has_served_receipts |= any(result.value for result in results)
+        has_receipt_logs = any(isinstance(item.value, dict) and item.value.get("logs") for item in results)
         if not client.has_served_receipts and client.known_transaction_hash is not None:
             call = Call("eth_getTransactionReceipt", (f"0x{client.known_transaction_hash.hex()}",))
             [receipt] = await _call_until_found(client, [call])
@@ -247,7 +249,9 @@ async def fetch_transaction_logs(
                     raise client.build_error(failure.message)
                 return reply.logs and validate_receipt_logs(client, reply.logs, header)
     raise MissingLogsError(
-        f"{client.endpoint.label}: neither logs nor receipts show that block {header.number} has no events"
+        f"{client.endpoint.label}: neither logs nor receipts show that block {header.number} has no events",
+        # Some chains list transactions that have no receipt. Only a bloom shows that the block has logs.
+        is_proven=header.logs_bloom is not None and not has_receipt_logs,
     )
 
 

@@ -18,6 +18,11 @@ class UnsupportedTagError(RpcError):
 class RejectedLogsError(RpcError):
     """An endpoint's logs are provably wrong or incomplete. A path with fewer checks must not fetch them."""
 
+    def __init__(self, message: str, is_proven: bool = True) -> None:
+        """Without `is_proven`, only the evidence for the logs is absent, so that path may fetch them."""
+        super().__init__(message)
+        self.is_proven = is_proven
+
 
 class InvalidResponseError(RejectedLogsError):
     """A response contradicts itself or an earlier one."""

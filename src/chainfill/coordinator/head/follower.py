@@ -122,7 +122,7 @@ class HeadFollower:
         last_block = min(finalized_block, self._get_end_block())
         lag_limit = self._get_lag_limit() if is_following else MAX_BACKFILL_LAG_BLOCKS
         is_far = last_block > self._state.blocks[-1].number + lag_limit
-        return is_far and self._find_rejected_block(self._state.header_chain.last_rejected_block) is None
+        return is_far and self._get_max_base_block() == MAX_BLOCK
 
     def list_new_blocks(self, head_block: int) -> range:
         """Return the blocks that the next step appends, if they continue the stored branch."""
@@ -224,7 +224,7 @@ class HeadFollower:
             yield from self._extend(observation, headers, finality)
         else:
             report = ReportHead(head.number, tip.number, observation.after_sequence)
-            yield Commit([*self._advance_finality(head, finality, []), report])
+            yield Commit([*self._advance_finality(head, finality, [], self._get_max_base_block()), report])
 
     def _complete_check(self, check: FinalityCheck, head: BlockHeader) -> Steps[FinalityCheck]:
         """Replace a failed check by another endpoint's finalized block, if it is an ancestor of `head`."""
@@ -301,17 +301,17 @@ class HeadFollower:
     def _raise_lag_limit(self) -> None:
         self._lag_limit = min(LAG_LIMIT_GROWTH * self._lag_limit, MAX_LAG_LIMIT)
 
-    def _find_rejected_block(self, last_rejected_block: int) -> int | None:
-        """Return the first block through `last_rejected_block` that the follower has yet to index."""
+    def _get_max_base_block(self) -> int:
+        """The base stays below the blocks with rejected logs that the follower has yet to index."""
         state = self._state
         blocks = [
             number
             for definition in state.definitions
             if definition is state.definition or self.can_index(definition)
             if (number := self._find_first_missing(definition))
-            <= min(last_rejected_block, _get_end_block(definition))
+            <= min(state.header_chain.last_rejected_block, _get_end_block(definition))
         ]
-        return min(blocks, default=None)
+        return min(blocks) - 1 if blocks else MAX_BLOCK
 
     def _save_end_block_hash(self) -> Steps[None]:
         """A lowered `end_block` may have no stored hash. After a failure the next poll retries."""
@@ -384,9 +384,14 @@ class HeadFollower:
                 operations += yield from self._index_gap(*work, headers)
             except RpcError as error:
                 failure = error
-        is_rejected = isinstance(failure, RejectedLogsError)
-        operations += self._advance_finality(observation.head, finality, headers, is_rejected)
-        yield Commit(operations + [RejectLogs(tip_number)] * is_rejected)
+        max_base_block = self._get_max_base_block()
+        if isinstance(failure, RejectedLogsError) and work is not None:
+            if failure.is_proven:
+                operations.append(RejectLogs(tip_number))
+                max_base_block = min(max_base_block, work[1].first_block - 1)
+            elif work[1].first_block == work[1].last_block == max_base_block + 1:
+                max_base_block += 1  # The follower can never index it, and nothing contradicts its logs.
+        yield Commit(operations + self._advance_finality(observation.head, finality, headers, max_base_block))
         if failure is not None:
             raise failure
         if work is not None and work[0] is state.definition:
@@ -395,8 +400,9 @@ class HeadFollower:
             if work is not None and work[0] is state.pending_definition:
                 try:
                     yield Commit((yield from self._index_gap(*work, [])))
-                except RejectedLogsError:
-                    yield Commit([RejectLogs(tip_number)])
+                except RejectedLogsError as error:
+                    if error.is_proven:
+                        yield Commit([RejectLogs(tip_number)])
                     raise
         self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
         if not has_more_headers:
@@ -471,7 +477,7 @@ class HeadFollower:
         head: BlockHeader,
         finality: Finality | None,
         new_headers: list[BlockHeader],
-        has_rejected_logs: bool = False,
+        max_base_block: int,
     ) -> list[Operation]:
         state = self._state
         assert state.backfill_end_block is not None
@@ -487,9 +493,7 @@ class HeadFollower:
         lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else self._get_lag_limit()
         if last_block - covered <= lag_limit:
             last_block = min(last_block, covered)
-        last_rejected_block = MAX_BLOCK if has_rejected_logs else state.header_chain.last_rejected_block
-        if (rejected_block := self._find_rejected_block(last_rejected_block)) is not None:
-            last_block = min(last_block, rejected_block - 1)
+        last_block = min(last_block, max_base_block)
         if last_block > state.backfill_end_block:
             block_hash = new_hashes.get(last_block) or state.get_block_hash(last_block)
             assert block_hash is not None
