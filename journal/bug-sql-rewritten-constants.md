@@ -15,6 +15,8 @@ lineage depends on each operator's column layout, which the pinned minor version
 An independent tester (a model) broke the first version. It took every function for a comparison and a struct for one value, so it refused `a || name` and
 `(address, name) = (...)`. Now only different operands meet, structs field by field, and concatenation decides only where nothing is compared. It also lost offsets
 through scalar subqueries and unlisted functions. A constant that reaches a cast on a path that is not converted is now refused.
+A second tester found more needless refusals. `UNION ALL` and lambdas are fixed; an address that is taken out of a value that also has a `string`, by position or
+through JSON, is still refused (`test_address_that_is_taken_out_of_a_mixed_value_matches`).
 
 **Cost.** `contains(args, '0xAb...')` is refused on a chain with `string` arguments, since it needs both cases. A query with a mixed-case constant is bound once more. `args->>'name'` is refused if `name` has both kinds of type on the chain.
 

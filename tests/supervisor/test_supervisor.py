@@ -171,7 +171,8 @@ def test_no_paused_sql_process_outlives_the_supervisor(testbed, simulator):
     indexer.wait_for_head()
     result = run_command("sql", "SELECT count(*) FROM sim.events", "--data-dir", indexer.data_directory)
     assert result.returncode == 0, result.stderr
-    sql_processes = psutil.Process(indexer.list_processes("api")[0]["pid"]).children(recursive=True)
+    api_processes = [psutil.Process(entry["pid"]) for entry in indexer.list_processes("api")]
+    sql_processes = [child for process in api_processes for child in process.children(recursive=True)]
     assert len(sql_processes) >= 3
     indexer.process.list_processes()  # The harness then kills them after a failure.
     for process in sql_processes:

@@ -185,6 +185,10 @@ async def bridge_chain(tmp_path):
         "SELECT {column} FROM Bridge_Sent INTERSECT SELECT {text}",
         "FROM events WHERE {text} IN (args->>'{column}', args->>'absent')",
         "FROM Bridge_Sent WHERE ({column}, sender, memo) = ({text}, {text}, {text})",
+        "WITH w(a) AS (SELECT {text}) SELECT a FROM Bridge_Sent JOIN w ON a = {column}"
+        " UNION ALL SELECT sender || memo FROM Bridge_Sent WHERE false",
+        "SELECT max(sender || memo) FROM Bridge_Sent"
+        " HAVING len(list_filter(list({column}), lambda x: x = {text})) = 1",
         "FROM (SELECT t FROM Bridge_Sent AS t) WHERE t.{column} = {text}",
         "FROM (SELECT arg_max({{'a': {column}, 'b': sender}}, memo) s FROM Bridge_Sent) WHERE s.a = {text}",
         "WITH w(a) AS (SELECT {text}) SELECT a || sender || memo FROM Bridge_Sent JOIN w ON a = {column}",
@@ -232,6 +236,15 @@ async def test_stored_timestamp_beyond_the_year_9999_is_null(tmp_path, run_query
     event, chain = definition.sources[0].events[1], StoredChain(tmp_path, definition, 0)
     await chain.add_record([encode_log(event, [1, True], block_number=0, block_timestamp=17 * 10**17)], 0, 0)
     assert run_query("SELECT block_timestamp FROM events", chain) == [[None]]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidRequestError, reason="A value that mixes both kinds is not taken apart"
+)
+@pytest.mark.parametrize("operand", ["(sender, memo)[1]", "json_object('a', sender, 'b', memo)->>'a'"])
+def test_address_that_is_taken_out_of_a_mixed_value_matches(bridge_chain, run_query, operand):
+    query = f"SELECT ({operand}) = '{MIXED_CASE_ADDRESS}' FROM Bridge_Sent"
+    assert run_query(query, bridge_chain) == [[True]]
 
 
 async def test_json_keys_that_differ_only_in_case_are_told_apart(tmp_path, run_query):

@@ -19,7 +19,7 @@ _CTE_DEFINITIONS = ("LOGICAL_MATERIALIZED_CTE", "LOGICAL_RECURSIVE_CTE")
 class PlanLineage:
     def __init__(self, plan: Node) -> None:
         self.operand_lists: list[Column] = []
-        """The values that an operator compares or merges without an expression, as a join does."""
+        """The values that an operator compares without an expression, as a join does."""
         self._origins: dict[int, Column] = {}
         self._common_tables: dict[int, list[Column]] = {}
         self._previous_columns: list[Column] = []
@@ -65,7 +65,9 @@ class PlanLineage:
             case "LOGICAL_DELIM_GET":  # Some columns of an enclosing join's first input.
                 return [_join_columns(self._previous_columns)] * len(operator["chunk_types"])
             case kind if kind in _SET_OPERATIONS:
-                self.operand_lists += (merged := list(map(_join_columns, zip(*inputs, strict=False))))
+                merged = list(map(_join_columns, zip(*inputs, strict=False)))
+                if not (kind == "LOGICAL_UNION" and operator["setop_all"]):
+                    self.operand_lists += merged
                 return merged
         if "join_type" in operator:
             return _list_joined_columns(operator, *inputs)
@@ -81,8 +83,8 @@ class PlanLineage:
                 calls.append(node)
         for call in calls:
             arguments = tuple(child for child in call["children"] if child["type"] != "LAMBDA")
-            for child in call["children"]:
-                self._link_references(child.get("lambda_expr"), [arguments])
+            bodies = [call.get("function_data"), *(child.get("lambda_expr") for child in call["children"])]
+            self._link_references(bodies, [arguments])
 
 
 def _list_children(node: Node) -> list[Node]:
