@@ -117,3 +117,19 @@ async def test_learner_starts_as_a_voter_if_its_removal_is_not_applied(tmp_path,
     (tmp_path / "n2" / "metadata" / "learner").touch()
     serving = await ModelledCluster(tmp_path, monkeypatch, positions, seed=0).start_members()
     assert serving == [RECENT_POSITION, EMPTY_POSITION]
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from voters with old disks")
+async def test_voters_start_if_a_learner_has_the_most_recent_log(tmp_path, monkeypatch):
+    """The learner has an entry that the leader had sent and not yet written."""
+    fetch_members = ModelledMember._fetch_members
+
+    async def fetch_members_with_learner(self, peer):
+        members = await fetch_members(self, peer)
+        members[-1].is_learner = True
+        return members
+
+    monkeypatch.setattr(ModelledMember, "_fetch_members", fetch_members_with_learner)
+    positions = [OUTDATED_POSITION, OUTDATED_POSITION, RECENT_POSITION]
+    serving = await ModelledCluster(tmp_path, monkeypatch, positions, seed=0).start_members()
+    assert serving.count(OUTDATED_POSITION) == 2

@@ -3,8 +3,10 @@
 import asyncio
 import os
 import shutil
+import signal
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
 from chainfill.api.replica_probe import ReplicaProbe
@@ -131,3 +133,31 @@ def test_earlier_cluster_is_excluded_only_by_a_majority(founding_ids, expected):
     }
     result = exclude_earlier_clusters(reports, 3)
     assert (result and "".join(name for name in result if result[name].position.term)) == expected
+
+
+async def test_member_that_was_paused_during_a_restore_rejoins_with_the_restored_data(testbed):
+    cluster = NodeCluster(testbed).start()
+    *restored, paused = cluster.peers
+    async with create_metadata_store(paused.stores.metadata) as store:
+        await store.transact({}, {"key": b"before the restore"})
+    old_cluster_id = (await paused.call_etcd("maintenance/status"))["header"]["cluster_id"]
+    pids = [psutil.Process(paused.get_pid("metadata")).ppid(), paused.get_pid("metadata")]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    for node in restored:
+        node.kill()
+        node.replace_disk("metadata", None)
+    for node in restored:
+        node.start("--stores-only", "--allow-missing-peers")
+    for node in restored:
+        node.wait_for_voter()
+    assert (await restored[0].call_etcd("maintenance/status"))["header"]["cluster_id"] != old_cluster_id
+    async with create_metadata_store(restored[0].stores.metadata) as store:
+        await store.transact({}, {"key": b"after the restore"})
+
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+
+    await wait_for_voters(cluster)
+    async with create_metadata_store(paused.stores.metadata) as store:
+        assert await store.get("key") == b"after the restore"

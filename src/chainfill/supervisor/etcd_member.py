@@ -2,7 +2,8 @@
 
 While the others have a quorum, a restarted member discards its disk, joins as a learner and is promoted
 once it has caught up. Without a quorum, `etcd_recovery` decides. A learner copies the Raft leader's
-database, so that one is verified before the disk is discarded.
+database, so that one is verified before the disk is discarded. While another peer is no voter, a second
+removal would let a minority commit, so the member keeps its id and copies the leader's data as a voter.
 
 etcd with an empty disk opens its peer port, requests the version of every other member without a timeout,
 and answers such requests only afterwards. Two members that start this way at once deadlock. So a member
@@ -13,6 +14,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import secrets
 import signal
 import tempfile
 import time
@@ -47,6 +49,7 @@ from chainfill.supervisor.etcd_recovery import (
     MemberReport,
     MemberState,
     StartMode,
+    choose_founding_token,
     choose_start_mode,
     exclude_earlier_clusters,
     find_most_advanced,
@@ -70,6 +73,7 @@ FOUNDER_TIMEOUT_SECONDS = 0.5
 FOUNDER_POLL_SECONDS = 0.01
 MAINTENANCE_INTERVAL_SECONDS = 20.0
 DISK_CHECK_INTERVAL_SECONDS = 0.25
+CLUSTER_CHECK_INTERVAL_SECONDS = 2.0
 VERIFICATION_INTERVAL_SECONDS = 300.0
 MAX_VERIFICATION_AGE_SECONDS = 5.0
 """After this time, a member that waits to join or is damaged repeats its verification."""
@@ -108,6 +112,7 @@ class EtcdMember:
         """Exists while the member has certainly never been a voter."""
         self._metadata_marker = plan.directory / METADATA_MARKER_FILE
         self._founding_file = FoundingFile(self._directory)
+        self._founding_token = secrets.token_hex(8)
         self._disk: EtcdDisk | None = None
         self._process: Process | None = None
         self._is_damaged = False
@@ -131,7 +136,11 @@ class EtcdMember:
     async def _get_report(self) -> MemberReport:
         position = await self._read_position()
         return MemberReport(
-            self._state, position, self._metadata_marker.exists(), self._founding_file.read_id()
+            self._state,
+            position,
+            self._metadata_marker.exists(),
+            self._founding_file.read_id(),
+            self._founding_token,
         )
 
     async def _request_verification(self) -> None:
@@ -165,6 +174,10 @@ class EtcdMember:
                     self._state = MemberState.WAITING
                     await asyncio.sleep(random.uniform(0, MAX_JOIN_BACKOFF_SECONDS))
                 await waiter.sleep(f"etcd on {self._plan.name} has not started: {error}")
+            except OSError:
+                # The others wait for a member that reports `JOINING`.
+                self._state = MemberState.WAITING
+                raise
 
     async def _find_quorum(self) -> str | None:
         """Return the client URL of another member that completes a linearizable read."""
@@ -242,6 +255,8 @@ class EtcdMember:
         members = (await self._client.call(url, MemberListRequest(), CALL_TIMEOUT_SECONDS)).members
         kept = [member for member in members if not member.is_learner and self._get_name(member) != name]
         if len(kept) < len(self._others):
+            if name in self._get_voters(members):
+                return await self._rejoin_as_voter(members)
             raise StartPreconditionError(
                 "another member has to join first, or a minority could commit writes"
             )
@@ -257,6 +272,28 @@ class EtcdMember:
         logger.info("etcd on %s joins as a learner", name)
         return await self._launch(members)
 
+    async def _rejoin_as_voter(self, members: Sequence[Member]) -> Process:
+        """Start with an empty disk under the current member id.
+
+        The other voters have committed an entry since this member stopped. So a quorum without it holds each
+        entry that it has acknowledged, and refuses each candidate for which it has voted.
+        """
+        result = await self._verify_members(map(_get_client_url, self._others))
+        leader_urls = {url for url, copy in result.copies.items() if copy.is_leader}
+        successor_urls = set(result.intact_urls or result.copies) - leader_urls
+        if len(leader_urls) != 1 or not successor_urls:
+            raise StartPreconditionError("it needs a Raft leader and another voter with an intact database")
+        self._discard_disk()
+        self._founding_file.write_id(None)
+        await self._founding_file.update_id(self._client, min(successor_urls))
+        # A leader remembers the end of each voter's log, and etcd panics if its own is shorter.
+        request = MoveLeaderRequest(uint(result.copies[min(successor_urls)].member_id))
+        await self._client.call(min(leader_urls), request, CALL_TIMEOUT_SECONDS)
+        logger.info(
+            "etcd on %s rejoins under its member id, because another peer is no voter", self._plan.name
+        )
+        return await self._launch(members)
+
     async def _start_without_quorum(self, has_timed_out: bool) -> Process:
         reports = await self._collect_reports(has_timed_out)
         mode = choose_start_mode(self._plan.name, reports)
@@ -268,6 +305,7 @@ class EtcdMember:
                     describe_lost_metadata("the disks of all members", self._metadata_marker)
                     + " Start all peers with --stores-only for a restore."
                 )
+            self._founding_token = choose_founding_token(reports)
             self._discard_disk()
             self._founding_file.write_id(PENDING_FOUNDING_ID)
             await self._wait_for_previous_founder()
@@ -414,6 +452,7 @@ class EtcdMember:
             self._log_path,
             peer_urls,
             is_new_cluster=members is None,
+            founding_token=self._founding_token,
         )
         return self._process
 
@@ -422,6 +461,25 @@ class EtcdMember:
             group.create_task(self._watch_disk())
             group.create_task(self._maintain_member())
             group.create_task(self._watch_database())
+            group.create_task(self._watch_cluster())
+
+    async def _watch_cluster(self) -> None:
+        while True:
+            await asyncio.sleep(CLUSTER_CHECK_INTERVAL_SECONDS)
+            with contextlib.suppress(StartPreconditionError, EtcdCallError):
+                if await self._is_in_another_cluster():
+                    self._kill_process("the other peers have founded another cluster, as for a restore")
+
+    async def _is_in_another_cluster(self) -> bool:
+        """Tell whether this member has no leader, and shares no member id with a quorum of the others."""
+        with contextlib.suppress(EtcdCallError):
+            if (await self._client.call(self._local_url, StatusRequest(), CALL_TIMEOUT_SECONDS)).leader_id:
+                return False
+        if (url := await self._find_quorum()) is None:
+            return False
+        members = (await self._client.call(url, MemberListRequest(), CALL_TIMEOUT_SECONDS)).members
+        own_ids = {member.member_id for member in await self._fetch_members(self._plan.peer)}
+        return bool(own_ids) and own_ids.isdisjoint(member.member_id for member in members)
 
     async def _watch_database(self) -> None:
         while True:
@@ -461,6 +519,7 @@ class EtcdMember:
                     await waiter.sleep(f"etcd on {self._plan.name} is not part of a quorum yet: {error}")
             self._state = MemberState.RUNNING
             self._allow_missing_peers = self._has_tried_disk = False
+            self._founding_token = secrets.token_hex(8)
             self.is_ready.set()
             logger.info("etcd on %s is a voting member", self._plan.name)
             while True:

@@ -42,6 +42,8 @@ class MemberReport(Struct, frozen=True):
     """Kept outside the member's disk, so it tells a lost cluster from a new one."""
     founding_id: str | None = None
     """Ordered by the time of the founding. See `etcd_founding`."""
+    founding_token: str = ""
+    """With which the member has founded a cluster, or else a random proposal."""
 
 
 class StartMode(Enum):
@@ -81,6 +83,12 @@ def choose_start_mode(name: str, reports: Mapping[str, MemberReport]) -> StartMo
     if all(report.position.term <= BOOTSTRAP_TERM for report in reports.values()):
         return StartMode.BOOTSTRAP
     return StartMode.OWN_DISK if name in find_most_advanced(reports) else StartMode.LAGGING
+
+
+def choose_founding_token(reports: Mapping[str, MemberReport]) -> str:
+    """Return the token of a founder that runs, or else the proposal of the first member."""
+    name = min(reports, key=lambda name: (reports[name].state == MemberState.WAITING, name))
+    return reports[name].founding_token
 
 
 def may_start_lagging_member(

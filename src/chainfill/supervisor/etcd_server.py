@@ -52,8 +52,12 @@ async def start_etcd(
     log_path: Path,
     peer_urls: dict[str, str],
     is_new_cluster: bool,
+    founding_token: str = "",
 ) -> Process:
-    """`peer_urls`, by member name, and `is_new_cluster` matter only if `directory` holds no log."""
+    """`peer_urls`, by member name, and the later arguments matter only if `directory` holds no log.
+
+    A new cluster's id depends on `founding_token`, and etcd refuses peers with another cluster id.
+    """
     options: dict[str, object] = {
         "name": plan.name,
         "data-dir": directory,
@@ -63,7 +67,7 @@ async def start_etcd(
         "initial-advertise-peer-urls": get_peer_url(plan, plan.peer),
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "initial-cluster-state": "new" if is_new_cluster else "existing",
-        "initial-cluster-token": derive_key(plan.secret, "etcd cluster token")[:8].hex(),
+        "initial-cluster-token": derive_key(plan.secret, "etcd cluster token")[:8].hex() + founding_token,
         "pre-vote": "true",
         "heartbeat-interval": 50,
         "election-timeout": 500,
