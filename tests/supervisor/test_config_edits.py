@@ -7,15 +7,25 @@ from types import SimpleNamespace
 import pytest
 
 from chainfill.cli.backup import back_up_metadata, restore_metadata
+from chainfill.cli.prune import _prune_events
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.backup import Backup
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, create_metadata_store
 from chainfill.metastore.election import LEADER_KEY, acquire_leadership
-from chainfill.metastore.stored_config import CONFIG_KEY, decode_config, read_definitions
+from chainfill.metastore.legacy_config import LEGACY_DIGEST_PREFIX
+from chainfill.metastore.store import get_prefix_range
+from chainfill.metastore.stored_config import CONFIG_KEY, build_config_value, decode_config, read_definitions
 from chainfill.model.config.loader import parse_config
+from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import SqliteLocation
-from chainfill.supervisor.data_directory import get_embedded_locations
-from chainfill.supervisor.joining import publish_file, wait_for_config_migration
+from chainfill.supervisor.credentials import derive_config_key
+from chainfill.supervisor.data_directory import get_embedded_locations, load_local_secret
+from chainfill.supervisor.joining import (
+    FILE_KEY_PREFIX,
+    FILE_REVISION_PREFIX,
+    publish_file,
+    wait_for_config_migration,
+)
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_key_rotation import CONTRACT, SOURCE
 from tests.end_to_end.test_store_fixture import copy_fixture
@@ -214,3 +224,58 @@ async def test_edit_is_repeated_after_its_rollback_by_apply(store, original, edi
     for text in (original, edited):
         await start_node(store, "a", text)
         await assert_stored_config(store, text)
+
+
+async def test_upgrade_does_not_revert_an_apply_of_the_previous_release(testbed):
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    texts = [
+        chain.format_config("main") + SOURCE.format(name) for name in ("First", "Second", "Third", "Fourth")
+    ]
+    indexer = testbed.create_indexer(testbed.write_config(texts[0]))
+    indexer.start().wait_for_watermark(100)
+    for text in texts[1:3]:
+        apply_config(testbed, indexer, text, "--wait")
+    indexer.stop()
+    secret = load_local_secret(indexer.data_directory)
+    key = derive_config_key(secret)
+    async with create_metadata_store(get_embedded_locations(indexer.data_directory).metadata) as store:
+        [(file_key, _)] = await store.get_prefix(FILE_KEY_PREFIX)
+        # Store format 2 had no revisions.
+        stored = decode_config(key, await store.get(CONFIG_KEY))
+        stored.providers.revision, stored.providers.value_revisions = 0, {}
+        puts = {CONFIG_KEY: await build_config_value(store, key, stored)}
+        await store.transact({}, puts, [get_prefix_range(FILE_REVISION_PREFIX)])
+
+        for text, expected_source in [(texts[1], "Third"), (texts[3], "Fourth")]:
+            await start_node(store, file_key.removeprefix(FILE_KEY_PREFIX), text, secret)
+            assert [source.name for source in (await read_definitions(store))["main"].sources] == [
+                expected_source
+            ]
+
+
+@EDITS
+async def test_edit_counts_if_a_restart_has_shown_it_to_be_newer_than_its_apply(store, original, edited):
+    await start_node(store, "a", original)
+    for text in (edited, original):
+        await apply_text(store, text)
+    for text in (original, edited):
+        await start_node(store, "a", text)
+    await assert_stored_config(store, edited)
+
+
+async def test_second_node_keeps_the_first_releases_sources_under_a_new_secret(tmp_path):
+    copy_fixture(1, tmp_path)
+    text = (tmp_path / "chainfill.toml").read_text().replace("PROVIDER_URL", OLD_URL)
+    async with create_metadata_store(get_embedded_locations(tmp_path / "data").metadata) as store:
+        await store.transact({}, {LEGACY_DIGEST_PREFIX + "node1": bytes(32)})
+        for node in ("node0", "node1"):
+            await start_node(store, node, text.rpartition("[sources.")[0], "a new secret")
+        [definition] = (await read_definitions(store)).values()
+    assert definition.version == parse_config(text, Path()).chains["sim"].definition.version
+
+
+async def test_prune_refuses_a_store_whose_config_is_not_migrated(tmp_path):
+    copy_fixture(1, tmp_path)
+    async with create_metadata_store(get_embedded_locations(tmp_path / "data").metadata) as store:
+        with pytest.raises(ChainfillError, match="Restart it with this version"):
+            await _prune_events(store, is_confirmed=True, waits=False, deletes_inherited=False)

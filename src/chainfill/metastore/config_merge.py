@@ -24,7 +24,7 @@ def merge_file(
     """Update `stored` with the differences between `previous_file` and `chains`.
 
     An edit counts only once, since a later config may have replaced it. So it is skipped if an `apply` or
-    another node has published it after `file_revision`, the revision at which `previous_file` was merged.
+    another node has published it after `file_revision`, the revision of the node's last start.
     """
     current_file, providers = summarize_file(chains), stored.providers
     for name in {**previous_file, **current_file}:

@@ -55,6 +55,12 @@ async def open_metadata_store(location: MetadataLocation, must_exist: bool = Fal
     return store
 
 
+async def ensure_store_id(store: MetadataStore) -> None:
+    """Give an id to a store of an earlier release. Call this before starting a process that compares it."""
+    if await store.get(STORE_ID_KEY) is None:
+        await store.transact({STORE_ID_KEY: None}, {STORE_ID_KEY: create_store_id()})
+
+
 async def raise_format_version(store: MetadataStore) -> None:
     """Keep earlier releases from opening the store, before entries that they cannot read are written."""
     for version in READABLE_FORMAT_VERSIONS[:-1]:

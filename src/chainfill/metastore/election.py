@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
+from chainfill.metastore.connect import FORMAT_VERSION_KEY
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION
@@ -99,6 +100,11 @@ async def get_leader(store: MetadataStore) -> Leader | None:
     return _parse_leader(await store.get(LEADER_KEY))
 
 
+async def is_obsolete_leader(store: MetadataStore, leader: Leader) -> bool:
+    """A running standby of protocol version 2 can still be elected in a store that it cannot read."""
+    return leader.protocol_version < 3 and await store.get(FORMAT_VERSION_KEY) == b"3"
+
+
 def _parse_leader(record: bytes | None) -> Leader | None:
     leader = None if record is None else _leader_decoder.decode(record)
     return None if leader is None or leader.has_resigned else leader
@@ -142,7 +148,7 @@ async def wait_for_leader(
 
 
 async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leadership:
-    """Wait until the leader is absent, silent or an earlier process of `node`, and take over."""
+    """Wait until the leader is absent, silent, obsolete or an earlier process of `node`, and take over."""
     observed: dict[str, bytes] = {}
     takeover_time = time.monotonic() + TAKEOVER_SECONDS
     while True:
@@ -155,7 +161,13 @@ async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leade
             elif now - start_time > RECOVERY_SECONDS / 2:
                 takeover_time = max(takeover_time, now + RECOVERY_SECONDS)
             previous = _leader_decoder.decode(items[LEADER_KEY]) if LEADER_KEY in items else None
-            if previous is None or previous.has_resigned or previous.node == node or now >= takeover_time:
+            if (
+                previous is None
+                or previous.has_resigned
+                or previous.node == node
+                or now >= takeover_time
+                or await is_obsolete_leader(store, previous)
+            ):
                 term = previous.term + 1 if previous else 1
                 leadership = Leadership(store, Leader(node, term, url, PROTOCOL_VERSION))
                 conditions = {key: items.get(key) for key in (LEADER_KEY, HEARTBEAT_KEY)}

@@ -135,7 +135,14 @@ def decode_config(key: bytes | None, content: bytes | None) -> StoredConfig | No
 
 
 async def read_definitions(store: MetadataStore) -> dict[str, ChainDefinition]:
-    return (decode_config(None, await store.get(CONFIG_KEY)) or StoredConfig()).definitions
+    # The migration writes both keys at once, so the format version is read first.
+    is_first_format = await store.get(FORMAT_VERSION_KEY) == b"1"
+    stored = decode_config(None, await store.get(CONFIG_KEY))
+    if stored is None and is_first_format:
+        raise ChainfillError(
+            "The deployment was last started by chainfill 0.1.0. Restart it with this version first."
+        )
+    return (stored or StoredConfig()).definitions
 
 
 async def apply_config(store: MetadataStore, key: bytes, config: Config) -> dict[str, ChainConfig]:

@@ -1,6 +1,7 @@
 """What a node checks and writes in the metadata store before it starts its indexer processes."""
 
 import asyncio
+import contextlib
 import logging
 
 from chainfill.metastore.commit_log import list_log_names
@@ -12,6 +13,7 @@ from chainfill.metastore.election import (
     RENEWAL_TIMEOUT_SECONDS,
     encode_resignation,
     get_leader,
+    is_obsolete_leader,
 )
 from chainfill.metastore.legacy_config import (
     LEGACY_CONFIG_KEY,
@@ -21,7 +23,7 @@ from chainfill.metastore.legacy_config import (
 )
 from chainfill.metastore.manifest import FORMAT_VERSION
 from chainfill.metastore.replica import ChainReplica
-from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_key_range, get_prefix_range
 from chainfill.metastore.stored_config import (
     CONFIG_KEY,
     FileChain,
@@ -40,7 +42,7 @@ logger = logging.getLogger(__name__)
 
 FILE_KEY_PREFIX = "config/files/"
 FILE_REVISION_PREFIX = "config_revisions/"
-"""By node, the `ProviderConfig.revision` after its file was last merged."""
+"""By node, the `ProviderConfig.revision` after its last start."""
 PERSISTENT_NODE_PREFIX = "config_persistent/"
 """By node, b"1" if its file was last merged at a restart on an existing data directory."""
 
@@ -70,7 +72,11 @@ async def wait_for_config_migration(store: MetadataStore) -> None:
 
 async def _find_incompatibility(store: MetadataStore, secret: str) -> str | None:
     leader = await get_leader(store)
-    if leader is not None and leader.protocol_version != PROTOCOL_VERSION:
+    if (
+        leader is not None
+        and leader.protocol_version != PROTOCOL_VERSION
+        and not await is_obsolete_leader(store, leader)
+    ):
         return describe_version_mismatch(f"The leader {leader.node}", leader.protocol_version)
     content = await store.get(CONFIG_KEY)
     if content is not None and decode_config(derive_config_key(secret), content) is None:
@@ -88,6 +94,28 @@ async def _recover_definitions(store: MetadataStore, items: dict[str, bytes | No
         await (replica := ChainReplica(store, chain_key)).synchronize()
         definitions |= {definition.name: definition for definition in replica.state.query_definitions[-1:]}
     return StoredConfig(definitions) if definitions else None
+
+
+async def _record_earlier_applies(
+    store: MetadataStore,
+    stored: StoredConfig,
+    previous_file: dict[str, FileChain],
+    chains: dict[str, ChainConfig],
+) -> None:
+    """Record the edits in `chains` that an `apply` of store format 2 has replaced, from the commit logs."""
+    for name in stored.providers.applied_chains & chains.keys():
+        definition, previous = chains[name].definition, previous_file.get(name)
+        if previous is not None and previous.version == definition.version:
+            continue
+        await (replica := ChainReplica(store, definition.key)).synchronize()
+        versions = list(replica.state.previous_definitions)
+        current_version = stored.definitions[name].version
+        versions += [item.version for item in replica.state.query_definitions]
+        versions = [version for version in dict.fromkeys(versions) if version != current_version]
+        if previous is not None and previous.version in versions:
+            versions = versions[versions.index(previous.version) :]
+        if definition.version in versions:
+            stored.providers.record_values(name, definition.version)
 
 
 async def publish_file(
@@ -115,19 +143,27 @@ async def publish_file(
         stored = decode_config(key, items[CONFIG_KEY])
         previous_file = decrypt_value(key, items[file_key], dict[str, FileChain])
         if stored is not None and previous_file == current_file:
+            # Any later edit is newer than all that was published so far. A full disk is no reason to stop.
+            if items[revision_key] != (revision := b"%d" % stored.providers.revision):
+                with contextlib.suppress(MetadataUnavailableError):
+                    await store.transact({file_key: items[file_key]}, {revision_key: revision})
             return
+        digest_range = get_key_range(digest_key)
         stored = stored or decode_legacy_config(secret, items[LEGACY_CONFIG_KEY])
         if stored is None and (stored := await _recover_definitions(store, items)) is not None:
             logger.warning(
                 "The stored rpc_urls have another secret, so those of this node's file replace them."
             )
-            previous_file = None
+            # The digests of all nodes have that secret too, and would make each file look edited.
+            previous_file, digest_range = None, get_prefix_range(LEGACY_DIGEST_PREFIX)
         elif stored is None:
             stored, previous_file = StoredConfig(), {}
         elif previous_file is None and (digest := items[digest_key]) is not None:
             previous_file = infer_previous_file(secret, digest, stored, chains)
         if previous_file is not None:
             file_revision = int(items[revision_key] or 0)
+            if items[revision_key] is None:
+                await _record_earlier_applies(store, stored, previous_file, chains)
             if is_new_directory and items[persistent_key] == b"1":
                 logger.warning(
                     "%s has a new data directory and a changed file, which may be outdated. The file removes "
@@ -153,7 +189,5 @@ async def publish_file(
                 FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION,
                 LEADER_KEY: encode_resignation(items[LEADER_KEY]),
             }
-        if await store.transact(
-            items, puts, [(name, name + "\0") for name in (LEGACY_CONFIG_KEY, digest_key)]
-        ):
+        if await store.transact(items, puts, [get_key_range(LEGACY_CONFIG_KEY), digest_range]):
             return

@@ -234,7 +234,7 @@ async def _check_ports(plan: NodePlan, cleanup: contextlib.AsyncExitStack) -> No
 
 async def _join_cluster(deployment: Deployment, config: "Config", is_resumed: bool) -> None:
     """Wait until the store answers, refuse another format version, and publish the edits in `config`."""
-    from chainfill.metastore.connect import create_metadata_store, open_metadata_store
+    from chainfill.metastore.connect import create_metadata_store, ensure_store_id, open_metadata_store
     from chainfill.supervisor.joining import (
         publish_file,
         wait_for_compatible_leader,
@@ -254,6 +254,7 @@ async def _join_cluster(deployment: Deployment, config: "Config", is_resumed: bo
             async with await open_metadata_store(location) as store:
                 for plan in deployment.nodes:
                     await publish_file(store, secret, plan.name, config.chains, not is_resumed)
+                await ensure_store_id(store)
             return
         except MetadataUnavailableError as error:
             if isinstance(location, SqliteLocation):

@@ -169,6 +169,8 @@ class AccessControl:
         revision = await store.get(REVISION_KEY)
         if revision != self.revision:
             keys = await list_keys(store)
+            # An empty store that awaits a restore has no keys either.
+            await store.check_store_id()
             self._clients = {key.digest: Client(f"key {key.id}", key) for key in keys if not key.revoked}
             self.key_count = len(keys)
             self.revision = revision

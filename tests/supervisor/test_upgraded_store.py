@@ -1,0 +1,55 @@
+"""Processes of two releases, and processes that outlive the loss of an upgraded store."""
+
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from chainfill.api.auth.access import AccessControl
+from chainfill.api.auth.keys import create_key
+from chainfill.metastore.connect import FORMAT_VERSION_KEY, create_metadata_store, open_metadata_store
+from chainfill.metastore.election import LEADER_KEY, Leader, Leadership, acquire_leadership
+from chainfill.metastore.store import STORE_ID_KEY, MetadataUnavailableError, get_key_range
+from chainfill.model.config.model import ApiConfig
+from chainfill.settings import SqliteLocation
+from chainfill.supervisor.data_directory import get_embedded_locations
+from chainfill.supervisor.joining import wait_for_compatible_leader
+from tests.end_to_end.test_key_rotation import SOURCE
+
+
+async def test_new_node_replaces_a_leader_that_cannot_read_the_store(tmp_path):
+    async with create_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
+        old_leader = Leader("old", 7, protocol_version=2)
+        await store.transact({}, {FORMAT_VERSION_KEY: b"2", LEADER_KEY: msgspec.json.encode(old_leader)})
+        heartbeats = asyncio.create_task(Leadership(store, old_leader).maintain())
+        await store.transact({}, {FORMAT_VERSION_KEY: b"3"})
+
+        async with asyncio.timeout(10):
+            await wait_for_compatible_leader(store, "secret")
+            assert (await acquire_leadership(store, "new", "url")).term == 8
+            await heartbeats
+
+
+async def test_api_keeps_its_keys_when_an_upgraded_store_is_lost(testbed):
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    indexer = testbed.create_indexer(
+        testbed.write_config(chain.format_config("main") + SOURCE.format("Ping"))
+    )
+    location = get_embedded_locations(indexer.data_directory).metadata
+    indexer.start().wait_for_watermark(100)
+    indexer.stop()
+    async with create_metadata_store(location) as store:
+        await store.transact({}, {}, [get_key_range(STORE_ID_KEY)])  # Store format 2 had no id.
+    indexer.start().wait_for_watermark(100)
+    indexer.stop()
+
+    settings = SimpleNamespace(bind_host="127.0.0.1", local_api_key="")
+    access = AccessControl(settings, ApiConfig(), testbed.directory / "quotas")
+    async with await open_metadata_store(location) as store:
+        await create_key(store, "reader", 10, 10)
+        await access.refresh_keys(store)
+        await store.transact({}, {}, [("\0", "\U0010ffff")])
+        with pytest.raises(MetadataUnavailableError):
+            await access.refresh_keys(store)
+    assert not access.is_local_only
