@@ -1,0 +1,103 @@
+"""States in which the stored metadata lacks the evidence for the right decision."""
+
+import contextlib
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+from chainfill.api.auth.keys import create_key, list_keys, revoke_key
+from chainfill.metastore.checksums import DamagedMetadataError
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.object_catalog import ObjectCatalog
+from chainfill.metastore.store import get_prefix_range
+from chainfill.metastore.stored_config import CONFIG_KEY, build_config_value, decode_config
+from chainfill.model.config.loader import parse_config
+from chainfill.settings import SqliteLocation
+from chainfill.supervisor.etcd_recovery import (
+    MemberReport,
+    MemberState,
+    exclude_earlier_clusters,
+    find_most_advanced,
+)
+from chainfill.supervisor.etcd_wal import LogPosition
+from chainfill.supervisor.joining import FILE_REVISION_PREFIX, publish_file
+from tests.cli import test_restore_safety
+from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
+from tests.supervisor.test_config_edits import assert_stored_config
+from tests.supervisor.test_joining import EDITED_CONFIG, KEY, ROTATED_CONFIG, apply_text, start_node
+
+
+def mark_known_limit(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+async def store(tmp_path):
+    async with create_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
+        yield store
+
+
+@mark_known_limit("API keys have no checksum")
+async def test_flipped_bit_does_not_enable_a_revoked_key(tmp_path):
+    location = SqliteLocation(tmp_path / "metadata.sqlite")
+    async with create_metadata_store(location) as store:
+        await create_key(store, "former", 10, 10)
+        await revoke_key(store, "former")
+    with contextlib.closing(sqlite3.connect(location.path)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    location.path.write_bytes(location.path.read_bytes().replace(b"revoked\xc3", b"revoked\xc2"))
+    async with create_metadata_store(location) as store:
+        with contextlib.suppress(DamagedMetadataError):
+            assert [key.revoked for key in await list_keys(store)] == [True]
+
+
+@mark_known_limit("clusters that an earlier release founded have no founding id")
+def test_disk_from_before_a_restore_by_an_earlier_release_does_not_win():
+    positions = {"restored0": LogPosition(2, 9), "restored1": LogPosition(2, 9), "old": LogPosition(5, 90)}
+    reports = {
+        name: MemberReport(MemberState.WAITING, position, True) for name, position in positions.items()
+    }
+    comparable = exclude_earlier_clusters(reports, 3)
+    assert comparable is None or "old" not in find_most_advanced(comparable)
+
+
+@mark_known_limit("store format 2 has no record of applied URLs")
+async def test_upgrade_does_not_revert_a_url_that_the_previous_release_applied(store):
+    await start_node(store, "a", FILE_CONFIG)
+    for text in (ROTATED_CONFIG, APPLIED_CONFIG):
+        await apply_text(store, text)
+    stored = decode_config(KEY, await store.get(CONFIG_KEY))
+    stored.providers.revision, stored.providers.value_revisions = 0, {}
+    puts = {CONFIG_KEY: await build_config_value(store, KEY, stored)}
+    await store.transact({}, puts, [get_prefix_range(FILE_REVISION_PREFIX)])
+    await start_node(store, "a", ROTATED_CONFIG)
+    await assert_stored_config(store, APPLIED_CONFIG)
+
+
+@mark_known_limit("the order of the edit and the second apply is unknown")
+async def test_edit_counts_after_its_config_was_applied_and_undone(store):
+    await start_node(store, "a", FILE_CONFIG)
+    for text in (EDITED_CONFIG, FILE_CONFIG):
+        await apply_text(store, text)
+    await start_node(store, "a", EDITED_CONFIG)
+    await assert_stored_config(store, EDITED_CONFIG)
+
+
+@mark_known_limit("the replacement cannot be told from a node with an ephemeral directory")
+async def test_outdated_file_does_not_count_on_the_replacement_of_an_unedited_node(store):
+    for text in (EDITED_CONFIG, FILE_CONFIG):
+        await publish_file(store, SECRET, "a", parse_config(text, Path()).chains, is_new_directory=True)
+    await assert_stored_config(store, EDITED_CONFIG)
+
+
+@mark_known_limit("a checkpoint of store format 2 has no foreign_keys")
+async def test_inherited_prune_after_two_restores_by_an_earlier_release(tmp_path, monkeypatch):
+    mark_restored = ObjectCatalog.mark_restored
+
+    def mark_restored_as_in_format_2(self):
+        mark_restored(self)
+        self.history.foreign_keys = frozenset()
+
+    monkeypatch.setattr(ObjectCatalog, "mark_restored", mark_restored_as_in_format_2)
+    await test_restore_safety.test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_path)
