@@ -9,6 +9,9 @@ a base by depth, the hash of `end_block`, and finality during a backlog or a cat
 the anchor has its ancestors. A gateway may split a batch, so before a tip is finalized without a link, the 64 headers above it must link to it too.
 Comparing only the next block's parent hash was the first idea; a backend that stopped one block higher passes it.
 
+A second tester showed that a gateway whose `latest` is ahead of its reads by number never served the anchor, so the chain did not start. The follower
+now waits up to 7.5 s for it (`test_chain_starts_although_only_the_latest_tag_reaches_the_newest_blocks`).
+
 **Cost.** About 5 more calls for each handover, 64 more if the tip was unfinalized, and 2 for each step of a catch-up.
 
 **Limit.** Without batches that reach one backend, an abandoned branch that goes on for over 64 blocks above the stored tip is unseen.

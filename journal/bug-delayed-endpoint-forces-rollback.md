@@ -10,6 +10,9 @@ Growth is enough only for a branch that was stored before, or once the other end
 A block that the late endpoint had left is followed if it returns there.
 An endpoint that showed the tip and then left it has seen both, and is believed as before.
 
+The same happened behind one URL, so a head at the tip's height now also waits while any backend has the tip, for 8 calls in each such reorg
+(`test_block_at_the_height_of_the_tip_waits_while_another_backend_has_the_tip`).
+
 **Cost.** `latest` is refused while the late endpoint shows the orphan.
 
 **Test.** `test_delayed_endpoint_does_not_bring_back_a_block_that_the_other_has_passed_over`.

@@ -6,7 +6,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from chainfill.coordinator.head.commands import FetchBranchHashes, InconsistentEndpointError, Observation
+from chainfill.coordinator.head.commands import (
+    FetchBranchHashes,
+    InconsistentEndpointError,
+    Observation,
+    ProbeBlock,
+)
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.metastore.manifest import ActivateDefinition, ProposeDefinition
@@ -199,6 +204,30 @@ def test_block_that_a_delayed_endpoint_had_left_is_followed_once_it_returns_ther
     for branch in second, first, second, second:
         poller.poll(1, branch, seconds=3)
     assert poller.is_on(second)
+
+
+def test_block_at_the_height_of_the_tip_waits_while_another_backend_has_the_tip(poller):
+    old = poller.world.chain.blocks
+    new, execute = poller.fork(old, 1, 1), poller.world.execute
+    poller.world.execute = lambda command: isinstance(command, ProbeBlock) or execute(command)
+    for blocks in (new, old) * 5:
+        assert not poller.poll(0, blocks, seconds=1)
+    assert poller.is_on(old)
+
+
+@pytest.mark.parametrize(
+    "added_seconds",
+    [10, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="only its timestamp shows a new head"))],
+)
+def test_shorter_reorg_between_two_terms_contests_the_tip_of_a_stopped_endpoint(poller, added_seconds):
+    old = poller.world.chain.blocks
+    *new, last = poller.fork(old, 3, 2)
+    new.append(Block(replace(last.header, timestamp=last.header.timestamp + added_seconds), last.logs))
+    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    poller.poll(1, old)
+    for _ in range(5):
+        poller.poll(0, new)
+        assert not poller.poll(1, old)
 
 
 def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_parent(poller):

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import time
 
 import pytest
 
@@ -158,6 +159,21 @@ def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testb
         balancers[name].remove_stopped_backend()
     for name, chain in chains.items():
         assert_follows_chain(indexer, name, chain)
+
+
+def test_chain_starts_although_only_the_latest_tag_reaches_the_newest_blocks(testbed):
+    chain, start_time = IrregularChain(), time.monotonic()
+    answer = chain.answer
+
+    def answer_with_lag(request):
+        """Blocks take 0.25 s, and appear by number 1 s later."""
+        head_block = 3_000 + int(4 * (time.monotonic() - start_time))
+        with chain._lock:
+            chain.head_block = head_block + 4 * (request.get("params", [])[:1] == ["latest"])
+            return answer(request)
+
+    chain.answer = answer_with_lag
+    start_irregular_indexer(testbed, {"main": chain}).wait_for_watermark(2_980, timeout=30)
 
 
 def test_timestamps_are_not_those_of_a_stopped_backend(testbed):

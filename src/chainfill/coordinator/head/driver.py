@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from chainfill.coordinator.committer import Committer
@@ -58,6 +58,8 @@ logger = logging.getLogger(__name__)
 IDLE_POLL_SECONDS = 2.0
 NEAR_HEAD_BLOCKS = 1_024
 PROBE_COUNT = 8
+ANCHOR_RETRY_DELAYS = (0.5, 1.0, 2.0, 4.0)
+"""A gateway may answer `latest` from a node that is seconds ahead of those that serve blocks by number."""
 STALL_SECONDS = 5.0
 CHAIN_ID_SECONDS = 4.0
 """New blocks need a chain id this recent: a fork of the chain may continue the stored branch."""
@@ -355,6 +357,21 @@ class HeadDriver:
                 return header is None or header.hash == tip.hash
         return True
 
+    async def _fetch_branch_hashes(
+        self, numbers: Sequence[int], head: BlockHeader, endpoint_index: int
+    ) -> dict[int, bytes] | None:
+        anchor = Anchor(head.number, head.hash)
+        hashes = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index)
+        for delay in ANCHOR_RETRY_DELAYS:
+            if hashes is not None:
+                break
+            await asyncio.sleep(delay)
+            served = await self._client.get_header(head.number, endpoint_index)
+            if served is not None and served.hash != head.hash:
+                break
+            hashes = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index)
+        return hashes
+
     async def _probe_block(self, block: BlockId, endpoint_index: int) -> bool:
         """Separate requests may reach different backends."""
 
@@ -488,8 +505,7 @@ class HeadDriver:
                 return await self._client.get_headers_by_hash(hashes, endpoint_index)
             case FetchBranchHashes(blocks):
                 assert observation.head is not None
-                anchor = Anchor(observation.head.number, observation.head.hash)
-                return await self._client.fetch_anchored_hashes(blocks, anchor, endpoint_index)
+                return await self._fetch_branch_hashes(blocks, observation.head, endpoint_index)
             case ProbeBlock(block):
                 return await self._probe_block(block, endpoint_index)
             case StartChainIdCheck():

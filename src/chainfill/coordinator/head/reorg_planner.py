@@ -6,8 +6,8 @@ and until it has that, the endpoint has a `rejection_reason` and no influence on
 An endpoint, or one backend behind it, may also have stopped on an abandoned branch. So there is no rollback
 
 - to a head that the stored branch has outgrown since it was abandoned or first seen,
-- to an abandoned head, one below the tip, or below finality to one that has not grown, while any backend
-  still has the tip,
+- to an abandoned head, one that is not above the tip, or below finality to one that has not grown, while
+  any backend still has the tip,
 - below finality to a head below the tip, until its branch has grown,
 - for one of several endpoints, until it has advanced in this term or all have left the stored branch, or
 - for an endpoint that has never shown the tip while another one has it, until its branch has overtaken that.
@@ -154,7 +154,11 @@ class ReorgPlanner:
         if self.is_abandoned(head):
             may_be_reorg = has_seen_tip and now - view.conflict_time >= CONFLICT_SECONDS
         else:
-            may_be_reorg = view.has_advanced
+            # A fork on which a node has stopped is older than the tip, and a shorter reorg is newer.
+            heads = [other.head for other in self._views if other.head and other.conflict_time is None]
+            may_be_reorg = view.has_advanced or any(
+                head.timestamp > other.timestamp for other in heads if other.number > head.number
+            )
         if may_be_reorg:
             entry = yield from self._record_conflicting_head(head, now)
             if not has_seen_tip:
@@ -203,8 +207,10 @@ class ReorgPlanner:
                 if not (entry.has_grown and (is_ahead or entry.continues_abandoned)):
                     entry.delayed_view = view
                     return f"it is on another branch, but {other.label} has the stored block {tip.number}"
-        is_suspect = head.number < tip.number or self.is_abandoned(head) or entry.has_recurred
+        is_suspect = head.number <= tip.number or self.is_abandoned(head) or entry.has_recurred
         is_suspect |= entry.is_deep and not entry.has_grown
+        # With a stored head, the conflict is below a broken link, about which the tip says nothing.
+        is_suspect &= head.hash != self._state.get_block_hash(head.number)
         if is_suspect and (yield ProbeBlock(tip)):
             return f"it is on another branch, but one of its backends has the stored block {tip.number}"
         return None
