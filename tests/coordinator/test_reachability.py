@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from chainfill.protocol import CancelTask, Heartbeat, Hello, LeaderHeartbeat, ReportCall, Task
 from chainfill.rpc.endpoints import reachability
 from chainfill.rpc.endpoints.permits import CallReport, Outcome
@@ -51,3 +53,15 @@ async def test_worker_whose_calls_fail_is_probed_and_loses_its_task(leader, monk
             failing.frames.put_nowait([ReportCall(FAILURE)])
             healthy.frames.put_nowait([ReportCall(SUCCESS)])
             await asyncio.sleep(0.05)
+
+
+@pytest.mark.xfail(strict=True, reason="HTTP 429 pauses the endpoint for all nodes, and cuts none off")
+def test_node_whose_calls_are_all_rate_limited_is_cut_off():
+    nodes = Reachability()
+    refusal = CallReport(
+        "test", 0, outcome=Outcome.RATE_LIMITED, call_count=1, failed_count=1, refused_count=1
+    )
+    for now in range(0, 300, 20):
+        nodes.record_report("b", SUCCESS, now)
+        nodes.record_report("a", refusal, now)
+    assert nodes.is_cut_off("a")

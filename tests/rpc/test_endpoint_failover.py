@@ -5,18 +5,25 @@ import bisect
 import dataclasses
 import itertools
 import random
+from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
+from chainfill.model.config.model import ChainConfig, Endpoint
+from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, Omission, Workaround
 from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
-from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, QueryShape, RecountReport
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, PermitRequest, QueryShape, RecountReport
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import UNFILTERED
+from chainfill.rpc.request_context import RequestContext
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, open_nodes
-from tests.rpc.fake_provider import list_batch_keys
+from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys
 from tests.rpc.test_endpoint_pool import Driver, build_chain, raise_rate
 
 OMISSION = AuditReport(omission=Omission(5, "it omits logs", workaround=Workaround(drops_topics=True)))
@@ -146,3 +153,22 @@ async def test_history_audit_of_the_only_archive_waits_for_its_retry_after():
         assert list_batch_keys(await fetch_logs(client, 0, 500)) == archive.list_keys(0, 500)
         reports = [call.args[0] for call in permits.report.call_args_list]
     assert [report.error for report in reports if report.is_probe and report.error] == []
+
+
+async def test_batch_over_the_configured_limit_is_split():
+    async def record_batch(request):
+        body = await request.json()
+        batch_sizes.append(len(body) if isinstance(body, list) else 1)
+        return await provider.handle_request(request)
+
+    provider, batch_sizes = FakeProvider([], head_block=100), []
+    async with RawTestServer(record_batch) as server, RpcTransport() as transport:
+        chain = ChainConfig(
+            DEFINITION, (Endpoint(str(server.make_url("/")), "node", max_requests_per_second=2),)
+        )
+        with closing(LocalPermitSource({"test": chain})) as permits:
+            permit = await permits.acquire(PermitRequest("test", HEAD_PRIORITY, 3, 0))
+            with RequestContext(DEFINITION, chain.endpoints[0], permit, transport, permits) as context:
+                results = await context.send([build_header_call(number) for number in range(3)], 30)
+    assert [int(result.value["number"], 16) for result in results] == [0, 1, 2]
+    assert batch_sizes == [2, 1]

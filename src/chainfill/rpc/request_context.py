@@ -69,19 +69,20 @@ class RequestContext:
     async def send(self, calls: Sequence[Call], timeout: float) -> list[CallResult]:
         """Send `calls` in one batch if the endpoint allows it. The first failure becomes the outcome."""
         report = self.report
-        report.batch_size = min(len(calls), self.limits.max_batch_size)
         report.has_log_call = any(call.method == "eth_getLogs" for call in calls)
-        if self.permit.is_count_binding:
-            await self._reserve_calls(len(calls) - self.permit.call_count)
+        granted_count = self.permit.call_count if self.permit.is_count_binding else len(calls)
         results: list[CallResult] = []
-        start_time = time.monotonic()
-        try:
-            for start in range(0, len(calls), report.batch_size):
-                batch = calls[start : start + report.batch_size]
-                report.call_count += len(batch)
+        report.batch_size, report.latency = 0, 0.0
+        while pending := calls[len(results) :]:
+            granted_count = granted_count or await self._reserve_batch(len(pending))
+            batch, start_time = pending[: min(granted_count, self.limits.max_batch_size)], time.monotonic()
+            granted_count -= len(batch)
+            report.batch_size = max(report.batch_size, len(batch))
+            report.call_count += len(batch)
+            try:
                 results += await self._send_batch(batch, timeout)
-        finally:
-            report.latency = time.monotonic() - start_time
+            finally:
+                report.latency += time.monotonic() - start_time
         report.outcome = Outcome.SUCCESS
         failures = [result.failure for result in results if result.failure is not None]
         report.refused_count = sum(failure.outcome is Outcome.RATE_LIMITED for failure in failures)
@@ -116,12 +117,19 @@ class RequestContext:
 
     async def _reserve_calls(self, call_count: int) -> None:
         """Wait until the configured limit allows `call_count` more calls. This exchange reports them."""
-        chain = self.report.chain
         while call_count > 0:
-            request = PermitRequest(chain, HEAD_PRIORITY, call_count, self.permit.endpoint_index)
+            call_count -= await self._reserve_batch(call_count)
+
+    async def _reserve_batch(self, max_call_count: int) -> int:
+        """Wait until the configured limit allows a batch, and return its size."""
+        chain = self.report.chain
+        request = PermitRequest(chain, HEAD_PRIORITY, max_call_count, self.permit.endpoint_index)
+        while True:
             permit = await self._permits.acquire(request)
             self._permits.report(build_release_report(chain, permit))
-            call_count -= permit.call_count
+            if not permit.pause_seconds:
+                return permit.call_count
+            await asyncio.sleep(min(permit.pause_seconds, MAX_OWN_RETRY_AFTER))
 
     async def _send_batch(self, calls: Sequence[Call], timeout: float) -> list[CallResult]:
         start_time = time.monotonic()
