@@ -8,7 +8,8 @@ at 25 calls a second. A gateway that answered only the receipt methods with HTTP
 **Cause.** The check had no budget, and its failures counted against the endpoint's rate.
 
 **Fix.** Until a receipt method has answered, its calls are single trials that affect nothing else. `CheckBudget` suspends the check once all checks
-have been slow for 10 s, which means over 1.25 s and over a quarter of their blocks' time. The blocks then get the recount, as on an endpoint without
+have been slow for 10 s, which means over 1.25 s and over a quarter of their blocks' time. A step of 16 blocks or more is also slow if it takes half of its blocks' time,
+since a catch-up sizes its steps to about a second. That time comes from the timestamps or from the head's growth, whichever is shorter. The blocks then get the recount, as on an endpoint without
 receipts. A suspension lasts 30 s and doubles up to 600 s. A check that ends in a refusal resets the 10 s.
 
 **Rejected.** Skipping the check whenever the follower is behind: a refused block puts it behind, so the fault would turn its own check off.

@@ -102,6 +102,19 @@ async def test_receipts_that_take_longer_than_the_blocks_give_way_to_the_recount
         assert last_block == 100
 
 
+async def test_long_steps_that_take_longer_than_their_blocks_give_way_to_the_recount(monkeypatch):
+    monkeypatch.setattr(check_budget, "OVERLOAD_SECONDS", 0.5)
+    node = LateLogNode("block")
+    node.edit_header = lambda header: header | {"timestamp": hex(1_000 + int(header["number"], 16) // 50)}
+    intercept_receipts(node, lambda: asyncio.sleep(0.3))
+    async with open_nodes(node) as (client, permits):
+        for start in range(1, 101, 20):
+            assert await count_logs(client, start, start + 19) == 60
+        for _ in range(2):
+            await count_logs(client, 81, 100)
+        assert permits.list_trust_states("test")[0].audit.pending_recount_blocks[1] == 100
+
+
 @pytest.mark.xfail(strict=True, reason="Receipts are not compared while the endpoint is too slow for them")
 async def test_partly_served_block_is_exact_or_refused_although_receipts_are_slow(slow_node):
     slow_node.delay_logs(100)

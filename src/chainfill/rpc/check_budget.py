@@ -15,6 +15,9 @@ from chainfill.rpc.headers import BlockHeader
 MIN_BUDGET_SECONDS = 1.25
 BLOCK_TIME_SHARE = 0.25
 """A check is slow if it delays its blocks by more than both of these."""
+MIN_LONG_STEP_BLOCKS = 16
+STEP_TIME_SHARE = 0.5
+"""A longer step is also slow if its logs and receipts together take this share of its blocks' time."""
 OVERLOAD_SECONDS = 10.0
 """Checks are suspended once all have been slow for this long."""
 MIN_SUSPENSION_SECONDS = 30.0
@@ -28,6 +31,10 @@ Result = TypeVar("Result")
 class CheckBudget:
     def __init__(self) -> None:
         self._first_header: BlockHeader | None = None
+        self._first_head: tuple[int, float] | None = None
+        """Its number, and when it was seen."""
+        self._head_interval = math.inf
+        """The mean seconds between blocks as observed. A chain's timestamps may run faster than the clock."""
         self._slow_time = math.inf
         """Since when all checks have been slow."""
         self._resume_time = -math.inf
@@ -37,9 +44,17 @@ class CheckBudget:
     def is_suspended(self) -> bool:
         return time.monotonic() < self._resume_time
 
-    async def run_check(self, headers: Sequence[BlockHeader], check: Awaitable[Result]) -> Result | None:
+    def record_head(self, number: int) -> None:
+        now = time.monotonic()
+        first_number, first_time = self._first_head = self._first_head or (number, now)
+        if number >= first_number + MIN_LONG_STEP_BLOCKS:
+            self._head_interval = (now - first_time) / (number - first_number)
+
+    async def run_check(
+        self, headers: Sequence[BlockHeader], check: Awaitable[Result], start_time: float
+    ) -> Result | None:
         """Return the result of `check`, or None if checks are suspended before it ends."""
-        deadline = time.monotonic() + self._compute_budget(headers)
+        deadline = self._compute_deadline(headers, start_time)
         task = asyncio.ensure_future(check)
         try:
             while not (await asyncio.wait([task], timeout=0.1))[0]:
@@ -49,14 +64,20 @@ class CheckBudget:
                     return None
             if time.monotonic() <= deadline or isinstance(task.exception(), RpcError):
                 self._slow_time = math.inf  # A refusal is never a reason to stop checking.
+            else:
+                self._record_slow_check(deadline)
             return task.result()
         finally:
             task.cancel()
 
-    def _compute_budget(self, headers: Sequence[BlockHeader]) -> float:
+    def _compute_deadline(self, headers: Sequence[BlockHeader], start_time: float) -> float:
+        """`start_time` is that of the request for the logs."""
         first = self._first_header = self._first_header or headers[0]
         block_seconds = (headers[-1].timestamp - first.timestamp) / (headers[-1].number - first.number or 1)
-        return max(MIN_BUDGET_SECONDS, BLOCK_TIME_SHARE * block_seconds * len(headers))
+        step_seconds = min(block_seconds, self._head_interval) * len(headers)
+        deadline = time.monotonic() + max(MIN_BUDGET_SECONDS, BLOCK_TIME_SHARE * step_seconds)
+        is_long = len(headers) >= MIN_LONG_STEP_BLOCKS and step_seconds > 0
+        return min(deadline, start_time + STEP_TIME_SHARE * step_seconds) if is_long else deadline
 
     def _record_slow_check(self, deadline: float) -> None:
         now, self._slow_time = time.monotonic(), min(self._slow_time, deadline)

@@ -37,6 +37,8 @@ from chainfill.rpc.range_evidence import may_have_logs
 
 BLOCKS_PER_BATCH = 8
 MAX_CONCURRENT_REQUESTS = 16
+MAX_EARLY_BLOCKS = 64
+"""Their receipts are requested together with the logs. The others wait, since a step may prove too large."""
 MAX_BLOOM_LOG_COUNT = 1_024
 """The bloom of a larger block is too full to show a missing log."""
 EVIDENCE_TIMEOUT = 60.0
@@ -109,15 +111,17 @@ class ReceiptChecker:
         fetch_logs: Callable[[], Awaitable[LogBatch]],
     ) -> CheckedLogs:
         """Return the result of `fetch_logs`, with the logs that only the receipts have. Raises `RpcError`."""
-        client = self._client
+        client, start_time = self._client, time.monotonic()
+        if client.limits.lowest_head:
+            self._budget.record_head(client.limits.lowest_head)
         has_omitted = has_omitted_logs(client)
         candidates = [
             header
             for header in headers
             if header.has_transactions and may_have_logs(header, log_filter, has_omitted)
         ]
-        prefetched = [] if self._budget.is_suspended else candidates
-        prefetch = asyncio.create_task(self._prefetch_receipts(prefetched, log_filter))
+        early_count = 0 if self._budget.is_suspended else MAX_EARLY_BLOCKS
+        prefetch = asyncio.create_task(self._prefetch_receipts(candidates[:early_count], log_filter))
         try:
             logs = await fetch_logs()
             # A block may have logs although its bloom rules them out.
@@ -126,7 +130,7 @@ class ReceiptChecker:
             if not self._budget.is_suspended:
                 self._refusals.start_due_checks()
                 check = self._check_logs(headers, numbers, log_filter, logs, prefetch)
-                checked = await self._budget.run_check(headers, check)
+                checked = await self._budget.run_check(headers, check, start_time)
         finally:
             prefetch.cancel()
         logs, unverified = checked or (logs, numbers)
@@ -142,6 +146,10 @@ class ReceiptChecker:
     ) -> CheckedLogs:
         """Compare the blocks with `numbers`."""
         evidence = await prefetch
+        later = [header for header in headers if header.number in numbers][MAX_EARLY_BLOCKS:]
+        evidence |= await self._prefetch_receipts(
+            [item for item in later if item.number not in evidence], log_filter
+        )
         remaining = [item for item in headers if item.number in numbers and item.number not in evidence]
         results = await asyncio.gather(
             *(self._check_block(header, log_filter) for header in remaining), return_exceptions=True
