@@ -9,15 +9,20 @@ three ranges, and left about 1,220 events missing. Finalized blocks whose logs t
 an omission whose cause was unknown. Above the highest known log, only a header confirmed an empty range.
 
 **Fix.** For blocks above the head of the last such start, and whenever the count of unexplained omissions doubles, the interval between samples
-starts at 2 requests and doubles. A task that ends above the audited history also compares its last block that may have events with the receipts and
-the bloom. While that block lacks logs, the task waits. After 60 s the audit looks for a persistent cause.
+starts at 2 requests and doubles. A task that ends above the audited history also compares its last blocks that may have events, from the highest served log on,
+with their receipts and blooms. While one lacks logs, the task waits. After 60 s the audit looks for a persistent cause. A bloom
+that no route explains is awaited until a later block has logs.
 
 **Rejected.** Handing a lagging block to the audit at once: a lag of a second would make the endpoint's whole history suspect. Receipts for every
 block of a catch-up: a day of 0.25 s blocks would take 345,600 calls.
 
-**Cost.** Up to 8 more samples, of about 4 calls, for each catch-up or doubling. For each filter of such a task, a query, up to 32 headers and a
-block's receipts. Optional fields in the saved endpoint state and in permits.
+A first version read only the last such block, stopped at 32 blocks without logs, and waited for bloom bits that never get a log. An independent
+tester (a model) showed two losses and a needless wait.
 
-**Remains.** Inside a catch-up, a fault in few blocks is still found only by chance.
+**Cost.** Up to 8 more samples, of about 4 calls, for each catch-up or doubling. For each filter of such a task, a query, a header and a
+block's receipts on a busy chain, and up to 256 headers on a quiet one. Optional fields in the saved endpoint state and in permits.
+
+**Remains.** Inside a catch-up, a fault in few blocks is still found only by chance. Trailing logs are missed on a chain without blooms, or below 256
+empty blocks.
 
 **Tests.** `tests/ingest/test_catch_up.py`.

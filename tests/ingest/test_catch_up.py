@@ -5,11 +5,14 @@ import asyncio
 import pytest
 
 from chainfill.ingest.audit import index_lag
+from chainfill.ingest.audit.sampling import Query
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import CallReport
+from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_index, open_nodes, run_backfill
-from tests.rpc.fake_provider import list_batch_keys
+from tests.rpc.fake_provider import DEFINITION, list_batch_keys
 
 AUDITED_BLOCK, HEAD_BLOCK = 1_000, 2_000
 
@@ -75,3 +78,40 @@ async def test_last_block_that_stays_out_of_the_log_index_is_read_from_receipts(
         await index_history(node, client, permits)
         logs = await fetch_logs(client, HEAD_BLOCK - 50, HEAD_BLOCK)
     assert list_batch_keys(logs) == node.list_keys(HEAD_BLOCK - 50, HEAD_BLOCK)
+
+
+async def find_unindexed_block(node):
+    async with open_nodes(node) as (client, _):
+        await client.get_header("latest", 0)
+        query = Query(build_head_filter(DEFINITION.sources), range(1, HEAD_BLOCK - 7))
+        return await index_lag.find_unindexed_block(client.select_endpoint(0, 0), query, LogBatch.empty())
+
+
+@pytest.mark.parametrize(
+    "trait",
+    [
+        "later_false_match",
+        "later_empty_blocks",
+        pytest.param(
+            "no_blooms", marks=pytest.mark.xfail(strict=True, reason="Blooms select the blocks to read")
+        ),
+    ],
+)
+async def test_unindexed_block_is_found_below_the_last_blocks(trait):
+    node = FaultyNode(10, head_block=HEAD_BLOCK)
+    late_block = HEAD_BLOCK - (100 if trait == "later_empty_blocks" else 20)
+    node.blocks, node.omits = [late_block], lambda log, query: query is not None
+    if trait == "later_false_match":
+        node.other_blocks = [late_block + 5]
+        fields = {"logsBloom": "0x" + "ff" * 255 + "fe"}
+        node.edit_header = lambda header: header | (fields if header["number"] == hex(late_block + 5) else {})
+    elif trait == "no_blooms":
+        node.edit_header = lambda header: header | {"logsBloom": "0x" + "00" * 256}
+    assert await find_unindexed_block(node) == (late_block, True)
+
+
+async def test_bloom_without_logs_is_not_awaited_if_a_later_block_has_logs():
+    node = FaultyNode(10, head_block=HEAD_BLOCK)
+    node.blocks, node.other_blocks = [HEAD_BLOCK - 10], [HEAD_BLOCK]
+    node.omits = lambda log, _: get_block(log) == HEAD_BLOCK - 10
+    assert await find_unindexed_block(node) is None

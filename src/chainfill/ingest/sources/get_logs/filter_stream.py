@@ -159,15 +159,16 @@ class FilterStream:
         is_new = blocks[-1] > client.limits.audit.audited_through
         if is_new and served.queries and blocks[-1] >= self._bounds.get_last_block():
             query = Query(self.log_filter, blocks)
-            if (number := await index_lag.find_unindexed_block(client, query, served.logs)) is not None:
+            if found := await index_lag.find_unindexed_block(client, query, served.logs):
                 self._lag_time = self._lag_time or time.monotonic()
-                if time.monotonic() - self._lag_time < index_lag.MAX_LAG_SECONDS:
-                    cause = f"its log index lacks block {number}"
+                # The audit would take a bloom without logs for pruning of all blocks below it.
+                if not found.has_known_logs or time.monotonic() - self._lag_time < index_lag.MAX_LAG_SECONDS:
+                    cause = f"its log index lacks block {found.number}"
                     self._lag_stall.record_failure(client.endpoint, blocks[0], blocks[-1], cause)
                     self._failed_endpoints = 1 << self._endpoint_index
                     await asyncio.sleep(LAG_RETRY_SECONDS)
                     return False
-                served = served._replace(unindexed_block=number)
+                served = served._replace(unindexed_block=found.number)
             elif client.has_skipped_calls:
                 return False
         return await audit_range(self._client, served)
