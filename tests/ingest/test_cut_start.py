@@ -30,9 +30,11 @@ LOGS_PER_BLOCK = 7
 async def test_first_cut_of_an_unpadded_range_proves_no_block(
     added_count, cut_count, max_log_count, expected_next_block
 ):
+    query = RangeQuery(10, 29) if cut_count else RangeQuery(9, 29, is_padded=True)
     provider = FakeProvider(list(range(30)) * LOGS_PER_BLOCK, HEAD_BLOCK)
     async with open_client(provider) as (client, _):
-        [result] = await client.select_endpoint(0, 10).call([UNFILTERED.build_range_call(10, 29)])
+        call = UNFILTERED.build_range_call(query.first_block, query.last_block)
+        [result] = await client.select_endpoint(0, 10).call([call])
     buffer = LogBuffer()
     proof = RangeProof(10, buffer, 1, {0: EndpointLimits(is_new=False, max_log_count=max_log_count)})
 
@@ -44,8 +46,7 @@ async def test_first_cut_of_an_unpadded_range_proves_no_block(
         proof.add_response(response, None, has_new_logs, 0, is_fallback=False, is_forward=False)
 
     for _ in range(2):
-        add_response(RangeQuery(9, 10), range(LOGS_PER_BLOCK))
-    query = RangeQuery(10, 29) if cut_count else RangeQuery(9, 29, is_padded=True)
+        add_response(RangeQuery(9, 10), np.flatnonzero(result.logs.block_number <= 10))
     add_response(query, [*range(added_count), *range(cut_count, len(result.logs))])
     assert proof.next_block == expected_next_block
 

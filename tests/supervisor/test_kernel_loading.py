@@ -24,3 +24,16 @@ def test_forked_processes_fill_an_empty_cache_for_all_roles(tmp_path):
     run_python("-m", "chainfill.supervisor.kernel_loading").check_returncode()
     result = run_python("-c", LOAD_FROM_CACHE)
     assert result.returncode == 0, result.stderr
+
+
+LOAD_COORDINATOR = """
+from chainfill.storage.format.decoder import _decode_segment
+from chainfill.supervisor.kernel_loading import Role, load_kernels
+
+load_kernels(Role.COORDINATOR, [])
+assert _decode_segment.signatures
+"""
+
+
+def test_coordinator_loads_the_row_decoder_before_it_leads():
+    subprocess.run([sys.executable, "-c", LOAD_COORDINATOR], check=True)

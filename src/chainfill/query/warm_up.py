@@ -27,7 +27,7 @@ def build_zero_log() -> LogBatch:
     return LogBatch(**columns, data_offsets=np.zeros(2, np.int64), data=np.zeros(0, np.uint8))  # type: ignore[arg-type]
 
 
-def _warm_up_decoding() -> None:
+def warm_up_decoding() -> None:
     empty_segment = FOOTER_HEADER.pack(SEGMENT_FORMAT_VERSION, *[0] * 6)
     list(decode_segment("warm-up", empty_segment, len(empty_segment)))
 
@@ -69,7 +69,7 @@ def warm_up_matching() -> None:
 
 
 WARM_UP_STEPS: Steps = (
-    _warm_up_decoding,
+    warm_up_decoding,
     _warm_up_rendering,
     _warm_up_indexes,
     warm_up_merging,

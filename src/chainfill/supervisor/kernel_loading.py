@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 
 _STEPS: dict[ProcessRole, query_warm_up.Steps] = {
     Role.API: query_warm_up.WARM_UP_STEPS,
-    Role.COORDINATOR: worker_warm_up.WARM_UP_STEPS,
+    Role.COORDINATOR: (query_warm_up.warm_up_decoding, *worker_warm_up.WARM_UP_STEPS),
     ScanRole.INDEX: query_warm_up.WARM_UP_STEPS,
     ScanRole.LOOKUP: query_warm_up.WARM_UP_STEPS,
     ScanRole.TASK: (*query_warm_up.WARM_UP_STEPS, warm_up_tables),
