@@ -253,7 +253,8 @@ class ChainState:
 
     def get_finality_warning(self) -> str | None:
         """Explain why old blocks stay unfinalized, if they do."""
-        if self.head_report is None or self.definitions[-1].finality_depth is not None:
+        definitions = self.definitions
+        if self.head_report is None or not definitions or definitions[-1].finality_depth is not None:
             return None
         number = self.finalized_block or 0
         lag = self.head_report.head_block - number
