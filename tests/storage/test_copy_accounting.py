@@ -74,7 +74,7 @@ async def test_copies_on_drained_disks_are_no_majority(cluster, has_earlier_roun
 async def test_drain_of_an_empty_disk_waits_until_the_leader_excludes_it(cluster, monkeypatch, is_cancelled):
     monkeypatch.setattr(storage_nodes, "MAX_MEMBERSHIP_AGE_SECONDS", 0)
     await set_draining(cluster.store, node := await cluster.get_node("a"), True)
-    command = asyncio.create_task(drain._wait_until_empty(cluster.store, node))
+    command = asyncio.create_task(drain._wait_until_empty(cluster.store, cluster.location, node))
     await asyncio.wait([command], timeout=1)
     assert not command.done()
     await set_draining(cluster.store, await cluster.get_node("a"), not is_cancelled)
@@ -170,3 +170,28 @@ async def test_node_that_fails_during_its_drain_is_awaited_until_the_drain_is_re
     assert await set_draining(cluster.store, await cluster.get_node("a"), True)
     with pytest.raises(MissingObjectError):
         await cluster.objects.read_whole_blob(blob)
+
+
+@pytest.mark.parametrize("node_state", ["empty", "has_unrecorded_copy", "stopped"])
+async def test_segment_without_recorded_copies_blocks_only_a_node_that_may_hold_it(
+    cluster, monkeypatch, node_state
+):
+    monkeypatch.setattr(storage_nodes, "MAX_MEMBERSHIP_AGE_SECONDS", 0)
+    monkeypatch.setattr(drain, "PROGRESS_TIMEOUT_SECONDS", 1)
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    for name in "abc":
+        await cluster.replace_disk(name)
+    await cluster.start_node("d")
+    await set_draining(cluster.store, await cluster.get_node("d"), True)
+    await cluster.driver.run_round()
+    node = await cluster.get_node("d")
+    if node_state == "has_unrecorded_copy":
+        (path := cluster.directory / "d" / blob.key).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(cluster.contents[blob.key])
+    elif node_state == "stopped":
+        await cluster.stop_node("d")
+
+    refusal = pytest.raises(ChainfillError, match=r"1 segments left .*chains: chain.*prune")
+    with contextlib.nullcontext() if node_state == "empty" else refusal:
+        await drain._wait_until_empty(cluster.store, cluster.location, node)

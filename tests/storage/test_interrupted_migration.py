@@ -59,7 +59,7 @@ async def test_drain_waits_for_the_objects_that_are_only_in_garage(cluster, monk
     monkeypatch.setattr(storage_nodes, "MAX_MEMBERSHIP_AGE_SECONDS", 0)
     await set_draining(cluster.store, node := await cluster.get_node("a"), True)
     await cluster.driver.run_round()
-    command = asyncio.create_task(drain._wait_until_empty(cluster.store, node))
+    command = asyncio.create_task(drain._wait_until_empty(cluster.store, cluster.location, node))
     await asyncio.wait([command], timeout=1)
     assert not command.done()
     await cluster.start_nodes("bcd")

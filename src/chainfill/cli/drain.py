@@ -12,6 +12,8 @@ if TYPE_CHECKING:
     from chainfill.metastore.object_catalog import ObjectCatalog
     from chainfill.metastore.storage_nodes import StorageNode
     from chainfill.metastore.store import MetadataStore
+    from chainfill.settings import ReplicatedLocation
+    from chainfill.storage.object_store.replicated.client import StorageClient
 
 PROGRESS_TIMEOUT_SECONDS = 180.0
 POLL_INTERVAL_SECONDS = 0.5
@@ -38,7 +40,7 @@ def drain_node(
     stores = read_store_locations(data_directory)
     if not isinstance(stores.objects, ReplicatedLocation):
         raise ChainfillError("`drain` needs a `cluster` or `node` that runs without --s3-bucket.")
-    peer_names = list(stores.objects.addresses)
+    location, peer_names = stores.objects, list(stores.objects.addresses)
 
     async def change_node(store: "MetadataStore") -> None:
         nodes = {node.name: node for node in await list_storage_nodes(store)}
@@ -59,7 +61,7 @@ def drain_node(
             raise ChainfillError(f"{name} has just registered again. Repeat the command.")
         print(f"{name} takes segments again." if cancels else f"The leader is draining {name}.", flush=True)
         if waits and not cancels:
-            await _wait_until_empty(store, nodes[name])
+            await _wait_until_empty(store, location, nodes[name])
             print(f"{name} holds no segment that is needed, and can be removed.")
 
     run_on_store(data_directory, change_node, must_exist=True)
@@ -73,7 +75,36 @@ def _may_need_disk(catalog: "ObjectCatalog", key: str, disk_id: int) -> bool:
     return disk_id in disk_ids or len(catalog.history.disk_ids.intersection(disk_ids)) < required_count
 
 
-async def _wait_until_empty(store: "MetadataStore", node: "StorageNode") -> None:
+async def _count_needed_copies(
+    client: "StorageClient", chain_key: str, catalog: "ObjectCatalog", node: "StorageNode"
+) -> int:
+    """Only the node's inventory proves that it has no unrecorded copy, and it does not list Garage."""
+    from chainfill.storage import ObjectStoreError
+
+    keys = {key for key in catalog.blobs if _may_need_disk(catalog, key, node.disk_id)}
+    if not keys or any(
+        not catalog.blobs[key].disk_ids or node.disk_id in catalog.locate_blob(key).disk_ids for key in keys
+    ):
+        return len(keys)
+    try:
+        return len(keys & (await client.get_inventory(node, chain_key)).keys)
+    except ObjectStoreError:
+        return len(keys)
+
+
+async def _wait_until_empty(
+    store: "MetadataStore", location: "ReplicatedLocation", node: "StorageNode"
+) -> None:
+    from chainfill.storage.object_store.replicated.client import StorageClient
+
+    client = StorageClient(location)
+    try:
+        await _poll_copy_counts(store, client, node)
+    finally:
+        await client.close()
+
+
+async def _poll_copy_counts(store: "MetadataStore", client: "StorageClient", node: "StorageNode") -> None:
     import asyncio
     import time
 
@@ -86,14 +117,15 @@ async def _wait_until_empty(store: "MetadataStore", node: "StorageNode") -> None
     await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS)
     previous_count, progress_time = 0, time.monotonic()
     while True:
-        copy_count, is_excluded = 0, True
+        copy_counts, is_excluded = {}, True
         for chain_key in await list_log_names(store):
             replica = replicas.setdefault(chain_key, ChainReplica(store, chain_key))
             await replica.synchronize()
             catalog = replica.state.objects
             # Until then, a late commit may count a copy on this disk toward its majority.
             is_excluded &= node.disk_id in catalog.history.replaced_disk_ids
-            copy_count += sum(_may_need_disk(catalog, key, node.disk_id) for key in catalog.blobs)
+            copy_counts[chain_key] = await _count_needed_copies(client, chain_key, catalog, node)
+        copy_count = sum(copy_counts.values())
         if not any(
             item.disk_id == node.disk_id and item.is_draining for item in await list_storage_nodes(store)
         ):
@@ -103,9 +135,12 @@ async def _wait_until_empty(store: "MetadataStore", node: "StorageNode") -> None
         if copy_count != previous_count:
             previous_count, progress_time = copy_count, time.monotonic()
         elif time.monotonic() - progress_time > PROGRESS_TIMEOUT_SECONDS:
+            chain_keys = ", ".join(key for key, count in copy_counts.items() if count)
             raise ChainfillError(
-                f"{node.name} has had {copy_count:,} segments left for {PROGRESS_TIMEOUT_SECONDS:g} seconds. "
+                f"{node.name} has had {copy_count:,} segments left for {PROGRESS_TIMEOUT_SECONDS:g} seconds"
+                f"{chain_keys and f' (chains: {chain_keys})'}. "
                 "The drain goes on when a leader runs and enough other storage nodes are up and have space. "
-                f"If {node.name} has died since, repeat the command to give up its disk."
+                f"If {node.name} has died since, repeat the command to give up its disk. "
+                "Lost segments of a removed chain count until `chainfill prune` deletes the chain."
             )
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
