@@ -24,9 +24,11 @@ from chainfill.metastore.manifest import (
     SetFinalized,
     SetObjectNamespace,
 )
+from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config import parse_config
 from chainfill.protocol import (
     AcquirePermit,
+    AssignTask,
     CancelTask,
     ChainUpdate,
     CommitRequest,
@@ -88,6 +90,7 @@ class Leader:
         self.permits.report(CallReport("test", 0, is_probe=True, audit=AuditReport(history=HistoryReport())))
         replica = Mock(state=self.state, log=AsyncMock())
         chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits, Mock())
+        self.repairs = chain.repairs
         self._dispatcher = Dispatcher(["test"], self.permits)
         self.tasks = [asyncio.gather(self._dispatcher.serve_chain(chain), self._dispatcher.run())]
 
@@ -234,3 +237,16 @@ async def test_returning_worker_keeps_a_task_only_if_its_remaining_blocks_are_un
 
     await channel.wait_for_message(GrantPermit)
     assert channel.list_messages(CancelTask) == [CancelTask("1")] * is_cancelled
+
+
+async def test_repair_of_children_gets_a_worker_whose_slots_are_full(leader):
+    """The task in the only slot may wait for those children."""
+    record = build_record(RecordKind.CHILDREN, CHILD_SOURCES)
+    leader.state.apply(2, [AddRecord(record)])
+    worker = leader.connect_worker(Heartbeat(1, None))
+    assert not (await worker.wait_for_message(AssignTask)).task.is_repair
+    worker.sent_messages.clear()
+
+    leader.repairs.start_request(RepairRequest(DEFINITION.key, None, 5, 5))
+
+    assert (await worker.wait_for_message(AssignTask)).task.replaces == (record,)

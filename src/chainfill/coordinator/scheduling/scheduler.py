@@ -10,14 +10,14 @@ Rules:
 """
 
 from bisect import bisect_left, insort
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from heapq import nlargest
 from itertools import takewhile
 
 import msgspec
 
-from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
+from chainfill.coordinator.maintenance.repair.tracker import RepairTarget, RepairTracker
 from chainfill.coordinator.scheduling.copy_planner import CopyPlanner
 from chainfill.coordinator.scheduling.gaps import (
     Gap,
@@ -127,7 +127,7 @@ class Scheduler:
 
     def lease_task(self, limits: ProviderLimits, max_waiting_bytes: int) -> Task | None:
         """Lease the most urgent range that can be fetched now."""
-        if task := self._lease_repair():
+        if task := self._lease_repair(self.repairs.iterate_targets(is_head=False)):
             return task
         for definition in self._list_served_definitions():
             if task := self._lease_copy(definition):
@@ -140,6 +140,18 @@ class Scheduler:
                 )
                 return self._lease(definition, gap)
         return None
+
+    def lease_children_repair(self) -> Task | None:
+        """Lease a repair of children, unless it lies above a running one, which cannot wait for it."""
+        records = (lease.task.replaces[0] for lease in self.leases.values() if lease.task.is_repair)
+        max_block = min(
+            (record.last_block for record in records if record.kind is RecordKind.CHILDREN), default=MAX_BLOCK
+        )
+        targets = takewhile(
+            lambda target: target.record.kind is RecordKind.CHILDREN,
+            self.repairs.iterate_targets(is_head=False),
+        )
+        return self._lease_repair(target for target in targets if target.record.first_block <= max_block)
 
     def lease_merge(self, records: list[ManifestEntry]) -> Task:
         gap = Gap(records[0].first_block, records[-1].last_block, 0, 0)
@@ -406,8 +418,8 @@ class Scheduler:
     def _choose_end(self, measurements: Measurements, definition: ChainDefinition, first_block: int) -> int:
         return self.sizer.choose_end(measurements, definition, first_block, self._get_last_block(definition))
 
-    def _lease_repair(self) -> Task | None:
-        for record, definition, mask in self.repairs.iterate_targets(is_head=False):
+    def _lease_repair(self, targets: Iterable[RepairTarget]) -> Task | None:
+        for record, definition, mask in targets:
             masks = (mask, 0) if record.kind is RecordKind.EVENTS else (0, mask)
             task = self._lease(definition, Gap(record.first_block, record.last_block, *masks), (record,))
             self.repairs.start_attempt(task.id, record)

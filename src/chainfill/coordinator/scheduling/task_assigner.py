@@ -157,6 +157,8 @@ class TaskAssigner:
             self.cancel_task(task_id)
         if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
             self._assign_task(session, task)
+        if considers_merges and scheduler.repairs.has_requests and self.idle_sessions.peek() is None:
+            self._assign_children_repair()
         self._request_splits(scheduler.choose_oversized_tasks())
         return self._fill_idle_slots(now)
 
@@ -172,6 +174,20 @@ class TaskAssigner:
                 break
             session.channel.send(ShedTasks(self.chain.key, count))
             empty_count -= count
+
+    def _assign_children_repair(self) -> None:
+        """Exceed a worker's capacity, since the tasks in all slots may wait for the damaged children."""
+        sessions = [
+            session
+            for session in self._sessions
+            if session.capacity and not session.error and self.chain.key not in session.unreachable_chains
+        ]
+        if (
+            sessions
+            and self.chain.state.objects.namespace
+            and (task := self._scheduler.lease_children_repair())
+        ):
+            self._assign_task(min(sessions, key=lambda session: len(session.task_chains)), task)
 
     def _fill_idle_slots(self, now: float) -> bool:
         """Return whether only the pace of assignments held a task back."""
