@@ -11,6 +11,6 @@ timestamps, and consumers kept the wrong ones.
 the blocks that differ. A cursor's comparison across an `apply` fills in the timeline's timestamps too. Counting every such row as changed was rejected: on a
 provider without timestamps in its logs, each repair of followed blocks would cause a rollback.
 
-**Cost.** Up to 1,024 header calls for each attempt on such a record. Further blocks count as changed.
+**Cost.** Header calls for each attempt on such a record. For their former limit, see `bug-repair-rolls-back-unchanged-rows.md`.
 
 **Test.** `test_rows_that_are_fetched_again_without_their_timestamps` in `tests/end_to_end/test_refetched_rows.py`

@@ -1,8 +1,10 @@
 """Which records a repair request fetches again, and when it is complete."""
 
+import msgspec
 import pytest
 
 from chainfill.coordinator.maintenance.repair.tracker import MAX_RETRY_SECONDS, RepairTracker
+from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     AddRecord,
@@ -13,9 +15,11 @@ from chainfill.metastore.manifest import (
     RemoveRecords,
     SetBase,
     SetFinalized,
+    SetSuspectRanges,
+    SuspectRange,
 )
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources
-from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.repair_requests import RepairProgress, RepairRequest
 from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import DEFINITION
 
@@ -81,3 +85,39 @@ def test_child_found_outside_the_range_gets_its_creation_event(tracker):
     change = ChildSetChange(fingerprints[0], 15, "")
     tracker.handle_commit(InvalidateSources(change, 0, frozenset(fingerprints), (), 0.0))
     assert list_target_ids(tracker) == ["children", "low", "high"]
+
+
+def finish_attempt(state, tracker, record_id):
+    tracker.start_attempt(record_id, state.records[record_id])
+    tracker.record_success(tracker.attempts.pop(record_id), state.records[record_id])
+
+
+def test_next_leader_fetches_the_creation_event_until_it_is_repaired(state, tracker):
+    def resume_repair(previous):
+        (successor := RepairTracker(state)).add_request(REQUEST)
+        data = msgspec.msgpack.encode(previous.export_progress(REQUEST, set()))
+        successor.import_progress(REQUEST, msgspec.msgpack.decode(data, type=RepairProgress))
+        return successor
+
+    fingerprints = [source.fingerprint for source in DEFINITION.sources[1:]]
+    change = ChildSetChange(fingerprints[0], 15, "")
+    for _ in range(2):
+        tracker.handle_commit(InvalidateSources(change, 0, frozenset(fingerprints), (), 0.0))
+        tracker = resume_repair(resume_repair(tracker))
+        assert "high" in list_target_ids(tracker)
+        finish_attempt(state, tracker, "high")
+        assert "high" not in list_target_ids(resume_repair(tracker))
+
+
+@pytest.mark.xfail(strict=True, reason="an automatic repair starts again with each leader")
+def test_next_leader_continues_an_automatic_repair(state):
+    state.apply(3, [SetSuspectRanges(frozenset([SuspectRange(0, 19, is_incomplete=True)]), 0)])
+    ranges = SuspectRanges("test", state, tracker := RepairTracker(state), list)
+    ranges.decide_progress()
+    for record_id in ("children", "low"):
+        finish_attempt(state, tracker, record_id)
+    state.apply(4, ranges.decide_progress())
+
+    SuspectRanges("test", state, successor := RepairTracker(state), list).decide_progress()
+
+    assert list_target_ids(successor) == ["high"]

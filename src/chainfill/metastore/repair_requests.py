@@ -38,6 +38,8 @@ class RepairProgress(Struct, frozen=True):
     digests: dict[str, frozenset[int]] = {}
     """By record id, of the changed rows that wait for a second fetch."""
     are_timestamps_checked: bool = False
+    added_blocks: frozenset[tuple[str, int]] = frozenset()
+    """The source fingerprint and block of each creation event outside the request that it has to fetch."""
 
 
 class _StoredProgress(Struct):

@@ -38,6 +38,8 @@ class _Watch:
 
 class DamageMonitor:
     def __init__(self, objects: ObjectStore) -> None:
+        self.loss_count = 0
+        """Rises whenever an object becomes `LOST`."""
         self._objects = objects
         self._watches: dict[str, _Watch] = {}
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_CHECKS)
@@ -64,6 +66,7 @@ class DamageMonitor:
                 except (MissingObjectError, CorruptObjectError):
                     damage_time = damage_time or time.monotonic()
                     is_lost = start_time - damage_time >= LOSS_CONFIRMATION_SECONDS
+                    self.loss_count += is_lost and watch.condition is not ObjectCondition.LOST
                     watch.condition = ObjectCondition.LOST if is_lost else ObjectCondition.DAMAGED
                 except ObjectStoreError:
                     damage_time, watch.condition = None, ObjectCondition.UNKNOWN

@@ -57,6 +57,7 @@ class RepairDriver:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._repair_unfinalized_records())
+            group.create_task(self._retry_after_losses())
             while True:
                 group.create_task((await self._jobs.get())())
 
@@ -139,6 +140,14 @@ class RepairDriver:
         if (rejection := await self._committer.commit_operation(invalidation)) is None:
             self._scheduler.suspect_block = change.block_number
         return rejection
+
+    async def _retry_after_losses(self) -> None:
+        """An attempt that was rejected because a loss was unconfirmed need not wait out its backoff."""
+        while True:
+            loss_count = self._blobs.damage.loss_count
+            await asyncio.sleep(POLL_SECONDS)
+            if self._blobs.damage.loss_count != loss_count:
+                self._tracker.cancel_backoffs()
 
     async def _repair_unfinalized_records(self) -> None:
         """Workers fetch by block number, which does not identify an unfinalized block."""

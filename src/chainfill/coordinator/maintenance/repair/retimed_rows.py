@@ -13,8 +13,7 @@ from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimest
 from chainfill.rpc.client import BlockHeader
 from chainfill.storage.timestamp_reader import TimestampReader
 
-MAX_COMPARED_HEADERS = 1024
-"""Further blocks count as changed."""
+HEADER_BATCH_SIZE = 1024
 
 HeaderFetcher = Callable[[Sequence[int]], Awaitable[Sequence[BlockHeader]]]
 
@@ -33,10 +32,14 @@ async def add_retimed_rows(
 
     removed = BlockTimestamps.from_pairs(difference.removed_timestamps)
     replacements = await reader.read_timestamps(timeline, removed.blocks)
-    if len(rows := np.flatnonzero(replacements == UNKNOWN_TIMESTAMP)[:MAX_COMPARED_HEADERS]):
+    unknown_rows = np.flatnonzero(replacements == UNKNOWN_TIMESTAMP)
+    for start in range(0, len(unknown_rows), HEADER_BATCH_SIZE):
+        rows = unknown_rows[start : start + HEADER_BATCH_SIZE]
         replacements[rows] = [
             header.timestamp for header in await fetch_headers(removed.blocks[rows].tolist())
         ]
+        if np.any(replacements[rows] != removed.timestamps[rows]):
+            break  # Consumers roll back to that block anyway, so the later ones count as changed.
     blocks += removed.blocks[replacements != removed.timestamps].tolist()
     if not blocks:
         return repair

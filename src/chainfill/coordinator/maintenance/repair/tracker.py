@@ -67,6 +67,7 @@ class RepairTracker:
         self._failures: dict[str, _Failure] = {}
         """By record id."""
         self._repaired: dict[RepairRequest, defaultdict[tuple[RecordKind, str], BlockSet]] = {}
+        self._added_blocks: defaultdict[RepairRequest, set[tuple[str, int]]] = defaultdict(set)
         self._inherited_attempt_ids: dict[RepairRequest, frozenset[str]] = {}
 
     @property
@@ -109,10 +110,13 @@ class RepairTracker:
                 for key, failure in self._failures.items()
                 if failure.digests and key in records and pending.overlaps(records[key])
             },
+            added_blocks=frozenset(self._added_blocks[request]),
         )
 
     def import_progress(self, request: RepairRequest, progress: RepairProgress) -> None:
         """Call after `add_request`."""
+        for fingerprint, block_number in progress.added_blocks:
+            self._add_event_block(request, fingerprint, block_number)
         for kind, fingerprint, ranges in progress.repaired_blocks:
             self._repaired[request][kind, fingerprint] = BlockSet(ranges)
             for blocks in ranges:
@@ -134,6 +138,7 @@ class RepairTracker:
     def cancel_request(self, request: RepairRequest) -> None:
         self._pending.pop(request, None)
         self._repaired.pop(request, None)
+        self._added_blocks.pop(request, None)
         self._inherited_attempt_ids.pop(request, None)
 
     def is_complete(self, request: RepairRequest) -> bool:
@@ -242,6 +247,10 @@ class RepairTracker:
                 f"cannot repair blocks {record.first_block} to {record.last_block}: {reason}"
             )
 
+    def cancel_backoffs(self) -> None:
+        for failure in self._failures.values():
+            failure.retry_time = 0.0
+
     def handle_commit(self, operation: Operation) -> None:
         """Blocks that lose their records are fetched under a new branch epoch, so they need no repair."""
         if isinstance(operation, InvalidateSources):
@@ -255,17 +264,20 @@ class RepairTracker:
                         for fingerprint in fingerprints:
                             pending.get_blocks(kind, fingerprint).remove(change.block_number, MAX_BLOCK)
                     if not request.first_block <= change.block_number <= request.last_block:
-                        self._add_creation_events(pending, change)
+                        self._add_creation_events(request, change)
 
-    def _add_creation_events(self, pending: Coverage, change: ChildSetChange) -> None:
+    def _add_creation_events(self, request: RepairRequest, change: ChildSetChange) -> None:
         """The factory's own record of the block probably has the same fault as discovery had."""
         for definition in self._state.definitions:
             for source in definition.sources:
                 for rule in source.factories if source.fingerprint == change.fingerprint else ():
-                    blocks = pending.get_blocks(
-                        RecordKind.EVENTS, definition.sources[rule.parent_index].fingerprint
-                    )
-                    blocks.add(change.block_number, change.block_number)
+                    parent = definition.sources[rule.parent_index]
+                    self._add_event_block(request, parent.fingerprint, change.block_number)
+
+    def _add_event_block(self, request: RepairRequest, fingerprint: str, block_number: int) -> None:
+        self._pending[request].get_blocks(RecordKind.EVENTS, fingerprint).add(block_number, block_number)
+        self._repaired[request][RecordKind.EVENTS, fingerprint].remove(block_number, block_number)
+        self._added_blocks[request].add((fingerprint, block_number))
 
     def _iterate_ranges(
         self, pending: Coverage, kinds: Iterable[RecordKind], min_block: int = 0
