@@ -167,3 +167,19 @@ def test_cursors_that_the_release_of_format_2_issued(testbed):
     wait_until(lambda: "Pair" in {event["source"] for event in api.list_events(**query)}, "the new name")
     with pytest.raises(HttpError, match="HTTP 409"):
         api.get("events", cursor=cursors["poll"], **query)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the first log of every new store starts at epoch 0"
+)
+def test_anchor_of_a_deleted_data_directory_is_refused(testbed):
+    chain = start_chain(testbed, 1)
+    indexer = testbed.start_indexer(testbed.write_config(format_chain(chain, "main")))
+    anchor = read_anchor(indexer) | {"anchor_block": HEAD_BLOCK}
+    indexer.stop()
+    shutil.rmtree(indexer.data_directory)
+    replace_tip(chain)
+
+    indexer.start().wait_for_watermark(chain.head_block)
+
+    assert_anchor_is_refused(indexer, anchor)
