@@ -8,6 +8,9 @@
 others are derived from them, so each batch also has an [anchor](bug-abandoned-tip-finalized-after-downtime.md). On a chain whose logs never have
 their header's hash, one request by hash shows that, and only the anchor remains.
 
+A second tester showed that decoding each row with its data took a 512 KiB buffer, which paused the leader for 0.7 s in 850 blocks, and skipped
+the check for a larger row. The data is no longer decoded (`test_first_rows_are_those_of_the_requested_blocks`).
+
 **Cost.** One more call in each batch of 16 headers, and the leader reads one row group for each block.
 
 **Test.** `test_timestamps_are_not_those_of_a_stopped_backend`.

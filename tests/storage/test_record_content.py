@@ -19,7 +19,13 @@ async def test_first_rows_are_those_of_the_requested_blocks(tmp_path, last_block
     blobs = BlobStore(ObjectStore.open(DirectoryLocation(tmp_path / "objects")), tmp_path / "cache", 1 << 20)
     hashes = {number: generator.randbytes(32) for number in range(3, last_block, 3)}
     logs = [
-        Log(number, log_index=index, block_hash=block_hash, address=generator.randbytes(20))
+        Log(
+            number,
+            log_index=index,
+            block_hash=block_hash,
+            address=generator.randbytes(20),
+            data=b"x" * (600_000 if number == 3 and not index else 32),
+        )
         for number, block_hash in hashes.items()
         for index in range(2_000 if number == 300 else 5)
     ]

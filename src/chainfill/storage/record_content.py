@@ -11,10 +11,11 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore
 from chainfill.storage.blob_store import get_footer_part
-from chainfill.storage.format.decoder import RowDecoder, SegmentBytes
-from chainfill.storage.format.layout import Footer, Part, RowGroup
+from chainfill.storage.format.decoder import PAUSED, RowDecoder, SegmentBytes
+from chainfill.storage.format.layout import PACKED_DATA, Footer, Part, RowGroup
 
 _DECODER_PADDING = bytes(32)
+_DATA_BUFFER_BYTES = 4_096
 
 
 async def read_record_rows(blobs: BlobStore, *records: ManifestEntry) -> AsyncIterator[LogBatch]:
@@ -29,7 +30,7 @@ async def read_record_rows(blobs: BlobStore, *records: ManifestEntry) -> AsyncIt
 
 
 async def read_first_rows(blobs: BlobStore, record: ManifestEntry, blocks: Sequence[int]) -> list[LogBatch]:
-    """Return the first stored row of each of `blocks` that has one. Only their row groups are read."""
+    """Return the first stored row of each of `blocks` that has one. Its `data` may be empty."""
     blob, blocks = (
         record.logs,
         [number for number in blocks if record.first_block <= number <= record.last_block],
@@ -58,9 +59,11 @@ async def read_first_rows(blobs: BlobStore, record: ManifestEntry, blocks: Seque
         source = SegmentBytes(
             -1, contents[group] + _DECODER_PADDING, group.offset, group.dictionary_index, dictionary
         )
-        decoder = RowDecoder()
-        decoder.start_batch(1)
-        decoder.add_rows(footer, source, b"\1" * len(indexes), (number, number), 1)
+        decoder = RowDecoder(skipped_columns=1 << PACKED_DATA)
+        decoder.start_batch(1, _DATA_BUFFER_BYTES)
+        status = PAUSED
+        while status == PAUSED and not decoder.is_full:  # The decoder pauses to enlarge its buffer.
+            status, _, _ = decoder.add_rows(footer, source, b"\1" * len(indexes), (number, number), 1)
         if rows := decoder.take_batch():
             batches.append(rows)
     return batches
