@@ -1,12 +1,10 @@
-# The leader paused to load the row decoder
+# The coordinator's warm-up lacked the row decoder
 
-**Found by** an independent tester (a model), before a release had the cause.
+**Found by** an independent tester (a model), while tracing slow timestamps.
 
-**Symptom.** The first query for logs without timestamps often got a short page. The leader sent no call for 0.7 to 1.0 s.
+**Cause.** The leader reads stored rows to compare them with their headers, so its event loop loaded that kernel, or compiled it on a cold cache.
 
-**Cause.** It now reads stored rows to compare them with their headers, but its warm-up lacked that kernel, so the event loop loaded it.
-
-**Fix.** The coordinator's warm-up includes decoding.
+**Fix.** The coordinator's warm-up includes decoding. It was a wrong guess that this caused the slow timestamps: they stayed slow after the fix.
 
 **Cost.** A coordinator's start includes that load.
 

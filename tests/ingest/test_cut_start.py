@@ -88,3 +88,13 @@ async def test_cut_start_that_begins_later_below_an_earlier_count_loses_no_log(m
     provider.max_range, provider.corrupt = max_range, cut_start
     async with open_client(provider) as (client, _), asyncio.timeout(60):
         assert await fetch_keys(client, 0, 399) == provider.list_keys(0, 399)
+
+
+async def test_padded_query_that_covers_no_new_block_is_not_repeated_for_a_whole_window():
+    generator = random.Random(2)
+    blocks = [number for number in range(120) for _ in range(generator.choice((0, 0, 0, 0, 1, 9, 10)))]
+    provider = FakeProvider(blocks, HEAD_BLOCK)
+    provider.max_range = 3
+    async with open_client(provider) as (client, _), asyncio.timeout(120):
+        assert await fetch_keys(client, 0, 119) == provider.list_keys(0, 119)
+    assert provider.call_count < 1_000

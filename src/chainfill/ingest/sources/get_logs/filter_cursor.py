@@ -57,6 +57,7 @@ class FilterCursor:
         self._is_window_closed = False
         """No forward query follows until the window is proven."""
         self._first_confirmation: RangeQuery | None = None
+        self._last_forward_query: RangeQuery | None = None
         self._unanchored_count = 0
         """The last forward queries in a row that have repeated no log."""
         self._has_narrowed = False
@@ -240,8 +241,11 @@ class FilterCursor:
         )
         # What follows a possible cut needs another query, unless that was this one.
         last_block = query.last_block if summary.is_confirmation else blocks.item(-1)
-        self.forward_block = max(self.forward_block, last_block + 1)
+        is_repeated = query == self._last_forward_query and last_block < self.forward_block
+        self._last_forward_query, self.forward_block = query, max(self.forward_block, last_block + 1)
         self._window.append(self.forward_block - 1)
+        if is_repeated:
+            self.close_window()  # The next forward query would be the same again.
         max_range = self._limits[summary.endpoint_index].max_range
         if max_range and not is_anchored and len(blocks) >= MIN_HIDDEN_CAP:
             # The response does not confirm the end of a gap, and checks count only after a confirmation.
