@@ -34,7 +34,7 @@ from fault_kinds import FAULT_KINDS
 from fault_scenarios import draw_honest_scenario, draw_scenario
 
 from chainfill.runtime.errors import ChainfillError
-from chainfill.testbed.http import request_json
+from chainfill.testbed.http import HttpError, request_json
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks, verify_ranges
@@ -141,14 +141,22 @@ class CampaignRun:
         self._wait_until(lambda: self._status.get("watermark_hash") == head_hash, may_stall)
         self._verify_events(self._status["watermark"])
 
+    def _verify_stalled_prefix(self, last_block):
+        try:
+            self._verify_events(last_block)
+        except (HttpError, HTTPException, ConnectionError):
+            # An export above this block needs headers, which no endpoint may serve until the fault ends.
+            frontier = self._status.get("timestamp_frontier")
+            if "other_network" not in self._scenario.kinds or (frontier or -1) >= last_block:
+                raise
+            if frontier is not None:
+                self._verify_events(frontier)
+
     def _classify_stall(self, stall, healthy_settings):
         is_right = self._scenario.may_stall and self._status.get("stall_reason")
         last_blocks = [self._status.get("watermark"), self._status.get("finalized_block")]
-        if "other_network" in self._scenario.kinds:
-            # An export above this block needs headers, which no endpoint may serve until the fault ends.
-            last_blocks.append(self._status.get("timestamp_frontier"))
         if None not in last_blocks:
-            self._verify_events(min(last_blocks))
+            self._verify_stalled_prefix(min(last_blocks))
         self._change_provider(None, healthy_settings)
         self._chain.run_action("mine", blocks=3)
         try:
