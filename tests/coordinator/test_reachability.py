@@ -55,6 +55,20 @@ async def test_worker_whose_calls_fail_is_probed_and_loses_its_task(leader, monk
             await asyncio.sleep(0.05)
 
 
+async def test_other_nodes_are_probed_while_a_worker_is_suspect(leader, monkeypatch):  # noqa: F811
+    """During a backfill, the leader's own calls are too rare to show that the provider answers."""
+    monkeypatch.setattr(reachability, "SUSPICION_SECONDS", 0.0)
+    failing, healthy = ScriptedChannel(), leader.connect_worker(Heartbeat(0, None))
+    failing.frames.put_nowait([Hello("failing", "other node", [], {})])
+    leader.tasks.append(asyncio.create_task(leader._dispatcher.serve_worker(failing)))
+
+    async with asyncio.timeout(10):
+        while not any(message.probed_chains for message in healthy.list_messages(LeaderHeartbeat)):
+            failing.frames.put_nowait([ReportCall(FAILURE)])
+            healthy.frames.put_nowait([Heartbeat(0, None)])
+            await asyncio.sleep(0.05)
+
+
 @pytest.mark.xfail(strict=True, reason="HTTP 429 pauses the endpoint for all nodes, and cuts none off")
 def test_node_whose_calls_are_all_rate_limited_is_cut_off():
     nodes = Reachability()

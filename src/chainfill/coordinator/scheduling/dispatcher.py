@@ -307,12 +307,20 @@ class Dispatcher:
             self._request_probes(heartbeat)
 
     def _request_probes(self, heartbeat: LeaderHeartbeat) -> None:
-        """Have a worker call the endpoints on each node whose calls fail, or on all if the leader's do."""
-        for node, session in {session.node: session for session in self._sessions.values()}.items():
+        """Have each node whose calls fail call the endpoints, and until it is cut off the others too."""
+        sessions = {session.node: session for session in self._sessions.values()}
+        undecided_chains = {
+            name
+            for name in self._chains
+            for node in (LEADER_PROCESS, *sessions)
+            if self._permits.is_node_suspect(name, node)
+            and (node == LEADER_PROCESS or not self._permits.reachability[name].is_cut_off(node))
+        }
+        for node, session in sessions.items():
             names = tuple(
                 name
                 for name in self._chains
-                if any(self._permits.is_node_suspect(name, suspect) for suspect in (node, LEADER_PROCESS))
+                if name in undecided_chains or self._permits.is_node_suspect(name, node)
             )
             if names:
                 session.send_heartbeat(msgspec.structs.replace(heartbeat, probed_chains=names))
