@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -24,6 +25,10 @@ INTACT, DAMAGED = b"the value that was written", b"the value that was writteo"
 
 def get_database_path(node):
     return node.directory / "metadata" / "member" / "snap" / "db"
+
+
+async def has_value(node, value):
+    return value in get_database_path(node).read_bytes()
 
 
 async def damage_database(node):
@@ -96,6 +101,10 @@ async def test_damaged_item_without_a_checksum_is_outvoted(testbed):
     node = cluster.peers[0]
     async with create_metadata_store(node.stores.metadata) as store:
         await store.transact({}, {"api_keys/1": INTACT})
+        # etcd reads the value from memory until its batch is committed, which a later batch proves.
+        await wait_until_async(partial(has_value, node, INTACT), "the value in the database")
+        await store.transact({}, {"other": b"a later batch"})
+        await wait_until_async(partial(has_value, node, b"a later batch"), "a later batch in the database")
         await damage_database(node)
         await PeerReports(SimpleNamespace(tls=ClusterTls(node.directory / "runtime"))).collect(
             DAMAGE_REPORT, [Peer(node.name, "localhost", node.port)], type(None)
