@@ -226,6 +226,32 @@ async def test_edit_is_repeated_after_its_rollback_by_apply(store, original, edi
         await assert_stored_config(store, text)
 
 
+async def remove_revisions(store, secret):
+    """Store format 2 had no revisions. Return the name of the only node."""
+    key = derive_config_key(secret)
+    [(file_key, _)] = await store.get_prefix(FILE_KEY_PREFIX)
+    stored = decode_config(key, await store.get(CONFIG_KEY))
+    stored.providers.revision, stored.providers.value_revisions = 0, {}
+    puts = {CONFIG_KEY: await build_config_value(store, key, stored)}
+    await store.transact({}, puts, [get_prefix_range(FILE_REVISION_PREFIX)])
+    return file_key.removeprefix(FILE_KEY_PREFIX)
+
+
+async def test_upgrade_applies_an_edit_back_to_an_earlier_config(testbed):
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    first, second = (chain.format_config("main") + SOURCE.format(name) for name in ("First", "Second"))
+    indexer = testbed.create_indexer(testbed.write_config(first))
+    indexer.start().wait_for_watermark(100)
+    apply_config(testbed, indexer, second, "--wait")
+    indexer.stop()
+    secret = load_local_secret(indexer.data_directory)
+    async with create_metadata_store(get_embedded_locations(indexer.data_directory).metadata) as store:
+        await start_node(store, await remove_revisions(store, secret), second, secret)
+        await start_node(store, await remove_revisions(store, secret), first, secret)
+
+        assert [source.name for source in (await read_definitions(store))["main"].sources] == ["First"]
+
+
 async def test_upgrade_does_not_revert_an_apply_of_the_previous_release(testbed):
     chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
     texts = [
@@ -237,17 +263,11 @@ async def test_upgrade_does_not_revert_an_apply_of_the_previous_release(testbed)
         apply_config(testbed, indexer, text, "--wait")
     indexer.stop()
     secret = load_local_secret(indexer.data_directory)
-    key = derive_config_key(secret)
     async with create_metadata_store(get_embedded_locations(indexer.data_directory).metadata) as store:
-        [(file_key, _)] = await store.get_prefix(FILE_KEY_PREFIX)
-        # Store format 2 had no revisions.
-        stored = decode_config(key, await store.get(CONFIG_KEY))
-        stored.providers.revision, stored.providers.value_revisions = 0, {}
-        puts = {CONFIG_KEY: await build_config_value(store, key, stored)}
-        await store.transact({}, puts, [get_prefix_range(FILE_REVISION_PREFIX)])
+        node_name = await remove_revisions(store, secret)
 
         for text, expected_source in [(texts[1], "Third"), (texts[3], "Fourth")]:
-            await start_node(store, file_key.removeprefix(FILE_KEY_PREFIX), text, secret)
+            await start_node(store, node_name, text, secret)
             assert [source.name for source in (await read_definitions(store))["main"].sources] == [
                 expected_source
             ]

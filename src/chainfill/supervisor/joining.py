@@ -111,10 +111,9 @@ async def _record_earlier_applies(
         versions = list(replica.state.previous_definitions)
         current_version = stored.definitions[name].version
         versions += [item.version for item in replica.state.query_definitions]
-        versions = [version for version in dict.fromkeys(versions) if version != current_version]
         if previous is not None and previous.version in versions:
             versions = versions[versions.index(previous.version) :]
-        if definition.version in versions:
+        if definition.version in versions and definition.version != current_version:
             stored.providers.record_values(name, definition.version)
 
 
