@@ -1,7 +1,10 @@
-"""A machine that is lost while an etcd member rejoins."""
+"""A machine that is lost or paused while an etcd member rejoins."""
 
 import asyncio
+import os
+import signal
 
+import psutil
 import pytest
 
 from chainfill.testbed.waiting import WaitTimeoutError, wait_until
@@ -40,6 +43,51 @@ async def test_member_rejoins_after_another_machine_was_lost_during_its_rejoin(t
             await writer.assert_no_loss()
         lost.start()
         await wait_for_voters(cluster)
+
+
+async def test_killed_etcd_rejoins_promptly_after_a_machine_was_lost_during_its_rejoin(testbed):
+    restarted, running, *_, lost = NodeCluster(testbed, peer_count=5).start().peers
+    await interrupt_rejoin(lost, running)
+    restarted.send_signal("metadata", signal.SIGKILL)
+    await asyncio.to_thread(
+        wait_until, lambda: restarted.read_log().count("is a voting member") == 2, "the rejoin", 12
+    )
+
+
+@pytest.mark.xfail(raises=WaitTimeoutError, reason="stalls if the write leaves the restored logs unequal")
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_restored_members_start_after_a_power_loss_beside_a_paused_member(testbed, is_replaced):
+    *restored, paused = NodeCluster(testbed).start().peers
+    pids = [psutil.Process(paused.get_pid("metadata")).ppid(), paused.get_pid("metadata")]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    for node in restored:
+        node.kill()
+        node.replace_disk("metadata", None)
+    for node in restored:
+        node.start("--stores-only", "--allow-missing-peers")
+    for node in restored:
+        node.wait_for_voter()
+    status = await restored[0].call_etcd("maintenance/status")
+    leader, follower = restored if status["leader"] == status["header"]["member_id"] else restored[::-1]
+    follower.send_signal("metadata", signal.SIGSTOP)
+    write = asyncio.create_task(leader.call_etcd("kv/put", {"key": "a2V5"}))
+    await asyncio.sleep(0.3)
+    follower.kill()
+    leader.kill()
+    await write
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    if is_replaced:
+        paused.kill()
+        paused.replace_disk("metadata", None)
+        paused.start()
+    offset = len(leader.read_log())
+    for node in restored:
+        node.start()
+    await asyncio.to_thread(
+        wait_until, lambda: "is a voting member" in leader.read_log()[offset:], "a quorum", 15
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=WaitTimeoutError, reason="one of the two remaining voters is lost")

@@ -8,6 +8,7 @@ from chainfill.supervisor.etcd_recovery import (
     MemberReport,
     MemberState,
     StartMode,
+    choose_founding_token,
     choose_start_mode,
     is_outdated_disk_needed,
     may_start_lagging_member,
@@ -65,3 +66,16 @@ def test_a_removed_member_leaves_the_vote_to_a_voter():
     }
     assert may_start_lagging_member("b", reports, ["a", "b"], has_timed_out=False)
     assert not may_start_lagging_member("c", reports, ["a", "b"], has_timed_out=True)
+
+
+@pytest.mark.xfail(strict=True, reason="a founder that has chosen its token still reports WAITING")
+def test_founder_that_arrives_late_chooses_the_token_of_the_others():
+    reports = {
+        f"node{index}": MemberReport(MemberState.WAITING, EMPTY_POSITION, founding_token=f"token{index}")
+        for index in range(4)
+    }
+    first_token = choose_founding_token({name: reports[name] for name in ("node1", "node2", "node3")})
+    for name in ("node1", "node2"):
+        reports[name] = MemberReport(MemberState.WAITING, EMPTY_POSITION, founding_token=first_token)
+
+    assert choose_founding_token(reports) == first_token
