@@ -240,13 +240,16 @@ async def remove_revisions(store, secret):
 async def test_upgrade_applies_an_edit_back_to_an_earlier_config(testbed):
     chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
     first, second = (chain.format_config("main") + SOURCE.format(name) for name in ("First", "Second"))
-    indexer = testbed.create_indexer(testbed.write_config(first))
+    config_path = testbed.write_config(first)
+    indexer = testbed.create_indexer(config_path)
+    indexer.start().wait_for_watermark(100)
+    indexer.stop()
+    config_path.write_text(second)
     indexer.start().wait_for_watermark(100)
     apply_config(testbed, indexer, second, "--wait")
     indexer.stop()
     secret = load_local_secret(indexer.data_directory)
     async with create_metadata_store(get_embedded_locations(indexer.data_directory).metadata) as store:
-        await start_node(store, await remove_revisions(store, secret), second, secret)
         await start_node(store, await remove_revisions(store, secret), first, secret)
 
         assert [source.name for source in (await read_definitions(store))["main"].sources] == ["First"]
