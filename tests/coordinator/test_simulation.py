@@ -12,7 +12,7 @@ from tests.coordinator.operator_model import OperatedWorld
 
 STEP_COUNT = 300
 SEEDS_PER_TEST = 125
-SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", SEEDS_PER_TEST))
+SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 1_000))
 
 
 @pytest.fixture(autouse=True)

@@ -77,7 +77,7 @@ def test_a_filter_that_starts_or_stops_does_not_mislead_the_others_for_long(inac
     counts = draw_counts(0, SHARES)
     ratio_without_filter = measure_call_ratio(counts[:-1], SHARES[:-1])
     counts[-1, inactive_blocks] = 0
-    assert measure_call_ratio(counts, SHARES) < ratio_without_filter + 0.06
+    assert measure_call_ratio(counts, SHARES) < ratio_without_filter + 0.05
 
 
 def test_the_pauses_of_one_filter_are_not_taken_for_empty_blocks():

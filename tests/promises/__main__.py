@@ -58,7 +58,7 @@ def run_locally(
 def run_operations(
     directory: Path,
     seed: int = 1,
-    operation_count: int = 29,
+    operation_count: int = 30,
     only: Annotated[str, typer.Option(help="Part of an operation's name, such as restore.")] = "",
     endpoint: EndpointOptions = None,
     settings: SettingsOption = "{}",

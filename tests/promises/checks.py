@@ -41,7 +41,11 @@ from tests.promises.truth import REDUCED_CONFIG_CONDITION, TRUTH_FILE_NAME, Bloc
 
 REFUSALS = {(409, "reorg"), (503, "incomplete_range"), (503, "stale_head"), (503, "unavailable")}
 ROLLBACK_REASONS = ("reorg", "repair", "config", "restore")
-RPC_REFUSALS = {-32002, -32005, -32602}
+RPC_UNAVAILABLE, RPC_TOO_MANY_RESULTS, RPC_UNCOVERED = -32002, -32005, -32602
+MAX_RPC_RESULTS = 10_000
+MAX_NULL_COUNT_SECONDS = 60
+"""Counting rows after a config change may wait for several node faults, but not for good."""
+DISK_FAULT_KINDS = ("empty-disk", "old-disk", "flip-bits")
 
 
 @dataclass
@@ -164,8 +168,9 @@ def create_expected_rows(exchange, items):
 
 
 class Checker:
-    def __init__(self, tree, provider, configs, report, operations=(), log_faults=()):
-        """`log_faults` are `AffectedRows`."""
+    def __init__(self, tree, provider, configs, report, operations=(), log_faults=(), damage_time=math.inf):
+        """`log_faults` are `AffectedRows`. No disk and no provider had wrong data before `damage_time`."""
+        self._damage_time = damage_time
         self._operations = operations
         self._log_faults = log_faults
         self._configs = configs
@@ -179,6 +184,7 @@ class Checker:
         self._finality_by_server = {}
         self._config_by_server = {}
         self._config_versions = set()
+        self._null_count_time_by_server = {}
 
     def check_exchange(self, exchange):
         if exchange.session in self._failed_sessions:
@@ -242,6 +248,9 @@ class Checker:
         require(reason in ROLLBACK_REASONS, Promise.REFUSALS, "undocumented reason")
         has_cause = reason != "restore" or self._has_operation(["restore"], 0, exchange.received)
         require(has_cause, Promise.REFUSALS, "nothing was restored")
+        if reason == "repair" and exchange.received < self._damage_time:
+            has_cause = self._has_operation(["repair", "restore", "prune"], 0, exchange.received)
+            require(has_cause, Promise.REFUSALS, "nothing was repaired or damaged")
         if exchange.reader.endswith("consumer"):
             self._report.rollback_counts[exchange.reader, reason] += 1
 
@@ -250,7 +259,7 @@ class Checker:
         code = error.get("code")
         self._report.refusal_counts[str(code) if exchange.status else "no response"] += 1
         is_documented = (exchange.status, code) in REFUSALS or (
-            exchange.interface == "rpc" and code in RPC_REFUSALS
+            exchange.interface == "rpc" and self._has_rpc_refusal_cause(exchange, code)
         )
         if (exchange.status, code) == (400, "invalid_request"):
             is_valid = self._is_valid_initially(exchange.request) or self._configs.is_after_switch(exchange)
@@ -270,6 +279,29 @@ class Checker:
             )
             require(is_shared, Promise.ANCESTOR, f"no branch after {session.blocks} has its block {ancestor}")
             self._roll_back(session, ancestor)
+
+    def _has_rpc_refusal_cause(self, exchange, code):
+        """The reader takes the address, the event and `from_block` from one event that it has received."""
+        if code not in (RPC_TOO_MANY_RESULTS, RPC_UNCOVERED):
+            return code == RPC_UNAVAILABLE
+        request = exchange.request
+        conditions, first_block = parse_conditions(request), request["from_block"]
+        last_block = request["to_block"] if code == RPC_TOO_MANY_RESULTS else first_block
+        address_id = get_address_id(request["address"])
+        if any(fault.contains_log(first_block, address_id) for fault in self._log_faults):
+            return True
+        may_be_reduced = self._configs.initial_config.is_reduced and not self._configs.is_after_switch(
+            exchange
+        )
+        if code == RPC_UNCOVERED and may_be_reduced:
+            conditions.append(REDUCED_CONFIG_CONDITION)
+        counts = [
+            len(self._tree.list_items(block, "events", conditions, (first_block,), (last_block + 1,)))
+            for block in self._tree.list_blocks(last_block)
+            if self._provider.get_last_canonical_time(block, exchange.received) > -math.inf
+        ]
+        # A filter is covered on each chain that has its event in `from_block`.
+        return any(count > MAX_RPC_RESULTS if code == RPC_TOO_MANY_RESULTS else not count for count in counts)
 
     def _is_valid_initially(self, request):
         """Whether the initial config has the sources, the events and the arguments that `request` names."""
@@ -323,9 +355,12 @@ class Checker:
         is_right = status["event_count"] in counts or any(
             fault.affects_range(0, status["watermark"]) for fault in self._list_log_faults(exchange)
         )
+        null_count_time = self._null_count_time_by_server.pop(exchange.server, exchange.received)
         if status["event_count"] is None:
             self._report.null_count_total += 1
-            is_right = len(self._config_versions) > 1
+            self._null_count_time_by_server[exchange.server] = null_count_time
+            is_overdue = exchange.sent - null_count_time > MAX_NULL_COUNT_SECONDS
+            is_right = len(self._config_versions) > 1 and not is_overdue
         require(is_right, Promise.COUNTS, f"expected an event_count in {counts}")
         self._check_labels(exchange, blocks)
         reorg_time = max(self._provider.get_last_canonical_time(block, exchange.received) for block in blocks)
@@ -333,7 +368,10 @@ class Checker:
             self._report.late_rollback_times.add(reorg_time)
 
     def _check_finality(self, exchange):
-        finalized_block, error = exchange.response["finalized_block"] or 0, exchange.response["last_error"]
+        status = exchange.response
+        finalized_block = status["finalized_block"] or 0
+        # One repair can cause two rollbacks with the same text.
+        error = status["last_error"] and (status["last_error"], status["last_error_time"])
         previous_block, previous_error, previous_time = self._finality_by_server.get(
             exchange.server, (0, None, 0)
         )
@@ -341,10 +379,7 @@ class Checker:
         require(
             finalized_block >= previous_block
             or error not in (None, previous_error)
-            # One repair can cause two rollbacks with the same `last_error`.
-            or self._has_operation(
-                ["restore", "repair"] if error else ["restore"], previous_time, exchange.received
-            ),
+            or self._has_operation(["restore"], previous_time, exchange.received),
             Promise.FINALITY,
             f"finalized_block was {previous_block} before",
         )
@@ -563,9 +598,10 @@ def check_history(directory):
     report.fault_counts = count_faults(faults, statuses, samples)
     tree = BlockTree(truth)
     provider = ProviderTimeline(truth, tree, samples, statistics.median(clock_offsets or [0]))
-    checker = Checker(
-        tree, provider, ConfigTimeline(initial_config, statuses), report, operations, log_faults
-    )
+    damage_times = [fault.start for fault in faults if fault.kind.startswith(DISK_FAULT_KINDS)]
+    damage_time = -math.inf if truth.provider_fault_count else min(damage_times, default=math.inf)
+    configs = ConfigTimeline(initial_config, statuses)
+    checker = Checker(tree, provider, configs, report, operations, log_faults, damage_time)
     for entry in read_history(directory):
         if isinstance(entry, Exchange):
             checker.check_exchange(entry)

@@ -8,13 +8,15 @@ import random
 import time
 
 from tests.promises.configs import UNCHANGED_SOURCES
-from tests.promises.history import LogFault, Operation
+from tests.promises.history import Fault, LogFault, Operation
+from tests.promises.node import FAULT_SECONDS, METADATA_NODE_COUNT, ROLES
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 from tests.promises.scenarios import start_scenario
 
 OPERATION_SETTINGS = {"chain.event_count": 12_000}
 COLLECTION_INTERVAL_SECONDS = 3
+ROLE_FAULT_INTERVAL_SECONDS = 1
 REROUTE_SECONDS = 5
 """Time for an indexer without safeguards to roll the whole chain back."""
 FAULTY_BLOCK_COUNT = 16
@@ -85,6 +87,30 @@ class Operator:
                 await asyncio.wait_for(stop.wait(), scenario.generator.uniform(0, 10))
                 return
             await scenario.inject_drawn_fault(*scenario.generator.choice(faults))
+
+    async def run_role_faults(self, stop):
+        """Kill and pause single processes, beside an operation that stops and starts whole nodes itself."""
+        generator = self._scenario.generator
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(stop.wait(), generator.uniform(0, 2 * ROLE_FAULT_INTERVAL_SECONDS))
+                return
+            kind, role = generator.choice(("kill", "pause")), generator.choice(ROLES)
+            indexes = [index for index in self._indexes if self._nodes[index].list_processes(role)]
+            if not indexes:
+                continue
+            index, seconds, start = generator.choice(indexes), generator.choice(FAULT_SECONDS), time.time()
+            print(f"{start:.3f} {kind} {role} on [{index}] for {seconds} s", flush=True)
+            if await asyncio.to_thread(self._nodes[index].inject_fault, kind, role, seconds, 0):
+                self.recorder.history.append(Fault(f"{kind} {role}", [index], start, time.time()))
+
+    async def run_with_faults(self, run_faults, operation):
+        """Await the coroutine `operation` while the method `run_faults` injects its faults."""
+        stop = asyncio.Event()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(run_faults(self, stop))
+            await operation
+            stop.set()
 
     async def change_config(self):
         """Add or remove sources, an event and the early blocks of a factory."""
@@ -310,6 +336,27 @@ class Operator:
                 await self.recorder.audit_export(Promise.REPLICATED, saved_block)
         await self._audit_copies("disk replacement")
 
+    async def drain_nodes(self):
+        """Drain the nodes without etcd. Then erase their disks and one more, while the provider is down."""
+        drained_nodes = self._nodes[METADATA_NODE_COUNT:]
+        async with self._chain.action_lock, self._record_operation("drain"):
+            await self.wait_for_replicas()
+            for node in drained_nodes:
+                await self._run_command("drain", node.name, "--wait")
+            await self.wait_for_replicas()
+            saved_block = self._scenario.get_finalized_block()
+            async with self._chain.hold_outage("http"):
+                self._kill_nodes()
+                for node in [*drained_nodes, self._generator.choice(self._nodes[:METADATA_NODE_COUNT])]:
+                    node.delete_directory("storage")
+                for node in self._nodes:
+                    node.delete_directory("cache")
+                    node.start()
+                await self.recorder.audit_export(Promise.REPLICATED, saved_block)
+            for node in drained_nodes:
+                await self._run_command("drain", node.name, "--cancel")
+        await self._audit_copies("drain")
+
     async def _wait_for_restart(self, server):
         deadline = time.monotonic() + self.recorder.recovery_timeout
         while not await self.recorder.client.list_replicas(server):
@@ -319,24 +366,25 @@ class Operator:
 
 
 def list_operations():
-    """(method of `Operator`, its arguments, whether processes may fail meanwhile)"""
-    operations = [(Operator.repair_logs, fault, True) for fault in LOG_FAULTS]
+    """(method of `Operator`, its arguments, the method that injects faults meanwhile)"""
+    any_faults, role_faults = Operator.run_process_faults, Operator.run_role_faults
+    operations = [(Operator.repair_logs, fault, any_faults) for fault in LOG_FAULTS]
     operations += [
-        (Operator.repair_logs, (action, "history", True), True) for action in ("omit", "add-child")
+        (Operator.repair_logs, (action, "history", True), any_faults) for action in ("omit", "add-child")
     ]
-    operations += [(Operator.reroute_provider, (network,), True) for network in OTHER_NETWORKS[1:]]
-    operations += [(Operator.reroute_during_fetch, (network,), False) for network in OTHER_NETWORKS[:2]]
+    operations += [(Operator.reroute_provider, (network,), any_faults) for network in OTHER_NETWORKS[1:]]
+    operations += [(Operator.reroute_during_fetch, (network,), role_faults) for network in OTHER_NETWORKS[:2]]
     # A node refuses to start with another chain id.
-    operations += [(Operator.reroute_provider, (OTHER_NETWORKS[0],), False)]
-    operations += [(Operator.reroute_provider, (OTHER_NETWORKS[1], True), False)]
+    operations += [(Operator.reroute_provider, (OTHER_NETWORKS[0],), role_faults)]
+    operations += [(Operator.reroute_provider, (OTHER_NETWORKS[1], True), role_faults)]
     operations += [
-        (Operator.restore_backup, (change,), False) for change in ("logs", "config", "below finality")
+        (Operator.restore_backup, (change,), role_faults) for change in ("logs", "config", "below finality")
     ]
-    operations += [(Operator.replace_disks, (role,), False) for role in (None, "storage")]
-    operations += [(Operator.collect_garbage, (), False)]
+    operations += [(Operator.replace_disks, (role,), role_faults) for role in (None, "storage")]
+    operations += [(method, (), role_faults) for method in (Operator.collect_garbage, Operator.drain_nodes)]
     methods = [Operator.change_config, Operator.cancel_config_change, Operator.add_unused_address]
     methods += [Operator.prune_sources, Operator.repair_unchanged_logs]
-    return operations + [(method, (), True) for method in methods]
+    return operations + [(method, (), any_faults) for method in methods]
 
 
 @contextlib.asynccontextmanager
@@ -367,14 +415,9 @@ async def run_random_operations(directory, seed, operation_count, name_pattern, 
     async with start_operations(
         directory, Workload(seed, has_sink=True), OPERATION_SETTINGS | settings, is_public=False, **options
     ) as operator:
-        for run_operation, arguments, allows_faults in itertools.islice(
+        for run_operation, arguments, run_faults in itertools.islice(
             itertools.chain.from_iterable(rounds), operation_count
         ):
-            stop = asyncio.Event()
-            async with asyncio.TaskGroup() as group:
-                if allows_faults:
-                    group.create_task(operator.run_process_faults(stop))
-                await run_operation(operator, *arguments)
-                stop.set()
+            await operator.run_with_faults(run_faults, run_operation(operator, *arguments))
             if operator.recorder.has_failed_audit:
                 break  # Each later audit might wait for its whole timeout.

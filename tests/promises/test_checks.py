@@ -54,7 +54,7 @@ def create_event(row):
 
 
 def find_broken_promises(
-    exchanges, finality_time=math.inf, operations=(), log_faults=(), copies=(), snapshots=()
+    exchanges, finality_time=math.inf, operations=(), log_faults=(), copies=(), snapshots=(), **options
 ):
     def create_branch(index, parent, fork_block, head_block):
         events = list(map(create_event, create_rows(fork_block + 1, head_block, index)))
@@ -76,6 +76,7 @@ def find_broken_promises(
         report,
         operations,
         [AffectedRows(fault, truth) for fault in log_faults],
+        **options,
     )
     for copy in copies:
         checker.check_copy(copy)
@@ -99,13 +100,19 @@ def create_message(time, message_type, rows=(), **fields):
 
 def create_status(epoch, watermark, block_hash, event_count, config_version="full", **fields):
     status = {"branch_epoch": epoch, "watermark": watermark, "watermark_hash": block_hash}
-    status |= {"finalized_block": 5, "last_error": None, "pending_config_version": None} | fields
+    status |= {"finalized_block": 5, "last_error": None, "last_error_time": None}
+    status |= {"pending_config_version": None} | fields
     status |= {"event_count": event_count, "config_version": config_version}
     return Exchange("status", "status", 0, {}, 101, 101, 0, 200, status)
 
 
 def create_refusal(status, request=(), **error):
     return Exchange("pager", "events", 0, dict(request), 101, 101, 1, status, {"error": error})
+
+
+def create_rpc_refusal(code, address, block):
+    request = {"address": address, "from_block": block, "to_block": 10}
+    return replace(create_refusal(200, request, code=code), interface="rpc")
 
 
 def create_aggregate(event_count, total):
@@ -236,6 +243,19 @@ CASES = {
         [create_refusal(409, code="reorg", reason="restore", ancestor_block=7)],
         Promise.REFUSALS,
     ),
+    "rollback without its repair": (
+        [create_refusal(409, code="reorg", reason="repair", ancestor_block=7)],
+        Promise.REFUSALS,
+    ),
+    "logs are unavailable": ([create_rpc_refusal(-32002, "0xa6", 6)], None),
+    "few logs are too many": ([create_rpc_refusal(-32005, "0xa6", 6)], Promise.REFUSALS),
+    "unknown address is uncovered": ([create_rpc_refusal(-32602, "0xa99", 6)], None),
+    "initial source is uncovered": ([create_rpc_refusal(-32602, "0xa6", 6)], Promise.REFUSALS),
+    "added source is uncovered": ([create_rpc_refusal(-32602, "0xa7", 7)], None),
+    "added source is uncovered after the switch": (
+        [FULL_STATUS, create_rpc_refusal(-32602, "0xa7", 7), FULL_STATUS],
+        Promise.REFUSALS,
+    ),
     "initial config": ([create_page(99, OLD[::2], 10, config_version="initial")], None),
     "initial config after the switch": (
         [FULL_STATUS, create_page(101, OLD[::2], 10, config_version="initial"), FULL_STATUS],
@@ -348,6 +368,39 @@ def test_copy_must_equal_one_chain_even_during_a_log_fault(rows, config_version,
 def test_finalized_block_falls_without_an_error_only_in_a_restore(operation, expected_promises):
     statuses, _ = CASES["finalized block falls"]
     assert find_broken_promises(statuses, operations=[operation]) == expected_promises
+
+
+@pytest.mark.parametrize(("error_time", "expected_promises"), [(95, set()), (50, {Promise.FINALITY})])
+def test_finalized_block_falls_in_a_repair_only_with_a_new_error(error_time, expected_promises):
+    statuses = [
+        create_status(0, 10, "old", 11, last_error="repair", last_error_time=50),
+        create_status(1, 4, None, 5, finalized_block=4, last_error="repair", last_error_time=error_time),
+    ]
+    assert find_broken_promises(statuses, operations=[Operation("repair", 90, 102)]) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected_promises"), [([None, 8, None], set()), ([None, None, None], {Promise.COUNTS})]
+)
+def test_event_count_does_not_stay_null_after_a_config_change(counts, expected_promises):
+    statuses = [create_status(1, 7, None, 4, "initial")]
+    for time, count in zip((110, 150, 190), counts, strict=True):
+        statuses.append(replace(create_status(1, 7, None, count), sent=time, received=time))
+    assert find_broken_promises(statuses) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_promises"),
+    [
+        ({"operations": [Operation("repair", 90, 95)]}, set()),
+        ({"operations": [Operation("repair", 102, 105)]}, {Promise.REFUSALS}),
+        ({"damage_time": 90}, set()),
+        ({"damage_time": 102}, {Promise.REFUSALS}),
+    ],
+)
+def test_repair_rollback_needs_an_earlier_cause(options, expected_promises):
+    refusals, _ = CASES["rollback without its repair"]
+    assert find_broken_promises(refusals, **options) == expected_promises
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,6 @@
 """A short seeded run of each kind of operation, and the same steps with one safeguard removed."""
 
 import itertools
-import os
 
 import pytest
 
@@ -43,7 +42,6 @@ async def test_checker_catches_changes_that_consumers_are_not_told(directory):
         assert any(detail.startswith(f"{kind} after {operation}") for detail in details), details
 
 
-@pytest.mark.skipif(not os.environ.get("ALL_PLANTED_BUGS"), reason="takes 2 minutes; set ALL_PLANTED_BUGS=1")
 @pytest.mark.parametrize(
     ("planted_bug", "run_operation", "arguments", "expected_promise"),
     [

@@ -73,6 +73,8 @@ class Truth(msgspec.Struct):
     branches: dict[int, Branch]
     reorgs: list[Reorg]
     blocks_by_hash: dict[str, Block]
+    provider_fault_count: int = 0
+    """Responses with HTTP 200 that the simulator made wrong."""
 
 
 async def download_truth(control, block_hashes):
@@ -96,7 +98,7 @@ async def download_truth(control, block_hashes):
         location = await control.get("/locate", allow_error=True, hash=block_hash)
         if "error" not in location:
             blocks_by_hash[block_hash] = Block(location["branch"], location["number"])
-    return Truth(branches, reorgs, blocks_by_hash)
+    return Truth(branches, reorgs, blocks_by_hash, (await control.get("/counters"))["faults_injected"])
 
 
 async def _download_items(control, early_addresses, branch, branch_index, first_block, last_block):

@@ -40,12 +40,14 @@ class RemoteDirectoryStore(DirectoryStore):
     """Hides that its files are local, so that reads take the path through the cache, and counts them."""
 
     read_count = 0
+    read_keys = frozenset()
 
     def get_local_path(self, key):
         return None
 
     async def get_range(self, key, start, stop):
         self.read_count += 1
+        self.read_keys |= {key}
         return (await self.get(key))[start:stop]
 
 

@@ -276,11 +276,12 @@ async def assert_finds_transaction(chain, entries, transaction_hash):
 async def test_merged_index_answers_without_reading_other_segments(chain, entries):
     await chain.merge_indexes()
     chain.scanner = Scanner(chain.blobs)
-    chain.objects.read_count = 0
+    chain.objects.read_count, chain.objects.read_keys = 0, frozenset()
     await assert_finds_transaction(chain, entries, b"\x99" * 32)
     assert chain.objects.read_count == 0
     await assert_finds_transaction(chain, entries, entries[777].log.transaction_hash)
     assert chain.objects.read_count <= 3  # A footer, one row group and its dictionary.
+    assert len(chain.objects.read_keys) == 1
 
 
 async def test_segments_are_merged_as_they_are_committed_out_of_order(tmp_path, entries):

@@ -1,0 +1,33 @@
+# Tests that had been loosened
+
+A review listed the bounds and exemptions that were widened after they failed. Each is strict again, or has its reason here.
+
+## Bounds
+
+| Test | Loosening | Now |
+|---|---|---|
+| `test_apply.py` | No saved event was read again; then up to 8 audit windows | Zero cannot hold beside an audit, which compares unfiltered queries with filtered ones, and the simulator counts by block, not by request. `test_saved_source_reads.py` tells the requests apart: none with the saved source's address and topic spans more than a probe's 3 blocks. The bound on the audit's windows stays |
+| `test_discovery_repair.py` | Counted distinct blocks, so repeats were unbounded | The same new test bounds the repeats: at most two probes for each request of the added sources (measured: 37 for 32 or 33) |
+| `test_density_forecast.py` | +0.06 calls for each full response, from +0.05 | +0.05 again. Its seed gives 0.019 and 0.023. Of seven other seeds, two give 0.053 and 0.061; it is a figure of speed, so nothing was tuned |
+| `test_scan.py` | 3 reads for a cold lookup, from 2 | The old bound relied on a footer that the index merge had cached, and the merge no longer caches footers. The test now also requires what its name says: all reads are of one segment |
+| `test_sentinel_events.py` | 2.7 calls for a sparse range, from 2.5 | Stays. The second vote on a sparse range is the fix of a silent loss ([sudden-faults.md](sudden-faults.md)) |
+| Header calls for timestamps | 1.2 times the blocks with events, from those blocks plus 50 | The old test counted one worker's calls, and workers no longer fetch timestamps. The new one includes a kill, head polls and the audit. `test_timestamp_rules.py` has the strict form: exactly one header for each sparse block |
+
+## Off by default
+
+The suite runs all 1,000 seeds of the coordinator simulation, and all nine planted bugs. Tests still skip where a program or the recorded
+responses of real providers are missing. Those responses are third-party data, and are not part of the repository.
+
+## Exemptions of the promise checker
+
+| Exemption | Now |
+|---|---|
+| The finalized block may fall during a repair with any old `last_error` | It needs a new `last_error_time` |
+| `event_count` may be null for good after one config change | For at most 60 s in a row on one server |
+| `/rpc` error -32602 always passes | Only if some branch, or the config that may be active, lacks the event that the request was made from. Likewise -32005 needs over 10,000 results |
+| A `repair` rollback needs no cause | It needs an earlier repair, restore, prune or disk fault, or a provider that gave a wrong response in the run |
+| No process fails during a restore, a disk replacement, garbage collection or a reroute; no `drain` | Single processes are killed and paused during each. The new `drain` operation erases the drained disks and one more while the provider is down |
+| The rows of a log fault, and aggregates over them, are unchecked until `repair` returns | Stays. The fault is planted through `repair`, which believes the provider, so those rows have no single right value meanwhile. Copies get no allowance, and everything is checked once `repair` has returned |
+| False children are learned from the indexer's answers | Stays. Only the simulator's false logs have such a log index |
+
+The checker still leaves quotas, revoked keys, SQL joins and an existing etcd or bucket to their own tests.
