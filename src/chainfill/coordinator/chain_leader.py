@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from chainfill.coordinator.committer import CommitCallback, Committer, PutsContext
 from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.coordinator.head.driver import HeadDriver
+from chainfill.coordinator.maintenance.block_checker import BlockChecker
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
@@ -143,6 +144,19 @@ class ChainLeader:
             self._head.network_guard.call_when_verified,
             self._has_backlog,
         )
+        self._block_checkers = [
+            BlockChecker(
+                self.state,
+                blobs,
+                children,
+                self._client,
+                permits,
+                index,
+                self._head.network_guard.call_when_verified,
+                self.scheduler.has_work,
+            )
+            for index in range(len(chain.endpoints))
+        ]
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = self._stall_log_time = float("-inf")
         self.progress = ProgressReporter(self.state, self.scheduler, children, self._client, permits)
@@ -162,6 +176,8 @@ class ChainLeader:
             group.create_task(self.progress.run())
             group.create_task(self.collector.run())
             group.create_task(self._scrubber.run())
+            for checker in self._block_checkers:
+                group.create_task(checker.run())
             group.create_task(
                 maintain_copies(
                     self.key, self.state.objects, self.committer, self._objects, self._has_backlog

@@ -1,7 +1,7 @@
 """Reads the rows and children of records, without those that are void in their blobs."""
 
 from bisect import bisect_left
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
 
 import numpy as np
 
@@ -13,12 +13,13 @@ from chainfill.storage import BlobStore
 from chainfill.storage.blob_store import get_footer_part
 from chainfill.storage.format.decoder import PAUSED, RowDecoder, SegmentBytes
 from chainfill.storage.format.layout import PACKED_DATA, Footer, Part, RowGroup
+from chainfill.storage.format.whole_segment import BATCH_ROWS
 
 _DECODER_PADDING = bytes(32)
 _DATA_BUFFER_BYTES = 4_096
 
 
-async def read_record_rows(blobs: BlobStore, *records: ManifestEntry) -> AsyncIterator[LogBatch]:
+async def read_record_rows(blobs: BlobStore, *records: ManifestEntry) -> AsyncGenerator[LogBatch, None]:
     """Yield the rows of each record in turn, as sorted, non-empty batches."""
     for record in records:
         if record.logs is None:
@@ -49,16 +50,10 @@ async def read_first_rows(blobs: BlobStore, record: ManifestEntry, blocks: Seque
         in indexes
         and footer.get_row_group(index).first_block <= number
     }
-    parts: list[Part | RowGroup] = list(
-        {*groups.values(), *(footer.get_dictionary(item.dictionary_index) for item in groups.values())}
-    )
-    contents = dict(zip(parts, await blobs.read_parts(blob, parts), strict=True))
+    sources = await _read_row_groups(blobs, blob, footer, groups.values())
     batches = []
     for number, group in groups.items():
-        dictionary = contents[footer.get_dictionary(group.dictionary_index)]
-        source = SegmentBytes(
-            -1, contents[group] + _DECODER_PADDING, group.offset, group.dictionary_index, dictionary
-        )
+        source = sources[group]
         decoder = RowDecoder(skipped_columns=1 << PACKED_DATA)
         decoder.start_batch(1, _DATA_BUFFER_BYTES)
         status = PAUSED
@@ -67,6 +62,44 @@ async def read_first_rows(blobs: BlobStore, record: ManifestEntry, blocks: Seque
         if rows := decoder.take_batch():
             batches.append(rows)
     return batches
+
+
+async def read_block_rows(blobs: BlobStore, record: ManifestEntry, blocks: range) -> LogBatch:
+    """Return the stored rows of a few `blocks`. Their masks may have sources that are void in `record`."""
+    blob, bounds = record.logs, (max(record.first_block, blocks[0]), min(record.last_block, blocks[-1]))
+    if blob is None:
+        return LogBatch.empty()
+    if not isinstance(blob, ObjectBlob) or not blob.footer_size:
+        return LogBatch.from_bytes(await blobs.read_bytes(blob)).slice_blocks(*bounds)
+    footer = Footer(blob.key, await blobs.read_part(blob, get_footer_part(blob)))
+    groups = {
+        index: group
+        for index in range(footer.row_group_count)
+        if (group := footer.get_row_group(index)).first_block <= bounds[1] and bounds[0] <= group.last_block
+    }
+    sources, batches = await _read_row_groups(blobs, blob, footer, groups.values()), []
+    for index, group in groups.items():
+        marks = bytes(other == index for other in range(footer.row_group_count))
+        decoder, status = RowDecoder(), PAUSED
+        while status == PAUSED:
+            decoder.start_batch(BATCH_ROWS)
+            status, _, _ = decoder.add_rows(footer, sources[group], marks, bounds, len(marks))
+            batches.append(decoder.take_batch())
+    return LogBatch.concatenate(batches)
+
+
+async def _read_row_groups(
+    blobs: BlobStore, blob: ObjectBlob, footer: Footer, groups: Collection[RowGroup]
+) -> dict[RowGroup, SegmentBytes]:
+    dictionaries = {group: footer.get_dictionary(group.dictionary_index) for group in groups}
+    parts: list[Part | RowGroup] = list({*groups, *dictionaries.values()})
+    contents = dict(zip(parts, await blobs.read_parts(blob, parts), strict=True))
+    return {
+        group: SegmentBytes(
+            -1, contents[group] + _DECODER_PADDING, group.offset, group.dictionary_index, contents[dictionary]
+        )
+        for group, dictionary in dictionaries.items()
+    }
 
 
 async def read_record_children(blobs: BlobStore, record: ManifestEntry) -> Children:

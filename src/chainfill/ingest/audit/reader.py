@@ -111,7 +111,7 @@ class AuditReader:
         self._max_log_count = max(self._max_log_count, len(result.logs))
         requested = drop_unrequested_logs(result.logs, query.log_filter, *blocks)
         self._is_sequential &= is_sequential(result.logs, requested, self.client.limits)
-        return replace(result, logs=_merge_copies(requested))
+        return replace(result, logs=merge_copies(requested))
 
     async def read_window(self, log_filter: LogFilter, blocks: range, keeps_end: bool = False) -> Window:
         """Read as many of the first or, with `keeps_end`, the last of `blocks` as the endpoint allows."""
@@ -221,7 +221,7 @@ class AuditReader:
             return LogBatch.empty()
         [result] = await self.client.call([log_filter.build_block_call(block_hash)], _is_final)
         logs = drop_unrequested_logs(result.logs or LogBatch.empty(), UNFILTERED, number, number)
-        return _merge_copies(logs) or LogBatch.empty()
+        return merge_copies(logs) or LogBatch.empty()
 
     def judge_block(self, reading: BlockReading) -> Verdict:
         return judge_block(reading, self._log_filter, self.has_exact_blooms)
@@ -357,7 +357,7 @@ def unite_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
 
 
 def _add_logs(reading: BlockReading, logs: LogBatch | None) -> BlockReading:
-    logs = logs and _merge_copies(_select_block(logs, reading.header))
+    logs = logs and merge_copies(_select_block(logs, reading.header))
     return replace(reading, logs=unite_logs(reading.logs, logs)) if logs else reading
 
 
@@ -367,7 +367,7 @@ def _drop_void_bloom(reading: BlockReading, result: CallResult) -> BlockReading:
     return replace(reading, header=header) if result.invalid_log_count else reading
 
 
-def _merge_copies(logs: LogBatch) -> LogBatch | None:
+def merge_copies(logs: LogBatch) -> LogBatch | None:
     """Return None for a response that contradicts itself."""
     try:
         return sort_logs(logs)

@@ -45,7 +45,12 @@ def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint
         host_counts[host] += 1
         label = host if host_counts[host] == 1 else f"{host}#{host_counts[host]}"
         endpoints[url, headers] = Endpoint(
-            url, label, table.max_requests_per_second, table.account, headers or UNSET
+            url,
+            label,
+            table.max_requests_per_second,
+            table.account,
+            headers or UNSET,
+            block_check_calls_per_second=table.block_check_calls_per_second,
         )
     return tuple(endpoints.values())
 

@@ -89,6 +89,8 @@ class Endpoint:
     """Unset rather than empty, so that a config without headers keeps its stored digest."""
     stored_label: str | UnsetType = field(default=UNSET, compare=False)
     """Set if this is a node's own URL for the endpoint that has that label in the stored config."""
+    block_check_calls_per_second: float | UnsetType = UNSET
+    """Unset selects a rate from the endpoint's limit."""
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ import re
 from typing import Annotated, Any, TypeVar
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.model.config.errors import ConfigError, describe_choices
 
@@ -33,6 +33,7 @@ class EndpointTable(Struct):
     max_requests_per_second: Annotated[float, Meta(gt=0, le=1e9)] | None = None
     account: str | None = None
     headers: dict[str, str] = {}
+    block_check_calls_per_second: Annotated[float, Meta(ge=0, le=1e9)] | UnsetType = UNSET
 
 
 class SourceTable(Struct):

@@ -48,6 +48,14 @@ class AuditLedger(Struct, omit_defaults=True):
     pending_recount_blocks: BlockRange | None = None
     failed_recount_blocks: BlockRange | None = None
     """To be fetched again, although they are not known to lack logs."""
+    checked_blocks: dict[str, int] = {}
+    """By source fingerprint, the last block that the block check has compared with this endpoint."""
+    check_call_count: int = 0
+
+    @property
+    def checked_block(self) -> int | None:
+        block = min(self.checked_blocks.values(), default=-1)
+        return None if block < 0 else block
 
     def record_recount(self, report: RecountReport) -> None:
         self.pending_recount_blocks = report.pending_blocks

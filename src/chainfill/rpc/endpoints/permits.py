@@ -265,3 +265,5 @@ class EndpointStatus(Struct):
     head_block: int | None
     limits: EndpointLimits
     audit_call_count: int = 0
+    checked_block: int | None = None
+    """The block check has compared the stored events through this block."""

@@ -151,6 +151,7 @@ class EndpointState:
             error_count=self._error_count,
             omission_count=self.trust.omission_count,
             audit_call_count=self.trust.audit.call_count,
+            checked_block=self.trust.audit.checked_block,
             head_block=self.trust.head_block,
             limits=self.get_limits(),
         )

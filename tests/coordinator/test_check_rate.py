@@ -1,0 +1,32 @@
+from unittest.mock import Mock
+
+import pytest
+from msgspec import UNSET
+
+from chainfill.coordinator.maintenance.check_rate import CheckRate
+
+
+def get_rate(check_rate, now=0, limit=1_000, call_count=0, refused_count=0):
+    check_rate.update_rate(Mock(requests_per_second=limit, refused_count=refused_count), call_count, now)
+    return check_rate.rate
+
+
+@pytest.mark.parametrize(
+    ("limit", "call_count", "expected_rate"),
+    [(1_000, 0, 100), (20, 0, 5), (1_000, 50_000, 2), (4, 50_000, 1)],
+)
+def test_default_rate_leaves_most_of_the_limit_and_of_a_quota(limit, call_count, expected_rate):
+    assert get_rate(CheckRate(UNSET), limit=limit, call_count=call_count) == expected_rate
+
+
+def test_refusal_halves_the_rate_for_some_minutes():
+    check_rate = CheckRate(40)
+    assert get_rate(check_rate, refused_count=7) == 40
+    assert get_rate(check_rate, now=1, refused_count=8) == 20
+    assert get_rate(check_rate, now=2, refused_count=8) < 21
+    assert get_rate(check_rate, now=602, refused_count=8) == 40
+
+
+def test_default_check_starts_a_minute_after_the_backfill():
+    check_rate = CheckRate(UNSET)
+    assert [check_rate.is_due(now) for now in (100, 159, 160)] == [False, False, True]

@@ -1,0 +1,189 @@
+"""Provider faults of so few blocks that the audit's samples miss them. The block check reads every block."""
+
+import re
+
+import pytest
+
+from chainfill.testbed.http import request_json
+from chainfill.testbed.waiting import wait_until
+from tests.harness.ground_truth import assert_matches_ground_truth
+from tests.harness.scripted_chain import RpcError, ScriptedChain, build_address, build_log
+from tests.ingest.faulty_node import compute_bloom
+
+HEAD_BLOCK = 1_500
+CONTRACT, OTHER_CONTRACT = build_address("contract"), build_address("other")
+LOG_BLOCKS = (700, 1_003, 1_201, 1_400)
+RATE = 2_000
+
+
+class OmittingChain(ScriptedChain):
+    """`omits(number, route)` hides a block's logs from "range", "hash", "receipts" or "header"."""
+
+    def __init__(self):
+        super().__init__(HEAD_BLOCK)
+        self.omits = lambda number, route: False
+        self.edit_header = lambda header: header
+        self.header_numbers = []
+        for number in LOG_BLOCKS:
+            self.add_log(number, build_log(CONTRACT, "Ping()"))
+
+    def _eth_getblockbynumber(self, reference, _full_transactions=False):
+        if (header := super()._eth_getblockbynumber(reference)) is None:
+            return None
+        self.header_numbers.append(number := int(header["number"], 16))
+        logs, bloom = [] if self.omits(number, "header") else self._logs.get(number, ()), 0
+        for log in logs:
+            bloom |= compute_bloom(log["address"]) | compute_bloom(log["topics"][0])
+        hashes = [log["transactionHash"] for log in logs]
+        return self.edit_header(header | {"logsBloom": f"0x{bloom:0512x}", "transactions": hashes})
+
+    def _eth_getblockreceipts(self, reference):
+        is_omitted = self.omits(self._resolve_block(reference), "receipts")
+        return [] if is_omitted else super()._eth_getblockreceipts(reference)
+
+    def _eth_gettransactionreceipt(self, transaction_hash):
+        receipts = (item for number in self._logs for item in self._eth_getblockreceipts(hex(number)))
+        return next((item for item in receipts if item["transactionHash"] == transaction_hash), None)
+
+    def _eth_getlogs(self, log_filter):
+        route = "hash" if "blockHash" in log_filter else "range"
+        logs = super()._eth_getlogs(log_filter)
+        return [log for log in logs if not self.omits(int(log["blockNumber"], 16), route)]
+
+
+@pytest.fixture
+def chain(testbed):
+    testbed.call_on_exit((chain := OmittingChain()).close)
+    return chain
+
+
+def write_config(testbed, *chains, rate=RATE):
+    urls = ", ".join(f'{{ url = "{item.url}", block_check_calls_per_second = {rate} }}' for item in chains)
+    return testbed.write_config(
+        f"[chains.test]\nchain_id = {chains[0].chain_id}\nrpc_urls = [{urls}]\n"
+        f'[sources.Contract]\nevents = ["Ping()"]\nchains.test = {{ addresses = ["{CONTRACT}"] }}\n'
+    )
+
+
+def get_checked_block(indexer):
+    indexer.process.check_running()
+    endpoints = (indexer.api.get_if_available("activity") or {}).get("endpoints", ())
+    return min((endpoint["checked_block"] or 0 for endpoint in endpoints), default=0)
+
+
+def list_checked_events(indexer):
+    """Return the blocks of the events, once every block has been checked."""
+    wait_until(lambda: get_checked_block(indexer) == HEAD_BLOCK, "the end of the block check", timeout=120)
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    return tuple(event["block_number"] for event in indexer.api.list_events(to_block=HEAD_BLOCK, timeout=30))
+
+
+def save_without_check(testbed, chain):
+    indexer = testbed.start_indexer(write_config(testbed, chain, rate=0))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    blocks = tuple(event["block_number"] for event in indexer.api.list_events(to_block=HEAD_BLOCK))
+    indexer.stop()
+    write_config(testbed, chain)
+    return indexer, blocks
+
+
+def assert_no_findings(indexer):
+    for endpoint in indexer.api.get("activity")["endpoints"]:
+        assert endpoint["omission_count"] == 0
+        assert not endpoint["limits"].get("audit", {}).get("workaround")
+    assert indexer.api.get_status()["stall_reason"] is None
+
+
+@pytest.mark.parametrize(
+    "routes", [("range", "hash"), ("range", "receipts", "header")], ids=["in_receipts", "system_log_by_hash"]
+)
+def test_log_that_only_one_route_shows_is_indexed(testbed, chain, routes):
+    chain.omits = lambda number, route: number == 1_003 and route in routes
+    assert list_checked_events(testbed.start_indexer(write_config(testbed, chain))) == LOG_BLOCKS
+
+
+def test_log_that_all_routes_omitted_during_the_backfill_is_indexed(testbed, chain):
+    """As after empty responses at random, or from a log index that trailed the finalized headers."""
+    chain.omits = lambda number, route: number == 1_003
+    indexer, blocks = save_without_check(testbed, chain)
+    assert 1_003 not in blocks
+    chain.omits = lambda number, route: False
+    assert list_checked_events(indexer.start()) == LOG_BLOCKS
+
+
+def test_silent_pruning_of_one_log_stalls_until_an_archive_is_added(testbed, chain):
+    chain.omits = lambda number, route: number < 900 and route != "header"
+    indexer = testbed.start_indexer(write_config(testbed, chain))
+    status = indexer.wait_for_status(
+        lambda status: "the bloom of block 700" in (status["stall_reason"] or ""), "the stall"
+    )
+    assert (status["watermark"] or 0) < 700
+    indexer.stop()
+    testbed.call_on_exit((archive := OmittingChain()).close)
+    write_config(testbed, chain, archive)
+    assert list_checked_events(indexer.start()) == LOG_BLOCKS
+
+
+def test_endpoint_that_prunes_after_the_backfill_causes_no_stall(testbed, chain):
+    """The bloom of block 300 has the contract and the event, but from two logs."""
+    chain.add_log(300, build_log(CONTRACT, "Other()"))
+    chain.add_log(300, build_log(OTHER_CONTRACT, "Ping()"))
+    indexer, _ = save_without_check(testbed, chain)
+    chain.omits = lambda number, route: number < 1_100 and route != "header"
+    assert list_checked_events(indexer.start()) == LOG_BLOCKS
+    assert_no_findings(indexer)
+
+
+def refuse_call(*_):
+    raise RpcError("method not found")
+
+
+def test_endpoint_without_receipts_old_headers_and_blooms_passes(testbed, chain):
+    indexer, _ = save_without_check(testbed, chain)
+    chain._eth_getblockreceipts = chain._eth_gettransactionreceipt = refuse_call
+    chain.edit_header = lambda header: (
+        header | {"logsBloom": "0x" + "ff" * 256} if int(header["number"], 16) >= 1_100 else None
+    )
+    assert list_checked_events(indexer.start()) == LOG_BLOCKS
+    assert_no_findings(indexer)
+
+
+def test_next_leader_continues_the_check(testbed, chain):
+    indexer = testbed.start_indexer(write_config(testbed, chain))
+    list_checked_events(indexer)
+    chain.head_block += 1  # The position is saved after each publication, so this one follows a save.
+    wait_until(lambda: get_checked_block(indexer) == chain.head_block, "the check of a new block", timeout=60)
+    indexer.kill()
+    chain.header_numbers.clear()
+    chain.head_block += 1
+    indexer.start()
+    wait_until(lambda: get_checked_block(indexer) == chain.head_block, "the check of a new block", timeout=60)
+    assert len(set(chain.header_numbers)) < HEAD_BLOCK / 2
+
+
+def test_omitted_creation_is_indexed_with_its_child(testbed):
+    """The rows are in segments, and the children's events depend on the repair."""
+    settings = {
+        "chain.block_count": 1_000,
+        "chain.event_count": 30_000,
+        "chain.child_count": 20,
+        "chain.density_ratio": 1,
+        "provider.real_blooms": True,
+        "provider.requests_per_second": None,
+    }
+    simulator = testbed.start_simulator("nested", settings)
+    chain, path = simulator.chain, simulator.config_path
+    number = chain.list_children()[10]["creation_block"]
+    provider_url = f"{chain.url}/control/sim/provider"
+    request_json(provider_url, {}, {"log_faults": [{"first_block": number, "last_block": number}]})
+    indexer = testbed.start_indexer(path)
+    assert indexer.wait_for_paused_head(chain)["child_count"] < chain.get("truth")["child_count"]
+    finalized_block = indexer.api.get_status()["finalized_block"]
+    indexer.stop()
+    request_json(provider_url, {}, {"log_faults": []})
+    path.write_text(
+        re.sub(r'("http[^"]+")', rf"{{ url = \1, block_check_calls_per_second = {RATE} }}", path.read_text())
+    )
+    indexer.start()
+    wait_until(lambda: get_checked_block(indexer) >= finalized_block, "the block check", timeout=120)
+    assert_matches_ground_truth(indexer, chain)
