@@ -7,6 +7,7 @@ from chainfill.simulator.profiles import define_pruning_fault, define_system_log
 from chainfill.simulator.settings import Irregularity
 
 BLOCK_COUNT = 60_000
+SHORT_BLOCK_COUNT = 3_000
 PRUNING_FIELDS = ("pruned_before", "pruned_share", "pruned_answer")
 BLOOM_FIELDS = ("zero_bloom", "zero_bloom_share", "full_bloom_share", "spurious_bloom_share")
 ROUTE_FIELDS = ("require_address", "receipts", "block_hash_filter", "headers_pruned_before", *BLOOM_FIELDS)
@@ -42,6 +43,7 @@ class Fault:
     """More than one numbering of a block's logs is right."""
     on_all_endpoints: bool = False
     starts_at_head: bool = False
+    ends_at_head: bool = False
     start_block: int = 0
     """Of the factories in the indexer's config."""
 
@@ -263,4 +265,36 @@ FAULT_KINDS = {
         draw_cut_start,
         draw_other_network,
     )
+}
+
+
+def draw_few_blocks(generator):
+    first_block = generator.randrange(1, SHORT_BLOCK_COUNT - 500)
+    return {"first_block": first_block, "last_block": first_block + generator.choice([0, 5, 50])}
+
+
+def draw_index_hole(generator):
+    return Fault({"log_faults": [draw_few_blocks(generator) | {"routes": ["logs"]}]})
+
+
+def draw_late_logs(generator):
+    """No route shows these logs during the backfill."""
+    return Fault({"log_faults": [draw_few_blocks(generator)]}, ends_at_head=True)
+
+
+def draw_rare_system_logs(generator):
+    blocks = draw_few_blocks(generator)
+    return Fault(
+        {"log_faults": [fault | blocks for fault in define_system_log_faults(1, {"by_hash": False})]}
+    )
+
+
+def draw_early_pruning(generator):
+    fault = define_pruning_fault(generator.choice([30, 100, 300]), 1)
+    return Fault({"log_faults": [fault]}, blocks_endpoint=True)
+
+
+RARE_FAULT_KINDS = {
+    draw.__name__.removeprefix("draw_"): draw
+    for draw in (draw_index_hole, draw_late_logs, draw_rare_system_logs, draw_early_pruning)
 }

@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass, field
 
-from fault_kinds import BLOCK_COUNT, FAULT_KINDS
+from fault_kinds import BLOCK_COUNT, FAULT_KINDS, RARE_FAULT_KINDS, SHORT_BLOCK_COUNT
 
 from chainfill.simulator.profiles import DIALECT_PROFILES, FAULT_PROFILES
 
@@ -32,6 +32,7 @@ class Scenario:
     blocked_endpoints: list[int] = field(default_factory=list)
     compares_indexes: bool = True
     start_block: int = 0
+    needs_block_check: bool = False
 
     @property
     def may_stall(self):
@@ -98,6 +99,26 @@ def draw_honest_scenario(seed):
     """The chains of the runs with sudden faults and of those with omissions, in turn."""
     scenario = draw_scenario(seed, ["selective_pruning"] if seed % 2 else [])
     return Scenario(scenario.profile, scenario.settings, scenario.endpoint_count, [])
+
+
+def draw_rare_scenario(seed):
+    """A fault that the audit's samples miss, on a chain that the block check reads within a minute."""
+    scenario, generator = draw_honest_scenario(seed), random.Random(f"rare {seed}")
+    scenario.needs_block_check = True
+    scenario.settings |= {
+        "chain.block_count": SHORT_BLOCK_COUNT,
+        "chain.event_count": generator.choice([100, 1_000, 10_000]),
+        "chain.child_count": generator.choice([5, 30]),
+        "chain.density_ratio": 1,
+        "provider.real_blooms": True,
+    }
+    kind = list(RARE_FAULT_KINDS)[seed % len(RARE_FAULT_KINDS)]
+    indexes = generator.choice([[0], range(scenario.endpoint_count)])
+    fault = RARE_FAULT_KINDS[kind](generator)
+    add_fault(scenario, kind, fault, indexes)
+    if fault.ends_at_head:
+        scenario.changes = [Change(None, index, {"log_faults": []}) for index in indexes]
+    return scenario
 
 
 def add_fault(scenario, kind, fault, endpoint_indexes):

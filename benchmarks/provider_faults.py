@@ -17,6 +17,7 @@ start during the backfill and at the head. A sudden fault of all backends ends a
 
 import argparse
 import json
+import re
 import secrets
 import shutil
 import statistics
@@ -31,7 +32,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from fault_kinds import FAULT_KINDS
-from fault_scenarios import draw_honest_scenario, draw_scenario
+from fault_scenarios import draw_honest_scenario, draw_rare_scenario, draw_scenario
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import HttpError, request_json
@@ -48,7 +49,8 @@ TIMEOUTS_PER_PHASE = 5
 """A phase that progresses, but takes this many times `--timeout`, counts as stalled."""
 SHARE_FIELDS = ("lag_share", "empty_share", "head_empty_share", "pruned_share")
 """With a share of 1, the indexer may have to wait."""
-PROGRESS_FIELDS = ("watermark", "discovery_frontier", "saved_event_count")
+PROGRESS_FIELDS = ("watermark", "discovery_frontier", "saved_event_count", "checked_block")
+BLOCK_CHECK_RATE = 3_000
 ACCEPTED_OUTCOMES = {"right", "rightly_stalled"}
 
 
@@ -70,7 +72,8 @@ class Result:
 
 
 class CampaignRun:
-    def __init__(self, scenario, indexer, chain, timeout):
+    def __init__(self, scenario, indexer, chain, timeout, block_check_rate):
+        self._block_check_rate = block_check_rate or BLOCK_CHECK_RATE * scenario.needs_block_check
         self._scenario, self._indexer, self._chain, self._timeout = scenario, indexer, chain, timeout
         self._api = indexer.api
         self._status = {}
@@ -82,6 +85,9 @@ class CampaignRun:
     def _poll_status(self):
         self._indexer.process.check_running()
         self._status = self._api.get_status() or self._status
+        if self._scenario.needs_block_check and self._status:
+            endpoints = (self._api.get_if_available("activity") or {}).get("endpoints", ())
+            self._status["checked_block"] = min((item["checked_block"] or 0 for item in endpoints), default=0)
         labeled_block = self._status.get("finalized_block") or 0
         if labeled_block > (finalized_block := self._chain.get_status()["finalized_block"]):
             # Numbers without a block may lie between the two.
@@ -138,6 +144,9 @@ class CampaignRun:
 
     def _verify_at_head(self, may_stall):
         head_hash = self._chain.run_action("pause")["head_hash"]
+        if self._scenario.needs_block_check:
+            last_block = self._chain.get_status()["finalized_block"] - 100
+            self._wait_until(lambda: self._status.get("checked_block", 0) >= last_block, may_stall)
         self._wait_until(lambda: self._status.get("watermark_hash") == head_hash, may_stall)
         self._verify_events(self._status["watermark"])
 
@@ -178,6 +187,10 @@ class CampaignRun:
             path.write_text(
                 path.read_text().replace("{ addresses", f"{{ start_block = {start_block}, addresses")
             )
+        if self._block_check_rate:
+            path, key = self._indexer.config_path, "block_check_calls_per_second"
+            table = rf"{{ url = \1, {key} = {self._block_check_rate} }}"
+            path.write_text(re.sub(r'("http[^"]+")', table, path.read_text()))
         self._indexer.start(wait=False)
         try:
             self._apply_changes()
@@ -204,7 +217,7 @@ def run_scenario(seed, scenario, options):
         ) as simulator,
         Indexer(simulator.config_path, Path(name), worker_count=1, executable=options.executable) as indexer,
     ):
-        run = CampaignRun(scenario, indexer, simulator.chain, options.timeout)
+        run = CampaignRun(scenario, indexer, simulator.chain, options.timeout, options.block_check_rate)
         try:
             outcome, detail = run.execute()
         except GroundTruthMismatchError as error:
@@ -263,6 +276,8 @@ def parse_options():
         help=f"persistent faults; without a value, only sudden ones. Default: {', '.join(FAULT_KINDS)}",
     )
     add("--honest", action="store_true", help="inject no faults, and check the cost of the audit")
+    add("--rare", action="store_true", help="inject faults of few blocks, and wait for the block check")
+    add("--block-check-rate", type=float, help="start the block check at once, at this many calls a second")
     add("--sudden-share", type=float, default=0.5, help="share of the runs that also have sudden faults")
     add("--timeout", type=float, default=40, help="seconds without progress that count as a stall")
     add("--executable", type=Path, help="the `chainfill` command to test; default: that of this checkout")
@@ -277,6 +292,8 @@ def main():
     scenarios = [draw_scenario(seed, options.kinds, options.sudden_share) for seed in seeds]
     if options.honest:
         scenarios = list(map(draw_honest_scenario, seeds))
+    if options.rare:
+        scenarios = list(map(draw_rare_scenario, seeds))
     compile_kernels("run", options.executable)
     with ProcessPoolExecutor(options.jobs) as executor:
         results = list(executor.map(partial(run_scenario, options=options), seeds, scenarios))
