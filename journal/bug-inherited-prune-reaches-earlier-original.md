@@ -7,7 +7,8 @@ gone, and the prune deleted production's segments.
 
 **Fix.** A restore records the keys that its original did not own, and the prune keeps them.
 
-**Limit.** A deployment that was restored twice before store format 3, and has written a checkpoint since, has no such record.
+**Limit.** A deployment that was restored twice before store format 3, and has written a checkpoint since, has no such record, and
+[keeps all inherited segments](bug-inherited-prune-after-earlier-restores.md).
 
 **Cost.** Those objects stay in the bucket even if their owner is gone.
 

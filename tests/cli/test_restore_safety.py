@@ -154,7 +154,8 @@ def test_backup_and_restore_replace_a_damaged_segment_in_their_target(original, 
     ).read_bytes() == content
 
 
-async def test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_path):
+@pytest.mark.parametrize("format_version", [2, 3])
+async def test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_path, format_version):
     objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
     objects.is_exclusive = False
     backup, keys = None, []
@@ -170,5 +171,8 @@ async def test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_p
             if name == "restored":
                 await deployment.append_mutation(RemoveRecords(("production", "staging")))
                 await deployment.collect_garbage(3)
+                expected_keys = {keys[0], keys[2]}
+                if format_version == 2:  # Its checkpoints lack the field, so no owner is known.
+                    deployment.state.objects.history.foreign_keys, expected_keys = frozenset(), set(keys)
                 await deployment.collector.collect_inherited_objects()
-                assert await deployment.collect_garbage(0) == {keys[0], keys[2]}
+                assert await deployment.collect_garbage(0) == expected_keys

@@ -43,6 +43,7 @@ async def _prune_events(
     from chainfill.metastore.commit_log import list_log_names
     from chainfill.metastore.prune_requests import (
         PruneRequest,
+        are_inherited_owners_known,
         list_prune_requests,
         read_prune_failure,
         submit_prune_request,
@@ -65,6 +66,11 @@ async def _prune_events(
                 print(
                     "Restored segments are kept for the original deployment. Add --inherited if it is gone."
                 )
+        if deletes_inherited and not are_inherited_owners_known(state):
+            print(
+                f"{names.get(key, key)}: --inherited deletes nothing. The chain was restored more than once, "
+                "and has no record of which deployment owns each inherited segment."
+            )
         if unused or (deletes_inherited and state.objects.history.is_restored):
             requests.append(
                 PruneRequest(key, secrets.token_hex(8), frozenset(unused), None, deletes_inherited)

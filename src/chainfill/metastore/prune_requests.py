@@ -3,7 +3,9 @@
 import msgspec
 from msgspec import Struct
 
+from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.election import Leadership
+from chainfill.metastore.manifest import ChangeReason
 from chainfill.metastore.store import MetadataStore, get_key_range
 
 _PREFIX = "prunes/"
@@ -47,3 +49,12 @@ async def update_prune_request(store: MetadataStore, leadership: Leadership, req
 async def delete_prune_request(store: MetadataStore, leadership: Leadership, request: PruneRequest) -> None:
     """Has no effect once `leadership` has ended."""
     await store.transact(leadership.conditions, {}, [get_key_range(request.key)])
+
+
+def are_inherited_owners_known(state: ChainState) -> bool:
+    """Tell whether `foreign_keys` is complete. Store format 2 did not record it at a second restore."""
+    # The epochs before a log's start have `backup_epoch` -1.
+    restore_count = sum(
+        lost.reason is ChangeReason.RESTORE and lost.backup_epoch >= 0 for lost in state.feed.lost_epochs
+    )
+    return restore_count <= 1 or bool(state.objects.history.foreign_keys)

@@ -13,6 +13,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import RaiseObjectGeneration, SetObjectNamespace
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS, create_namespace, get_pin_prefix
 from chainfill.metastore.operations import Operation
+from chainfill.metastore.prune_requests import are_inherited_owners_known
 from chainfill.storage import ObjectStore, ObjectStoreError
 
 logger = logging.getLogger(__name__)
@@ -23,6 +24,7 @@ RETRY_SECONDS = 60.0
 class GarbageCollector:
     def __init__(self, chain_key: str, state: ChainState, committer: Committer, objects: ObjectStore) -> None:
         self._chain_key = chain_key
+        self._state = state
         self._catalog = state.objects
         self._committer = committer
         self._objects = objects
@@ -79,6 +81,8 @@ class GarbageCollector:
 
     async def collect_inherited_objects(self) -> None:
         """Delete the unneeded objects of the original deployment, which must be gone for good."""
+        if not are_inherited_owners_known(self._state):
+            return
         if self._pin_key in await self._objects.list_keys(self._pin_prefix):
             keys = await self._read_pin(self._pin_key) - self._catalog.history.foreign_keys
             await self._delete_unpinned({key for key in keys if not self._catalog.is_needed(key)})
