@@ -10,6 +10,7 @@ from chainfill.metastore.backup import (
     finish_restore,
     restore_backup,
 )
+from chainfill.metastore.checksums import add_checksum
 
 
 async def test_later_attempt_discards_and_fences_the_earlier_one(store):
@@ -29,6 +30,7 @@ async def test_later_attempt_discards_and_fences_the_earlier_one(store):
 
 async def test_deployment_with_a_nested_prefix_is_neither_saved_nor_changed(store):
     nested_items = {"staging/format_version": b"3", "staging/log/chain/head": b"7"}
+    nested_items["staging/config/current"] = add_checksum("config/current", b"config")
     await store.transact({}, {**nested_items, "api_keys/own": b"key"})
     assert list((await create_backup(store)).items) == ["api_keys/own"]
 

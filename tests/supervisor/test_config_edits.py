@@ -10,10 +10,10 @@ from chainfill.cli.backup import back_up_metadata, restore_metadata
 from chainfill.cli.prune import _prune_events
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.backup import Backup
-from chainfill.metastore.connect import FORMAT_VERSION_KEY, create_metadata_store
+from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.election import LEADER_KEY, acquire_leadership
 from chainfill.metastore.legacy_config import LEGACY_DIGEST_PREFIX
-from chainfill.metastore.store import get_prefix_range
+from chainfill.metastore.store import FORMAT_VERSION_KEY, get_prefix_range
 from chainfill.metastore.stored_config import CONFIG_KEY, build_config_value, decode_config, read_definitions
 from chainfill.model.config.loader import parse_config
 from chainfill.runtime.errors import ChainfillError

@@ -1,15 +1,10 @@
 """States in which the stored metadata lacks the evidence for the right decision."""
 
-import contextlib
-import sqlite3
 from pathlib import Path
 
 import pytest
 
-from chainfill.api.auth.keys import create_key, list_keys, revoke_key
-from chainfill.metastore.checksums import DamagedMetadataError
 from chainfill.metastore.connect import create_metadata_store
-from chainfill.metastore.object_catalog import ObjectCatalog
 from chainfill.metastore.store import get_prefix_range
 from chainfill.metastore.stored_config import CONFIG_KEY, build_config_value, decode_config
 from chainfill.model.config.loader import parse_config
@@ -22,7 +17,6 @@ from chainfill.supervisor.etcd_recovery import (
 )
 from chainfill.supervisor.etcd_wal import LogPosition
 from chainfill.supervisor.joining import FILE_REVISION_PREFIX, publish_file
-from tests.cli import test_restore_safety
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.supervisor.test_config_edits import assert_stored_config
 from tests.supervisor.test_joining import EDITED_CONFIG, KEY, ROTATED_CONFIG, apply_text, start_node
@@ -36,20 +30,6 @@ def mark_known_limit(reason):
 async def store(tmp_path):
     async with create_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
         yield store
-
-
-@mark_known_limit("API keys have no checksum")
-async def test_flipped_bit_does_not_enable_a_revoked_key(tmp_path):
-    location = SqliteLocation(tmp_path / "metadata.sqlite")
-    async with create_metadata_store(location) as store:
-        await create_key(store, "former", 10, 10)
-        await revoke_key(store, "former")
-    with contextlib.closing(sqlite3.connect(location.path)) as connection:
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-    location.path.write_bytes(location.path.read_bytes().replace(b"revoked\xc3", b"revoked\xc2"))
-    async with create_metadata_store(location) as store:
-        with contextlib.suppress(DamagedMetadataError):
-            assert [key.revoked for key in await list_keys(store)] == [True]
 
 
 @mark_known_limit("clusters that an earlier release founded have no founding id")
@@ -75,8 +55,8 @@ async def test_upgrade_does_not_revert_a_url_that_the_previous_release_applied(s
     await assert_stored_config(store, APPLIED_CONFIG)
 
 
-@mark_known_limit("the order of the edit and the second apply is unknown")
-async def test_edit_counts_after_its_config_was_applied_and_undone(store):
+@mark_known_limit("nothing orders the edit and the second apply if the node is down during both")
+async def test_edit_counts_after_its_config_was_applied_and_undone_during_a_downtime(store):
     await start_node(store, "a", FILE_CONFIG)
     for text in (EDITED_CONFIG, FILE_CONFIG):
         await apply_text(store, text)
@@ -85,19 +65,7 @@ async def test_edit_counts_after_its_config_was_applied_and_undone(store):
 
 
 @mark_known_limit("the replacement cannot be told from a node with an ephemeral directory")
-async def test_outdated_file_does_not_count_on_the_replacement_of_an_unedited_node(store):
+async def test_outdated_file_that_was_never_published_does_not_count_on_a_replacement(store):
     for text in (EDITED_CONFIG, FILE_CONFIG):
         await publish_file(store, SECRET, "a", parse_config(text, Path()).chains, is_new_directory=True)
     await assert_stored_config(store, EDITED_CONFIG)
-
-
-@mark_known_limit("a checkpoint of store format 2 has no foreign_keys")
-async def test_inherited_prune_after_two_restores_by_an_earlier_release(tmp_path, monkeypatch):
-    mark_restored = ObjectCatalog.mark_restored
-
-    def mark_restored_as_in_format_2(self):
-        mark_restored(self)
-        self.history.foreign_keys = frozenset()
-
-    monkeypatch.setattr(ObjectCatalog, "mark_restored", mark_restored_as_in_format_2)
-    await test_restore_safety.test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_path)

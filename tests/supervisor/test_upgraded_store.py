@@ -8,9 +8,14 @@ import pytest
 
 from chainfill.api.auth.access import AccessControl
 from chainfill.api.auth.keys import create_key
-from chainfill.metastore.connect import FORMAT_VERSION_KEY, create_metadata_store, open_metadata_store
+from chainfill.metastore.connect import create_metadata_store, open_metadata_store
 from chainfill.metastore.election import LEADER_KEY, Leader, Leadership, acquire_leadership
-from chainfill.metastore.store import STORE_ID_KEY, MetadataUnavailableError, get_key_range
+from chainfill.metastore.store import (
+    FORMAT_VERSION_KEY,
+    STORE_ID_KEY,
+    MetadataUnavailableError,
+    get_key_range,
+)
 from chainfill.model.config.model import ApiConfig
 from chainfill.settings import SqliteLocation
 from chainfill.supervisor.data_directory import get_embedded_locations

@@ -17,6 +17,7 @@ from chainfill.coordinator.maintenance.pruning import Pruner
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
+from chainfill.metastore.checksum_migration import add_missing_checksums
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import raise_format_version
 from chainfill.metastore.election import Leadership, NotLeaderError
@@ -74,6 +75,7 @@ class Term:
         """Run until cancelled, or until the leadership ends, which raises an exception group."""
         with contextlib.closing(self._permits):
             await raise_format_version(self._store)
+            await add_missing_checksums(self._store)
             if (endpoint_state := await self._store.get(ENDPOINT_STATE_KEY)) is not None:
                 self._permits.import_state(endpoint_state)
             async with asyncio.TaskGroup() as group:

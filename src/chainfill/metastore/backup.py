@@ -10,7 +10,7 @@ import msgspec
 
 from chainfill.metastore.checksums import DamagedMetadataError, is_damaged
 from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, add_log_checksums, list_log_names
-from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORED_KEY, RESTORING
+from chainfill.metastore.connect import RESTORED_KEY, RESTORING
 from chainfill.metastore.coordinators import COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
 from chainfill.metastore.key_leases import KEY_LEASE_PREFIX
@@ -20,6 +20,7 @@ from chainfill.metastore.object_keys import create_deployment_id
 from chainfill.metastore.prune_requests import list_prune_requests
 from chainfill.metastore.storage_nodes import STORAGE_PREFIX, list_storage_nodes
 from chainfill.metastore.store import (
+    FORMAT_VERSION_KEY,
     STORE_ID_KEY,
     MetadataStore,
     create_store_id,

@@ -8,6 +8,24 @@ import xxhash
 
 from chainfill.metastore.store import MetadataUnavailableError
 
+CHECKED_RECORD_PREFIXES = ("log/", "config/current")
+"""The modules that own these keys add and verify the checksums."""
+CHECKED_ITEM_PREFIXES = (
+    "api_keys/records/",
+    "config/files/",
+    "config_observed/",
+    "config_persistent/",
+    "config_revisions/",
+    "endpoints",
+    "prunes/",
+    "repairs/",
+)
+"""The store adds and verifies these checksums, so the keys must not be watched.
+
+The remaining items are statistics, are only compared for equality, or are rewritten by their process.
+"""
+PLAIN_FORMAT_VERSIONS = (b"1", b"2")
+"""A store with such a version admits releases that cannot read a checksum."""
 _MARKER = b"\xc1CFSUM01"
 """Its first byte starts neither MessagePack nor JSON."""
 _HEADER_BYTES = len(_MARKER) + 8

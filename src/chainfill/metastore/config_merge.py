@@ -23,15 +23,17 @@ def merge_file(
 ) -> None:
     """Update `stored` with the differences between `previous_file` and `chains`.
 
-    An edit counts only once, since a later config may have replaced it. So it is skipped if an `apply` or
-    another node has published it after `file_revision`, the revision of the node's last start.
+    An edit counts only once, since a later config may have replaced it. So it is skipped if it was
+    published or replaced after `file_revision`, the last revision that is known to precede it.
     """
     current_file, providers = summarize_file(chains), stored.providers
+    is_first_config = not stored.definitions
     for name in {**previous_file, **current_file}:
         previous, current = previous_file.get(name), current_file.get(name)
         known = [previous, providers.last_edits.get(name, previous)]
         if current in known:
             continue
+        old_values = [] if is_first_config else stored.list_values(name)
         if current is None:
             if providers.is_published_after(file_revision, name, None):
                 providers.last_edits.pop(name, None)
@@ -46,6 +48,8 @@ def merge_file(
             _merge_chain(
                 stored, chains[name], previous, [chain for chain in known if chain is not None], file_revision
             )
+        if replaced_values := [value for value in old_values if value not in stored.list_values(name)]:
+            providers.record_values(name, *replaced_values)
 
 
 def _merge_chain(

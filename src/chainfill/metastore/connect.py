@@ -2,11 +2,10 @@
 
 from chainfill.metastore.backends.sqlite import SqliteStore
 from chainfill.metastore.manifest import FORMAT_VERSION
-from chainfill.metastore.store import STORE_ID_KEY, MetadataStore, create_store_id
+from chainfill.metastore.store import FORMAT_VERSION_KEY, STORE_ID_KEY, MetadataStore, create_store_id
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import MetadataLocation, SqliteLocation
 
-FORMAT_VERSION_KEY = "format_version"
 RESTORING = b"restoring"
 RESTORED_KEY = "restored"
 """Present in a store that was restored. Its consumers may have read logs that the backup lacks."""

@@ -14,8 +14,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
-from chainfill.metastore.connect import FORMAT_VERSION_KEY
-from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.metastore.store import FORMAT_VERSION_KEY, MetadataStore, MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION
 

@@ -10,6 +10,7 @@ from typing import Self
 from chainfill.runtime.errors import ChainfillError
 
 WATCH_RETRY_SECONDS = 0.1
+FORMAT_VERSION_KEY = "format_version"
 STORE_ID_KEY = "store_id"
 """Random, and new after each restore. Absent in a store that format 1 or 2 created."""
 STORE_ID_CHECK_SECONDS = 15.0

@@ -14,9 +14,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec import Struct
 
-from chainfill.metastore.checksums import add_checksum, remove_checksum
-from chainfill.metastore.connect import FORMAT_VERSION_KEY
-from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.checksums import PLAIN_FORMAT_VERSIONS, add_checksum, remove_checksum
+from chainfill.metastore.store import FORMAT_VERSION_KEY, MetadataStore
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Config, Endpoint
 from chainfill.runtime.errors import ChainfillError
 
@@ -45,12 +44,15 @@ class ProviderConfig(Struct):
     revision: int = 0
     """Counts the calls of `record_values`."""
     value_revisions: dict[bytes, int] = {}
-    """By digest, the last revision that published a definition version, endpoints or a removal (None)."""
+    """By digest, the last revision that published or replaced a version, endpoints or a removal (None)."""
     endpoint_layouts: dict[str, dict[int, list[int | None]]] = {}
     """For a file that still has an earlier number of endpoints: its index of each stored one, if any."""
+    applied_file_digest: bytes | None = None
+    """Of the file of the `apply` that made this revision."""
 
     def record_values(self, chain_name: str, *values: object) -> None:
         self.revision += 1
+        self.applied_file_digest = None
         for value in values:
             digest = _hash_value(chain_name, value)
             self.value_revisions.pop(digest, None)
@@ -81,6 +83,12 @@ class StoredConfig(Struct):
             name: ChainConfig(definition, self.providers.endpoints.get(name, ()))
             for name, definition in self.definitions.items()
         }
+
+    def list_values(self, chain_name: str) -> list[object]:
+        """Return the chain's current values for `record_values`."""
+        if (definition := self.definitions.get(chain_name)) is None:
+            return [None]
+        return [definition.version, self.providers.endpoints.get(chain_name, ())]
 
     def add_missing_endpoints(self, chains: Mapping[str, ChainConfig]) -> None:
         """Take from `chains` the endpoints that were lost with their secret."""
@@ -119,7 +127,9 @@ async def build_config_value(store: MetadataStore, key: bytes, config: StoredCon
     """Add a checksum, unless the store's format version still admits releases that cannot read one."""
     content = encode_config(key, config)
     return (
-        content if await store.get(FORMAT_VERSION_KEY) in (b"1", b"2") else add_checksum(CONFIG_KEY, content)
+        content
+        if await store.get(FORMAT_VERSION_KEY) in PLAIN_FORMAT_VERSIONS
+        else add_checksum(CONFIG_KEY, content)
     )
 
 
@@ -145,7 +155,9 @@ async def read_definitions(store: MetadataStore) -> dict[str, ChainDefinition]:
     return (stored or StoredConfig()).definitions
 
 
-async def apply_config(store: MetadataStore, key: bytes, config: Config) -> dict[str, ChainConfig]:
+async def apply_config(
+    store: MetadataStore, key: bytes, config: Config, file_digest: bytes | None = None
+) -> dict[str, ChainConfig]:
     """Replace the stored chains with those of `config`, and return the previous ones."""
     while True:
         content = await store.get(CONFIG_KEY)
@@ -156,10 +168,9 @@ async def apply_config(store: MetadataStore, key: bytes, config: Config) -> dict
         applied.providers.last_edits = previous.providers.last_edits
         applied.providers.revision = previous.providers.revision
         applied.providers.value_revisions = previous.providers.value_revisions
-        for name in previous.definitions.keys() - config.chains.keys():
-            applied.providers.record_values(name, None)
-        for name, chain in config.chains.items():
-            applied.providers.record_values(name, chain.definition.version, chain.endpoints)
+        for name in {**previous.definitions, **config.chains}:
+            applied.providers.record_values(name, *previous.list_values(name), *applied.list_values(name))
+        applied.providers.applied_file_digest = file_digest
         if await store.transact(
             {CONFIG_KEY: content}, {CONFIG_KEY: await build_config_value(store, key, applied)}
         ):

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import fcntl
 import functools
+import hashlib
 import os
 import secrets
 from collections.abc import Iterator, Mapping
@@ -26,6 +27,8 @@ SECRET_FILE = "secret"
 STORES_FILE = "stores.json"
 OBJECTS_DIRECTORY = "objects"
 PEERS_OPTION = "--peers named"
+NEW_DIRECTORY_FILE = "is_new"
+"""Exists from the first start until the node has merged its config file."""
 METADATA_MARKER_FILE = "has_metadata"
 """Exists once `metadata/` has held a store."""
 
@@ -78,6 +81,15 @@ def check_identity(directory: Path, identity: Mapping[str, str], is_restore: boo
 
 def write_identity(directory: Path, identity: Mapping[str, str]) -> None:
     write_file(directory / IDENTITY_FILE, msgspec.json.format(msgspec.json.encode(identity)))
+
+
+def hash_config_file(path: Path) -> bytes | None:
+    """Return None for an unreadable file, and for a pipe, which can be read only once."""
+    with contextlib.suppress(OSError):
+        if path.is_file():
+            with path.open("rb") as file:
+                return hashlib.file_digest(file, "sha256").digest()
+    return None
 
 
 def record_metadata(directory: Path) -> None:

@@ -6,7 +6,6 @@ import logging
 
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.config_merge import merge_file, summarize_file
-from chainfill.metastore.connect import FORMAT_VERSION_KEY
 from chainfill.metastore.election import (
     ELECTION_PREFIX,
     LEADER_KEY,
@@ -23,7 +22,13 @@ from chainfill.metastore.legacy_config import (
 )
 from chainfill.metastore.manifest import FORMAT_VERSION
 from chainfill.metastore.replica import ChainReplica
-from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_key_range, get_prefix_range
+from chainfill.metastore.store import (
+    FORMAT_VERSION_KEY,
+    MetadataStore,
+    MetadataUnavailableError,
+    get_key_range,
+    get_prefix_range,
+)
 from chainfill.metastore.stored_config import (
     CONFIG_KEY,
     FileChain,
@@ -36,6 +41,7 @@ from chainfill.metastore.stored_config import (
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, describe_version_mismatch
 from chainfill.supervisor.credentials import derive_config_key
+from chainfill.supervisor.file_observer import OBSERVATION_PREFIX, FileObservation
 from chainfill.supervisor.waiting import Waiter
 
 logger = logging.getLogger(__name__)
@@ -44,7 +50,7 @@ FILE_KEY_PREFIX = "config/files/"
 FILE_REVISION_PREFIX = "config_revisions/"
 """By node, the `ProviderConfig.revision` after its last start."""
 PERSISTENT_NODE_PREFIX = "config_persistent/"
-"""By node, b"1" if its file was last merged at a restart on an existing data directory."""
+"""By node, b"1" if its file last changed on an existing data directory, and absent if it never changed."""
 
 
 async def wait_for_compatible_leader(store: MetadataStore, secret: str) -> None:
@@ -102,7 +108,12 @@ async def _record_earlier_applies(
     previous_file: dict[str, FileChain],
     chains: dict[str, ChainConfig],
 ) -> None:
-    """Record the edits in `chains` that an `apply` of store format 2 has replaced, from the commit logs."""
+    """Record the edits in `chains` that an `apply` of store format 2 has replaced, from the commit logs.
+
+    They have no removals, so a chain that was applied stays.
+    """
+    for name in stored.providers.applied_chains & previous_file.keys() - chains.keys():
+        stored.providers.record_values(name, None)
     for name in stored.providers.applied_chains & chains.keys():
         definition, previous = chains[name].definition, previous_file.get(name)
         if previous is not None and previous.version == definition.version:
@@ -123,17 +134,19 @@ async def publish_file(
     node: str,
     chains: dict[str, ChainConfig],
     is_new_directory: bool = False,
+    file_digest: bytes | None = None,
 ) -> None:
     """Store what has changed in the file of `node` since its last start, and migrate the records of 0.1.0.
 
     Without a stored config, the file becomes the config. A new node changes nothing, except that it
     supplies the endpoints that `secret` does not decrypt. With `is_new_directory`, a node that kept its
     directory across its last edit is a replacement, whose file may be outdated. It removes no chain and
-    repeats nothing that was ever published.
+    repeats nothing that was ever published. The latter also holds for a node whose file never changed.
     """
     key, file_key, digest_key = derive_config_key(secret), FILE_KEY_PREFIX + node, LEGACY_DIGEST_PREFIX + node
     current_file, revision_key = summarize_file(chains), FILE_REVISION_PREFIX + node
     persistent_key = PERSISTENT_NODE_PREFIX + node
+    observation_key = OBSERVATION_PREFIX + node
     while True:
         items = {
             name: await store.get(name)
@@ -151,7 +164,8 @@ async def publish_file(
         stored = stored or decode_legacy_config(secret, items[LEGACY_CONFIG_KEY])
         if stored is None and (stored := await _recover_definitions(store, items)) is not None:
             logger.warning(
-                "The stored rpc_urls have another secret, so those of this node's file replace them."
+                "The stored rpc_urls have another secret, so those of this node's file replace them. "
+                "The stored sources stay. `chainfill apply FILE` replaces them."
             )
             # The digests of all nodes have that secret too, and would make each file look edited.
             previous_file, digest_range = None, get_prefix_range(LEGACY_DIGEST_PREFIX)
@@ -159,25 +173,28 @@ async def publish_file(
             stored, previous_file = StoredConfig(), {}
         elif previous_file is None and (digest := items[digest_key]) is not None:
             previous_file = infer_previous_file(secret, digest, stored, chains)
+        is_changed = bool(previous_file)
         if previous_file is not None:
             file_revision = int(items[revision_key] or 0)
             if items[revision_key] is None:
                 await _record_earlier_applies(store, stored, previous_file, chains)
-            if is_new_directory and items[persistent_key] == b"1":
+            observation = decrypt_value(key, await store.get(observation_key), FileObservation)
+            if observation is not None and file_digest not in (None, observation.file_digest):
+                file_revision = observation.revision
+            if is_new_directory and is_changed and items[persistent_key] != b"0":
                 logger.warning(
-                    "%s has a new data directory and a changed file, which may be outdated. The file removes "
-                    "no chain and restores no earlier config. `chainfill apply FILE` does.",
+                    "%s has a new data directory and a changed file, which may be outdated. The file "
+                    "restores no earlier config. `chainfill apply FILE` does.",
                     node,
                 )
-                previous_file = {name: chain for name, chain in previous_file.items() if name in chains}
                 file_revision = 0
+                if items[persistent_key] is not None:
+                    previous_file = {name: chain for name, chain in previous_file.items() if name in chains}
             merge_file(stored, previous_file, chains, file_revision)
         stored.add_missing_endpoints(chains)
-        puts = {
-            file_key: encrypt_value(key, current_file),
-            revision_key: b"%d" % stored.providers.revision,
-            persistent_key: b"0" if is_new_directory else b"1",
-        }
+        puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
+        if is_changed:
+            puts[persistent_key] = b"0" if is_new_directory else b"1"
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.
         if stored != decode_config(key, items[CONFIG_KEY]):
             puts[CONFIG_KEY] = await build_config_value(store, key, stored)
@@ -188,5 +205,6 @@ async def publish_file(
                 FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION,
                 LEADER_KEY: encode_resignation(items[LEADER_KEY]),
             }
-        if await store.transact(items, puts, [get_key_range(LEGACY_CONFIG_KEY), digest_range]):
+        obsolete_ranges = [get_key_range(LEGACY_CONFIG_KEY), get_key_range(observation_key), digest_range]
+        if await store.transact(items, puts, obsolete_ranges):
             return

@@ -16,13 +16,15 @@ from typing import TYPE_CHECKING, Any
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.rpc.transport.proxy import NO_PROXY_VARIABLE
 from chainfill.runtime.errors import ChainfillError, get_first_error
-from chainfill.runtime.files import raise_open_file_limit
+from chainfill.runtime.files import raise_open_file_limit, sync_path, write_file
 from chainfill.settings import ProcessSettings, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
+    NEW_DIRECTORY_FILE,
     DataDirectoryError,
     check_embedded_metadata,
     check_identity,
+    hash_config_file,
     lock_data_directory,
     record_metadata,
     write_identity,
@@ -98,6 +100,8 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     registry = ProcessRegistry(directory)
     roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
     requires_endpoint = deployment.is_self_contained and not is_resumed
+    # Before the file is loaded, so that an edit in between cannot pass as the loaded content.
+    file_digest = hash_config_file(options.config_path)
     forks = ForkClient(
         Initialize(options.config_path, roles, options.is_json_log, requires_endpoint, is_resumed)
     )
@@ -112,6 +116,8 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         from chainfill.supervisor.certificates import write_certificates
 
         with _explain_os_errors(directory):
+            if not is_resumed and not options.stores_only:
+                write_file(directory / NEW_DIRECTORY_FILE, b"")
             write_identity(directory, deployment.identity)
             write_store_access(directory, plans[0])
             for plan in plans:
@@ -139,7 +145,11 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
             checks = await cleanup.enter_async_context(asyncio.TaskGroup())
             checks.create_task(check_replication_factor(plans[0]))
-        await _join_cluster(deployment, forks.config, is_resumed)
+        await _join_cluster(deployment, forks.config, file_digest, directory / NEW_DIRECTORY_FILE)
+        if file_digest is not None:
+            from chainfill.supervisor.file_observer import run_file_observer
+
+            await cleanup.enter_async_context(run_file_observer(plans, options.config_path, file_digest))
         if isinstance(metadata, SqliteLocation):
             record_metadata(directory)
         local_api = create_local_api(directory, plans)
@@ -232,7 +242,9 @@ async def _check_ports(plan: NodePlan, cleanup: contextlib.AsyncExitStack) -> No
                 await asyncio.sleep(0.05)
 
 
-async def _join_cluster(deployment: Deployment, config: "Config", is_resumed: bool) -> None:
+async def _join_cluster(
+    deployment: Deployment, config: "Config", file_digest: bytes | None, new_marker: Path
+) -> None:
     """Wait until the store answers, refuse another format version, and publish the edits in `config`."""
     from chainfill.metastore.connect import create_metadata_store, ensure_store_id, open_metadata_store
     from chainfill.supervisor.joining import (
@@ -253,8 +265,13 @@ async def _join_cluster(deployment: Deployment, config: "Config", is_resumed: bo
                         await wait_for_config_migration(store)
             async with await open_metadata_store(location) as store:
                 for plan in deployment.nodes:
-                    await publish_file(store, secret, plan.name, config.chains, not is_resumed)
+                    await publish_file(
+                        store, secret, plan.name, config.chains, new_marker.exists(), file_digest
+                    )
                 await ensure_store_id(store)
+            if new_marker.exists():
+                new_marker.unlink()
+                sync_path(new_marker.parent)
             return
         except MetadataUnavailableError as error:
             if isinstance(location, SqliteLocation):

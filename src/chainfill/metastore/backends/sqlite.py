@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, OutcomeUnknownError
+from chainfill.metastore.backends.checked_store import CheckedStore
+from chainfill.metastore.store import MetadataUnavailableError, OutcomeUnknownError
 
 BUSY_TIMEOUT_SECONDS = 3.0
 
@@ -62,7 +63,7 @@ def _select_range(
     return [(key.decode(), value) for key, value in rows]
 
 
-class SqliteStore(MetadataStore):
+class SqliteStore(CheckedStore):
     """SQLite has no change notification, so each watcher owns a FIFO that writers send a byte to."""
 
     def __init__(self, path: Path) -> None:
@@ -72,14 +73,14 @@ class SqliteStore(MetadataStore):
         self._reader = _ConnectionThread(path)
         self._writer = _ConnectionThread(path)
 
-    async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
+    async def _get_stored_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
         return await self._reader.run(lambda connection: _select_range(connection, start, end, limit))
 
-    async def transact(
+    async def _transact_stored(
         self,
         conditions: Mapping[str, bytes | None],
         puts: Mapping[str, bytes],
-        delete_ranges: Sequence[tuple[str, str]] = (),
+        delete_ranges: Sequence[tuple[str, str]],
     ) -> bool:
         def apply_transaction(connection: sqlite3.Connection) -> bool:
             connection.execute("BEGIN IMMEDIATE")

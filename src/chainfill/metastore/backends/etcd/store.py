@@ -19,6 +19,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from typing import Any
 
+from chainfill.metastore.backends.checked_store import CheckedStore
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
 from chainfill.metastore.backends.etcd.messages import (
     COMPARE_MOD_REVISION,
@@ -34,8 +35,13 @@ from chainfill.metastore.backends.etcd.messages import (
     TransactionRequest,
     TransactionResponse,
 )
-from chainfill.metastore.checksums import DamagedMetadataError, is_damaged
-from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, OutcomeUnknownError
+from chainfill.metastore.checksums import (
+    CHECKED_ITEM_PREFIXES,
+    CHECKED_RECORD_PREFIXES,
+    DamagedMetadataError,
+    is_damaged,
+)
+from chainfill.metastore.store import MetadataUnavailableError, OutcomeUnknownError
 from chainfill.settings import EtcdLocation
 
 PROBE_KEY = "probe"
@@ -62,7 +68,7 @@ def build_logged_read(request: RangeRequest, absent_key: bytes) -> TransactionRe
     return TransactionRequest([], [Operation(range=request), Operation(delete_range=DeleteRange(absent_key))])
 
 
-class EtcdStore(MetadataStore):
+class EtcdStore(CheckedStore):
     def __init__(self, location: EtcdLocation) -> None:
         super().__init__()
         self._client = EtcdClient(location)
@@ -79,15 +85,15 @@ class EtcdStore(MetadataStore):
         self._read_index_term = 0
         """The Raft term of the last read that did not go through the log."""
 
-    async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
+    async def _get_stored_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
         reply = await self._read(RangeRequest(self._encode_key(start), self._encode_key(end), limit))
         return [(item.key[len(self._prefix) :].decode(), item.value) for item in reply.items]
 
-    async def transact(
+    async def _transact_stored(
         self,
         conditions: Mapping[str, bytes | None],
         puts: Mapping[str, bytes],
-        delete_ranges: Sequence[tuple[str, str]] = (),
+        delete_ranges: Sequence[tuple[str, str]],
     ) -> bool:
         operations = [
             *(Operation(delete_range=DeleteRange(*map(self._encode_key, keys))) for keys in delete_ranges),
@@ -227,7 +233,10 @@ class EtcdStore(MetadataStore):
         assert result is not None
         for item in result.items:
             key = item.key[len(self._prefix) :].decode(errors="replace")
-            if is_damaged(key, item.value):
+            # The checksums of a deployment with a nested prefix depend on its own, shorter keys.
+            if key.startswith(CHECKED_ITEM_PREFIXES + CHECKED_RECORD_PREFIXES) and is_damaged(
+                key, item.value
+            ):
                 raise EtcdCallError(url, DamagedMetadataError(key))
         self._raft_term = reply.header.raft_term
         self._is_preferred_healthy = True

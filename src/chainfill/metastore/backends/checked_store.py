@@ -1,0 +1,66 @@
+"""Adds and verifies the checksums of the items under `CHECKED_ITEM_PREFIXES`, for both backends."""
+
+from abc import abstractmethod
+from collections.abc import Mapping, Sequence
+
+from chainfill.metastore.checksums import (
+    CHECKED_ITEM_PREFIXES,
+    PLAIN_FORMAT_VERSIONS,
+    add_checksum,
+    remove_checksum,
+)
+from chainfill.metastore.store import FORMAT_VERSION_KEY, MetadataStore, get_key_range
+
+
+class CheckedStore(MetadataStore):
+    """Callers read, write and compare only the payloads of these items."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._has_checksum_format = False
+
+    @abstractmethod
+    async def _get_stored_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
+        """`get_range` with the values as they are stored."""
+
+    @abstractmethod
+    async def _transact_stored(
+        self,
+        conditions: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        delete_ranges: Sequence[tuple[str, str]],
+    ) -> bool:
+        """`transact` with the values as they are stored."""
+
+    async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
+        return [
+            (key, remove_checksum(key, value) if key.startswith(CHECKED_ITEM_PREFIXES) else value)
+            for key, value in await self._get_stored_range(start, end, limit)
+        ]
+
+    async def transact(
+        self,
+        conditions: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        delete_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        stored_conditions = dict(conditions)
+        for key, expected in conditions.items():
+            if expected is not None and key.startswith(CHECKED_ITEM_PREFIXES):
+                # Only a read shows whether the stored value has a checksum.
+                stored = dict(await self._get_stored_range(*get_key_range(key))).get(key)
+                if stored is None or remove_checksum(key, stored) != expected:
+                    return False
+                stored_conditions[key] = stored
+        checked_keys = [key for key in puts if key.startswith(CHECKED_ITEM_PREFIXES)]
+        if checked_keys and await self._accepts_checksums():
+            puts = {**puts, **{key: add_checksum(key, puts[key]) for key in checked_keys}}
+        return await self._transact_stored(stored_conditions, puts, delete_ranges)
+
+    async def _accepts_checksums(self) -> bool:
+        if not self._has_checksum_format:
+            version = await self.get(FORMAT_VERSION_KEY)
+            if version in PLAIN_FORMAT_VERSIONS:
+                return False
+            self._has_checksum_format = version is not None
+        return True
