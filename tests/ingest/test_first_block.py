@@ -1,5 +1,7 @@
 """A chain's first block is told from the lowest block of a pruned node, also if some calls fail."""
 
+import asyncio
+
 import pytest
 
 from chainfill.ingest.audit.first_header import FirstHeader, find_first_header
@@ -103,3 +105,34 @@ async def test_lagging_backend_does_not_raise_the_first_block_of_the_chain():
         first_header = await find_first_header(reader, range(HEAD_BLOCK))
     assert next(lagging_calls, None) is None
     assert first_header == FirstHeader(FIRST_BLOCK, starts_chain=True)
+
+
+def create_gateway(first_block):
+    """It refuses the older blocks by number, and serves every header by hash."""
+
+    def get_result(method, parameter=None, option=None):
+        reference = parameter.get("fromBlock", "") if isinstance(parameter, dict) else parameter or ""
+        if reference.startswith("0x") and len(reference) < 66 and int(reference, 16) < first_block:
+            refuse("pruned history unavailable")
+        return FaultyNode._get_result(node, method, parameter, option)
+
+    node = FaultyNode(7)
+    node._get_result = get_result
+    return node
+
+
+async def test_headers_that_are_served_only_by_hash_are_not_walked():
+    async with open_nodes(node := create_gateway(FIRST_BLOCK)) as (client, _):
+        reader = AuditReader(client.select_endpoint(0, 0), UNFILTERED)
+        first_header = await asyncio.wait_for(find_first_header(reader, range(HEAD_BLOCK)), timeout=60)
+    assert not first_header.starts_chain and FIRST_BLOCK - 100 < first_header.number <= FIRST_BLOCK
+    assert node.call_count < 1_000
+
+
+async def test_node_that_keeps_only_recent_blocks_passes_its_next_audit():
+    """The window that measures the density reaches below its history, which is no further omission."""
+    async with open_nodes(create_gateway(HEAD_BLOCK - 150)) as (client, _):
+        for _ in range(4):
+            report = await run_audit(client)
+            client.report(0, audit=report)
+    assert report.omission is None and HEAD_BLOCK - 150 <= report.history.history_start < HEAD_BLOCK

@@ -20,9 +20,6 @@ def check_call_count(call_count, max_count):
         raise TooManyCallsError(f"expected at most {max_count} calls, got {call_count}")
 
 
-@pytest.mark.xfail(
-    reason="Up to 320 sparse ranges wait for their shared checks", raises=TooManyCallsError, strict=True
-)
 async def test_sparse_task_proves_a_range_between_faults_14_seconds_apart():
     """At 20 calls a second, the next fault discards whatever 280 calls have not proven."""
     provider = FakeProvider([1, 1_999_950], 2_000_000)

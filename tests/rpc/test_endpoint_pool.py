@@ -285,3 +285,14 @@ def test_omission_makes_every_served_range_of_a_batch_suspect(outcome):
     driver.finish(driver.acquire(), outcome, query=QueryShape(0, 499), served_ranges=((0, 499), (500, 999)))
     driver.report(audit=AuditReport(omission=Omission(7, "it omits a log")))
     assert driver.pool.list_trust_states("test")[0].audit.suspect_blocks == (0, 999)
+
+
+def test_stall_reason_names_an_endpoint_of_another_network_that_still_answers():
+    """Its probes and polls succeed, and each probe makes the request arrive anew."""
+    driver = Driver(build_chain(endpoint_count=2))
+    driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500)))
+    driver.finish(driver.acquire(HEAD_PRIORITY, endpoint_index=1), Outcome.SUCCESS)
+    driver.pool.set_endpoint_excluded("test", 1, "it does not have block 900")
+    driver.pool.set_mismatch("test", 1, "it does not have block 900")
+    driver.enqueue(10, last_block=99, is_log_query=True)
+    assert driver.pool.get_stall_reason("test", driver.now + 1).endswith("e1: it does not have block 900)")

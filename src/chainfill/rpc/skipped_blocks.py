@@ -42,6 +42,7 @@ class _HeaderSearch:
         self._fetch = fetch
         self._headers: dict[int, BlockHeader] = {}
         self._numbers: list[int] = []
+        self._absent_probes: set[int] = set()
 
     @property
     def lowest_block(self) -> int:
@@ -78,6 +79,7 @@ class _HeaderSearch:
 
     async def find_link(self, number: int) -> bool:
         """Load the blocks on both sides of `number`. Return False if the node lacks the lower one."""
+        absent_parent_count = 0
         for _ in range(MAX_PARENT_LOOKUPS):
             # This may jump over blocks, into another run of skipped numbers. The parent then shows it.
             await self._find_successor(number)
@@ -86,7 +88,10 @@ class _HeaderSearch:
             successor = self._get_successor(number)
             has_parent = successor.parent_hash != ZERO_HASH
             await self.load_headers([successor.parent_hash if has_parent else successor.number + 1])
-            if self._get_successor(number) is successor:
+            parent = self._get_successor(number)
+            # A gateway may refuse old blocks by number, and still serve each of them by hash.
+            absent_parent_count = absent_parent_count + 1 if parent.number in self._absent_probes else 0
+            if parent is successor or absent_parent_count >= MAX_HOLE_RETRIES:
                 break
         return self.find_header(number) is not None
 
@@ -96,8 +101,10 @@ class _HeaderSearch:
             if (upper := self._get_successor(number).number) <= absent_block + 1:
                 return
             probe = min(2 * absent_block - number + 1, (absent_block + upper) // 2)
-            await self.load_headers([probe])
-            absent_block = absent_block if probe in self._headers else probe
+            if probe not in self._absent_probes:
+                await self.load_headers([probe])
+            if probe not in self._headers:
+                self._absent_probes.add(absent_block := probe)
 
     def _get_successor(self, number: int) -> BlockHeader:
         return self._headers[self._numbers[bisect_right(self._numbers, number)]]

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.audit.diagnosis import bisect_boundary
-from chainfill.ingest.audit.reader import AuditReader
+from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
@@ -42,8 +42,18 @@ async def find_first_header(reader: AuditReader, blocks: range) -> FirstHeader:
         parent = await resolve_header_below(client, first_block)
         if parent is None or parent.hash == ZERO_HASH:
             return FirstHeader(first_block, starts_chain=parent is not None)
+        if not (parent.is_skipped or await _serves_by_number(reader, range(number, first_block))):
+            return FirstHeader(first_block)
         first_block -= 1
     raise client.build_error(f"it serves the header of block {number} only at times")
+
+
+async def _serves_by_number(reader: AuditReader, blocks: range) -> bool:
+    """Whether one of the last `blocks` is served by number. `get_headers` also follows parent hashes."""
+    for number in (*[blocks[-1]] * CONFIRMATION_COUNT, *blocks[-2::-1][:CONFIRMATION_COUNT]):
+        if await reader.read_headers([number]):
+            return True
+    return False
 
 
 async def resolve_header(client: EndpointClient, numbers: Sequence[int]) -> BlockHeader | None:

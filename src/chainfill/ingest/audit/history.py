@@ -286,9 +286,9 @@ class _HistoryAudit:
         )
         largest = max((*samples, recent), key=lambda sample: len(sample.logs))
         self._history.positions = sample_positions(LogBatch.concatenate([sample.logs for sample in samples]))
-        if reader.refused_blocks and (
-            omission := await self._check_pruning_error(max(reader.refused_blocks))
-        ):
+        # The recent window may start below the blocks that an earlier audit has left.
+        refused_block = max(reader.refused_blocks, default=-1)
+        if refused_block >= blocks.start and (omission := await self._check_pruning_error(refused_block)):
             return omission
         if omission := await checks.check_scan_cap(largest, (*samples, recent)):
             return omission

@@ -274,7 +274,9 @@ class EndpointPool:
             causes = [self._get_unavailability(chain, state, request) for state in chain.endpoints]
             # A request arrives anew after each probe that it runs.
             is_lasting = now - arrival_time > STALL_SECONDS or all(
-                now - state.last_success_time > STALL_SECONDS or request.priority < state.history_start
+                now - state.last_success_time > STALL_SECONDS
+                or request.priority < state.history_start
+                or state.mismatch
                 for state in chain.endpoints
             )
             if all(causes) and is_lasting:

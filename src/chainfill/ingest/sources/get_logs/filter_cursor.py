@@ -32,7 +32,8 @@ from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
-MAX_WINDOW_QUERIES = 320
+MAX_WINDOW_QUERIES = 128
+"""More would share their checks better, but a worker that dies loses all of them."""
 
 
 class FilterCursor:
