@@ -23,12 +23,12 @@ def chain(testbed):
     return chain
 
 
-def index_late_block(testbed, chain):
+def index_late_block(testbed, chain, head_block=LATE_BLOCK):
     config = chain.format_config("main")
     config += f'[sources.Contract]\nevents = ["Ping()"]\nchains.main = {{ addresses = ["{CONTRACT}"] }}\n'
     indexer = testbed.start_indexer(testbed.write_config(config))
     indexer.wait_for_watermark(LATE_BLOCK - 1)
-    chain.head_block = LATE_BLOCK
+    chain.head_block = head_block
     indexer.wait_for_watermark(LATE_BLOCK)
     return indexer
 
@@ -43,7 +43,8 @@ def test_first_answer_has_the_logs_of_the_receipts(testbed, chain):
 
 def test_block_without_receipts_is_repaired_although_a_crash_precedes_its_recount(testbed, chain):
     chain._eth_getblockreceipts = None
-    indexer = index_late_block(testbed, chain)
+    chain.add_log(LATE_BLOCK + 1, build_log(CONTRACT, "Ping()"))  # Without it, the block is refused.
+    indexer = index_late_block(testbed, chain, LATE_BLOCK + 1)
     indexer.kill()
     del chain._eth_getlogs
     indexer.start()

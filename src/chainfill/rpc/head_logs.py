@@ -5,7 +5,7 @@ import contextlib
 import math
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import msgspec
@@ -17,7 +17,7 @@ from chainfill.rpc.block_query import check_block_hash_support, fetch_receipt_lo
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
-from chainfill.rpc.head_receipts import CheckedLogs, ReceiptChecker
+from chainfill.rpc.head_receipts import CheckedLogs, ReceiptChecker, ServedLogs
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
@@ -53,11 +53,14 @@ MAX_CAP_CHECK_CREDIT = 8
 class _Request:
     log_filter: LogFilter
     remaining_log_count: float
+    indexed_blocks: set[int] = field(default_factory=set)
 
 
 class _RangeResult(NamedTuple):
     logs: LogBatch
     unproven_blocks: set[int]
+    highest_log_block: int
+    """Of the response, or of a wider one that agrees with it. -1 if they have no log."""
 
 
 class _Response(NamedTuple):
@@ -96,10 +99,15 @@ class HeadLogReader:
         self._last_block = max(self._last_block, headers[-1].number)
         # On a chain with at most one block in each poll, every response can be checked.
         self._cap_check_credit += len(headers) == 1
+        request = _Request(log_filter, max_log_count)
+
+        async def fetch_served_logs() -> ServedLogs:
+            return ServedLogs(
+                await self._fetch_ranges(headers, request, len(headers)), request.indexed_blocks
+            )
+
         logs, unverified_blocks = await self._receipts.fetch_checked_logs(
-            headers,
-            log_filter,
-            lambda: self._fetch_ranges(headers, _Request(log_filter, max_log_count), len(headers)),
+            headers, log_filter, fetch_served_logs
         )
         timestamps = np.array([header.timestamp for header in headers], np.int64)
         logs = replace(logs, block_timestamp=timestamps[logs.block_number - headers[0].number])
@@ -171,6 +179,8 @@ class HeadLogReader:
             if len(block_logs) > is_unproven.sum() and len(results) == 1 and results[0].logs:
                 self.report_truncation(len(results[0].logs), headers[0].number)
             logs = sort_logs(logs.take(~is_unproven), block_logs)
+        highest_log_block = min((result.highest_log_block for result in results), default=-1)
+        request.indexed_blocks.update(range(headers[0].number, highest_log_block))
         request.remaining_log_count -= len(logs)
         self._record_density(log_filter, len(logs) / len(headers))
         return logs
@@ -234,19 +244,21 @@ class HeadLogReader:
         if logs:
             self._client.known_transaction_hash = logs.transaction_hash[0].tobytes()
         unproven = {header.number for header in headers}
+        highest_log_block = int(logs.block_number.max(initial=-1))
         if is_in_order:
             unproven = find_unproven_blocks(headers, query, logs, candidates, has_last_header)
         if self._needs_cap_check(query, len(logs), headers[0].number) and not await self._is_below_cap(
             headers, query, logs
         ):
-            return _RangeResult(logs, unproven | list_outer_blocks(headers, logs))
+            return _RangeResult(logs, unproven | list_outer_blocks(headers, logs), highest_log_block)
         # A long run without logs is confirmed even if blooms rule them out, since system logs are in none.
         outer = list_outer_blocks(headers, logs)
         is_worthwhile = len(unproven) > CALLS_PER_SENTINEL_CHECK or len(outer) > MAX_UNFILTERED_BLOCKS
         if is_worthwhile and query is not UNFILTERED:
             proven_block = await self._confirm_by_sentinel(headers, query, logs)
             unproven = {number for number in unproven if number > proven_block}
-        return _RangeResult(logs, unproven)
+            highest_log_block = max(highest_log_block, proven_block)
+        return _RangeResult(logs, unproven, highest_log_block)
 
     async def _request_logs(
         self,

@@ -8,9 +8,9 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -29,6 +29,7 @@ from chainfill.rpc.block_query import (
 from chainfill.rpc.check_budget import CheckBudget
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.head_indexing import IndexedLogReader, has_last_transaction
 from chainfill.rpc.head_refusals import NO_RECEIPTS, BlockEvidence, HeadRefusals
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses, subtract_logs
@@ -45,6 +46,12 @@ EVIDENCE_TIMEOUT = 60.0
 """A block whose receipts fail, or whose bloom shows more logs, is refused for at least this many seconds."""
 FIRST_EVIDENCE_TIMEOUT = 5.0
 """The same, if the endpoint has never served a receipt: a gateway may fail every such call."""
+HEDGE_SECONDS = 0.75
+"""While checks are suspended, the log index is examined too if receipts take longer than this."""
+LATER_LOG_TIMEOUT = 3.0
+"""A step waits this long for a later log, since a failure would shrink the next steps."""
+OUTAGE_CHECK_SECONDS = 2.0
+RECEIPT_METHODS = frozenset({"eth_getBlockReceipts", "eth_getTransactionReceipt"})
 OLDER_BLOCK_DISTANCES = (range(64, 65), range(1, 33))
 MIN_METHOD_BACKOFF = 2.0
 MAX_METHOD_BACKOFF = 600.0
@@ -56,6 +63,12 @@ class CheckedLogs(NamedTuple):
     logs: LogBatch
     unverified_blocks: set[int]
     """No receipts show that these are complete, so they need a recount."""
+
+
+class ServedLogs(NamedTuple):
+    logs: LogBatch
+    indexed_blocks: set[int]
+    """The response that had the logs of such a block also had a later log."""
 
 
 class _BlockContent(NamedTuple):
@@ -102,13 +115,18 @@ class ReceiptChecker:
         self._has_exact_blooms = False
         self._refusals = HeadRefusals(client, self._read_evidence)
         self._budget = CheckBudget()
-        client.unanswered_methods |= {"eth_getBlockReceipts", "eth_getTransactionReceipt"}
+        self._indexed_logs = IndexedLogReader(client)
+        self._verified_header: BlockHeader | None = None
+        self._has_outage = False
+        self._outage_check_time = -math.inf
+        self._outage_lock = asyncio.Lock()
+        client.unanswered_methods |= RECEIPT_METHODS
 
     async def fetch_checked_logs(
         self,
         headers: Sequence[BlockHeader],
         log_filter: LogFilter,
-        fetch_logs: Callable[[], Awaitable[LogBatch]],
+        fetch_logs: Callable[[], Awaitable[ServedLogs]],
     ) -> CheckedLogs:
         """Return the result of `fetch_logs`, with the logs that only the receipts have. Raises `RpcError`."""
         client, start_time = self._client, time.monotonic()
@@ -120,50 +138,66 @@ class ReceiptChecker:
             for header in headers
             if header.has_transactions and may_have_logs(header, log_filter, has_omitted)
         ]
-        early_count = 0 if self._budget.is_suspended else MAX_EARLY_BLOCKS
-        prefetch = asyncio.create_task(self._prefetch_receipts(candidates[:early_count], log_filter))
+        is_suspended = self._budget.is_suspended
+        early = candidates[-1:] if is_suspended else candidates[:MAX_EARLY_BLOCKS]
+        early_checks = asyncio.create_task(self._check_blocks(early, log_filter))
+
+        async def finish_checks(blocks: Sequence[BlockHeader]) -> dict[int, CheckedLogs]:
+            early_numbers = {header.number for header in early}
+            later = [header for header in blocks if header.number not in early_numbers]
+            early_results, results = await asyncio.gather(early_checks, self._check_blocks(later, log_filter))
+            return early_results | results
+
         try:
-            logs = await fetch_logs()
+            logs, indexed_blocks = await fetch_logs()
+            self._refusals.start_due_checks()
             # A block may have logs although its bloom rules them out.
             numbers = {header.number for header in candidates} | set(np.unique(logs.block_number).tolist())
-            checked = None
-            if not self._budget.is_suspended:
-                self._refusals.start_due_checks()
-                check = self._check_logs(headers, numbers, log_filter, logs, prefetch)
-                checked = await self._budget.run_check(headers, check, start_time)
+            blocks = [header for header in headers if header.number in numbers]
+            # The node may still be indexing these, so their check is never suspended.
+            required = [header for header in blocks if header.number not in indexed_blocks]
+            if is_suspended:
+                results = await finish_checks(required)
+            else:
+                checked = await self._budget.run_check(headers, finish_checks(blocks), start_time)
+                results = await self._check_blocks(required, log_filter) if checked is None else checked
         finally:
-            prefetch.cancel()
-        logs, unverified = checked or (logs, numbers)
-        return CheckedLogs(logs, {item.number for item in headers} if client.has_system_logs else unverified)
-
-    async def _check_logs(
-        self,
-        headers: Sequence[BlockHeader],
-        numbers: set[int],
-        log_filter: LogFilter,
-        logs: LogBatch,
-        prefetch: Awaitable[dict[int, LogBatch]],
-    ) -> CheckedLogs:
-        """Compare the blocks with `numbers`."""
-        evidence = await prefetch
-        later = [header for header in headers if header.number in numbers][MAX_EARLY_BLOCKS:]
-        evidence |= await self._prefetch_receipts(
-            [item for item in later if item.number not in evidence], log_filter
-        )
-        remaining = [item for item in headers if item.number in numbers and item.number not in evidence]
-        results = await asyncio.gather(
-            *(self._check_block(header, log_filter) for header in remaining), return_exceptions=True
-        )
-        unverified: set[int] = set()
-        for header, result in zip(remaining, results, strict=True):
-            if isinstance(result, BaseException):
-                raise result
-            evidence[header.number] = result.logs
-            unverified |= result.unverified_blocks
-        merged = merge_responses(logs, LogBatch.concatenate([evidence[key] for key in sorted(evidence)]))
+            _discard_task(early_checks)
+        merged = merge_responses(logs, LogBatch.concatenate([results[key].logs for key in sorted(results)]))
         if len(merged) > len(logs):
             merged = await self._renumber_added_logs(headers, log_filter, logs, merged)
+        verified = {number for number, result in results.items() if not result.unverified_blocks}
+        unverified = {item.number for item in headers} if client.has_system_logs else numbers - verified
         return CheckedLogs(merged, unverified)
+
+    async def _check_blocks(
+        self, headers: Sequence[BlockHeader], log_filter: LogFilter
+    ) -> dict[int, CheckedLogs]:
+        """Return the evidence by block number. Raises the failure of the lowest block."""
+        prefetch = asyncio.create_task(self._prefetch_receipts(headers, log_filter))
+
+        async def check_receipts(header: BlockHeader) -> CheckedLogs:
+            if (logs := (await asyncio.shield(prefetch)).get(header.number)) is not None:
+                return CheckedLogs(logs, set())
+            return await self._check_block(header, log_filter)
+
+        async def check_log_index(header: BlockHeader) -> CheckedLogs:
+            await asyncio.sleep(HEDGE_SECONDS)
+            return CheckedLogs(await self._indexed_logs.wait_for_logs(header, log_filter), {header.number})
+
+        checks = [check_receipts(header) for header in headers]
+        if self._budget.is_suspended:
+            checks = list(map(_run_until_first_result, checks, map(check_log_index, headers)))
+        try:
+            results = await asyncio.gather(*checks, return_exceptions=True)
+        finally:
+            prefetch.cancel()
+        evidence = {}
+        for header, result in zip(headers, results, strict=True):
+            if isinstance(result, BaseException):
+                raise result
+            evidence[header.number] = result
+        return evidence
 
     async def _renumber_added_logs(
         self, headers: Sequence[BlockHeader], log_filter: LogFilter, served: LogBatch, merged: LogBatch
@@ -196,7 +230,7 @@ class ReceiptChecker:
                         content = _BlockContent(logs, result.receipt_count, result.invalid_log_count)
                         if not self._find_defect(header, content):
                             evidence[header.number] = logs.take(log_filter.match(logs))
-                            self._refusals.record_verified_block(header.number)
+                            self._record_verified_block(header)
 
         if self._block_method.has_answered and client.limits.supports_receipts:
             size = min(BLOCKS_PER_BATCH, client.limits.max_batch_size)
@@ -206,12 +240,44 @@ class ReceiptChecker:
 
     async def _check_block(self, header: BlockHeader, log_filter: LogFilter) -> CheckedLogs:
         evidence = await self._read_evidence(header)
-        if evidence.defect is not None:
+        has_outage = evidence.defect == NO_RECEIPTS and await self._detect_outage(header)
+        if evidence.is_verified:
+            self._record_verified_block(header)
+        elif evidence.defect is not None and not has_outage:
             await self._refusals.check_defect(header, evidence, evidence.defect)
-        elif evidence.is_verified:
-            self._refusals.record_verified_block(header.number)
+        if (has_outage or evidence.is_index_visible) and not has_last_transaction(header, evidence.logs):
+            if (indexed := await self._wait_for_later_log(header, log_filter)) is not None:
+                return CheckedLogs(indexed, {header.number})
+            if evidence.is_index_visible:
+                self._refusals.check_timeout(header, EVIDENCE_TIMEOUT)
+            else:
+                await self._refusals.check_defect(header, evidence, NO_RECEIPTS)
         logs = evidence.logs.take(log_filter.match(evidence.logs))
         return CheckedLogs(logs, set() if evidence.is_verified else {header.number})
+
+    async def _wait_for_later_log(self, header: BlockHeader, log_filter: LogFilter) -> LogBatch | None:
+        logs = await self._indexed_logs.fetch_logs(header, log_filter)
+        if logs is None and not self._refusals.has_refused(header):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(LATER_LOG_TIMEOUT):
+                    logs = await self._indexed_logs.wait_for_logs(header, log_filter)
+        return logs
+
+    def _record_verified_block(self, header: BlockHeader) -> None:
+        self._verified_header, self._has_outage = header, False
+        self._refusals.record_verified_block(header.number)
+
+    async def _detect_outage(self, header: BlockHeader) -> bool:
+        """Tell whether the receipts of an earlier block have gone too, so that `header` is not just new."""
+        async with self._outage_lock:
+            verified = self._verified_header
+            is_due = time.monotonic() >= self._outage_check_time + OUTAGE_CHECK_SECONDS
+            if is_due and verified is not None and verified.number < header.number:
+                self._has_outage = (await self._read_evidence(verified)).defect == NO_RECEIPTS
+                self._outage_check_time = time.monotonic()
+                if self._has_outage:
+                    self._client.unanswered_methods |= RECEIPT_METHODS
+            return self._has_outage
 
     async def _read_evidence(self, header: BlockHeader) -> BlockEvidence:
         client = self._client
@@ -224,6 +290,9 @@ class ReceiptChecker:
             if receipts and (logs := await self._add_system_logs(header, receipts)):
                 return BlockEvidence(logs)
             logs = known.logs if known else None
+            may_skip_receipts = self._budget.is_suspended and not defect
+            if may_skip_receipts and logs and logs.log_index[0] == 0 and has_last_transaction(header, logs):
+                return BlockEvidence(logs)
             complete = await self._transaction_method.fetch_result(
                 partial(self._fetch_trailing_receipts, header, None if defect else logs)
             )
@@ -232,13 +301,14 @@ class ReceiptChecker:
         logs = logs or LogBatch.empty()
         if defect or not header.has_transactions:
             return BlockEvidence(logs, False, defect, EVIDENCE_TIMEOUT)
+        is_index_visible = known is not None and bool(logs or header.logs_bloom)
         if self._transaction_method.has_answered or (
             self._block_method.has_answered and client.limits.supports_receipts
         ):
-            return BlockEvidence(logs, False, NO_RECEIPTS, EVIDENCE_TIMEOUT)
+            return BlockEvidence(logs, False, NO_RECEIPTS, EVIDENCE_TIMEOUT, is_index_visible)
         if self._block_method.has_failed or self._transaction_method.has_failed:
-            return BlockEvidence(logs, False, NO_RECEIPTS, FIRST_EVIDENCE_TIMEOUT)
-        return BlockEvidence(logs)
+            return BlockEvidence(logs, False, NO_RECEIPTS, FIRST_EVIDENCE_TIMEOUT, is_index_visible)
+        return BlockEvidence(logs, is_index_visible=is_index_visible)
 
     async def _fetch_block_receipts(self, header: BlockHeader) -> _BlockContent | None:
         client = self._client
@@ -315,3 +385,18 @@ class ReceiptChecker:
         bloom, rebuilt = int.from_bytes(header.logs_bloom), compute_logs_bloom(logs)
         self._has_exact_blooms |= bloom == rebuilt or self._client.limits.audit.has_exact_blooms
         return self._has_exact_blooms and bloom != rebuilt and not rebuilt & ~bloom
+
+
+async def _run_until_first_result(*coroutines: Coroutine[Any, Any, Result]) -> Result:
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return min(done, key=tasks.index).result()
+    finally:
+        for task in tasks:
+            _discard_task(task)
+
+
+def _discard_task(task: asyncio.Task[Any]) -> None:
+    if not task.cancel() and not task.cancelled():
+        task.exception()  # Marks it as retrieved.

@@ -28,6 +28,8 @@ SAMPLE_BLOCK_COUNT = 8
 RECHECK_SECONDS = 10.0
 LATER_SAMPLE_SECONDS = 1.0
 MAX_REFUSED_BLOCKS = 10_000
+MAX_PENDING_BLOCKS = 1_000
+MAX_RECHECK_SECONDS = 3_600.0
 
 
 class BlockEvidence(NamedTuple):
@@ -37,6 +39,8 @@ class BlockEvidence(NamedTuple):
     defect: str | None = None
     timeout: float = 0.0
     """The block is refused for at least this many seconds, unless settled blocks have its `defect` too."""
+    is_index_visible: bool = False
+    """It has no receipts, but the block has logs, and unfiltered queries can show where the log index ends."""
 
 
 @dataclass
@@ -50,6 +54,16 @@ class _Example:
     check_time: float = field(default_factory=time.monotonic)
 
 
+@dataclass
+class _PendingBlock:
+    """It was saved with a rare defect, and is read again at doubling intervals until it is complete."""
+
+    header: BlockHeader
+    log_count: int
+    interval: float
+    check_time: float = field(default_factory=time.monotonic)
+
+
 class HeadRefusals:
     def __init__(
         self, client: EndpointClient, read_evidence: Callable[[BlockHeader], Awaitable[BlockEvidence]]
@@ -60,6 +74,8 @@ class HeadRefusals:
         """By block hash, the first refusal."""
         self._examples: dict[str, _Example] = {}
         """By defect."""
+        self._pending_blocks: dict[bytes, _PendingBlock] = {}
+        """By block hash, oldest first."""
         self._search_times: dict[tuple[str, bool], float] = {}
         """By defect, and by whether the block had outlasted its timeout."""
         self._verified_block = -1
@@ -72,36 +88,73 @@ class HeadRefusals:
 
     async def check_defect(self, header: BlockHeader, evidence: BlockEvidence, defect: str) -> None:
         """Raise `MissingLogsError` unless the block may be saved with the `defect` of `evidence`."""
-        if len(self._refusal_times) > MAX_REFUSED_BLOCKS:
-            self._refusal_times.clear()
-        now, example = time.monotonic(), self._examples.get(defect)
+        example = self._examples.get(defect)
         if example is None or not example.is_common:
-            has_expired = now - self._refusal_times.setdefault(header.hash, now) >= evidence.timeout
+            has_expired = self._has_timeout_expired(header, evidence.timeout)
             own = _Example(header, len(evidence.logs), header.number)
             common = await self._find_common_example(own, defect, has_expired)
             if not (common or ((has_expired or example) and await self._has_later_block(header.number))):
-                label = self._client.endpoint.label
-                raise MissingLogsError(f"{label}: block {header.number} may lack logs, since {defect}")
+                raise self._build_refusal(header, defect)
             example = self._examples.setdefault(defect, common or own)
             example.is_common |= common is not None
+            if not example.is_common and example.header.hash != header.hash:
+                pending = _PendingBlock(header, len(evidence.logs), RECHECK_SECONDS)
+                self._pending_blocks.setdefault(header.hash, pending)
+                if len(self._pending_blocks) > MAX_PENDING_BLOCKS:
+                    del self._pending_blocks[next(iter(self._pending_blocks))]
         example.last_block = max(example.last_block, header.number)
+
+    def has_refused(self, header: BlockHeader) -> bool:
+        return header.hash in self._refusal_times
+
+    def check_timeout(self, header: BlockHeader, timeout: float) -> None:
+        """Raise `MissingLogsError` for `timeout` seconds, if nothing shows that a new block is indexed."""
+        is_settled = header.number <= self._client.limits.lowest_head - SETTLED_DEPTH
+        if not (is_settled or self._has_timeout_expired(header, timeout)):
+            raise self._build_refusal(header, "neither receipts nor a later log show that it is indexed")
+
+    def _has_timeout_expired(self, header: BlockHeader, timeout: float) -> bool:
+        if len(self._refusal_times) > MAX_REFUSED_BLOCKS:
+            self._refusal_times.clear()
+        now = time.monotonic()
+        return now - self._refusal_times.setdefault(header.hash, now) >= timeout
+
+    def _build_refusal(self, header: BlockHeader, cause: str) -> MissingLogsError:
+        label = self._client.endpoint.label
+        return MissingLogsError(f"{label}: block {header.number} may lack logs, since {cause}")
 
     def start_due_checks(self) -> None:
         for defect, example in self._examples.items():
             if time.monotonic() >= example.check_time + RECHECK_SECONDS:
                 example.check_time = math.inf
                 self._client.start_task(self._recheck_example(defect, example))
+        for block in self._pending_blocks.values():
+            if time.monotonic() >= block.check_time + block.interval:
+                block.check_time = math.inf
+                self._client.start_task(self._recheck_pending_block(block))
+
+    async def _recheck_pending_block(self, block: _PendingBlock) -> None:
+        number = block.header.number
+        if await self._recheck_block(block.header, block.log_count, number):
+            self._pending_blocks.pop(block.header.hash, None)
+        block.check_time, block.interval = time.monotonic(), min(2 * block.interval, MAX_RECHECK_SECONDS)
 
     async def _recheck_example(self, defect: str, example: _Example) -> None:
-        with contextlib.suppress(RpcError):
-            [header] = await self._client.get_headers([example.header.number])
-            evidence = header and await self._read_evidence(header)
-            if header and evidence and (evidence.defect is None or header.hash != example.header.hash):
-                del self._examples[defect]
-                if len(evidence.logs) > example.log_count and header.hash == example.header.hash:
-                    blocks = header.number, example.last_block
-                    self._client.report(omission_count=1, unconfirmed_blocks=blocks)
+        if await self._recheck_block(example.header, example.log_count, example.last_block):
+            del self._examples[defect]
         example.check_time = time.monotonic()
+
+    async def _recheck_block(self, saved: BlockHeader, log_count: int, last_block: int) -> bool:
+        """Return whether it is complete or abandoned. New logs make all through `last_block` suspect."""
+        with contextlib.suppress(RpcError):
+            [header] = await self._client.get_headers([saved.number])
+            if header is not None and header.hash != saved.hash:
+                return True
+            if header is not None and (evidence := await self._read_evidence(header)).defect is None:
+                if len(evidence.logs) > log_count:
+                    self._client.report(omission_count=1, unconfirmed_blocks=(saved.number, last_block))
+                return True
+        return False
 
     async def _find_common_example(self, own: _Example, defect: str, has_expired: bool) -> _Example | None:
         now = time.monotonic()

@@ -1,0 +1,69 @@
+"""Shows without receipts that a node's log index has passed the end of a new block.
+
+A node indexes transactions in order, so a response is complete up to its last log. See
+journal/bug-head-block-without-receipts.md.
+"""
+
+import asyncio
+import contextlib
+
+import numpy as np
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.block_logs import is_filter_allowed
+from chainfill.rpc.block_query import validate_block_logs
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.validation import drop_unrequested_logs
+
+LATER_BLOCK_COUNTS = (1, 16, 256)
+"""Each query reaches further, so a busy chain needs only the smallest."""
+RETRY_SECONDS = 0.5
+
+
+def has_last_transaction(header: BlockHeader, logs: LogBatch) -> bool:
+    """Tell whether the sorted, unfiltered `logs` of a block skip no index and reach its last transaction."""
+    if not logs or header.transaction_count is None:
+        return False
+    is_consecutive = np.diff(logs.log_index.astype(np.int64)).max(initial=0) <= 1
+    return bool(is_consecutive and logs.transaction_index[-1] >= header.transaction_count - 1)
+
+
+class IndexedLogReader:
+    """Reads from one endpoint, with one request at a time, since its rate may be exhausted."""
+
+    def __init__(self, client: EndpointClient) -> None:
+        self._client = client
+        self._lock = asyncio.Lock()
+
+    async def wait_for_logs(self, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
+        """Repeat `fetch_logs` until it succeeds."""
+        while (logs := await self.fetch_logs(header, log_filter)) is None:
+            await asyncio.sleep(RETRY_SECONDS)
+        return logs
+
+    async def fetch_logs(self, header: BlockHeader, log_filter: LogFilter) -> LogBatch | None:
+        """Return the block's matching logs if one response has them and shows the block's end."""
+        client, number = self._client, header.number
+        query = UNFILTERED if is_filter_allowed(client, UNFILTERED) else log_filter
+        if not is_filter_allowed(client, query) or client.limits.audit.workaround.reads_blocks:
+            return None
+        async with self._lock:
+            with contextlib.suppress(RpcError):
+                head = await client.get_tagged_header("latest")
+                max_count = max(0, head.number - number) if head else 0
+                max_count = min(max_count, (client.limits.max_range or max_count + 1) - 1)
+                for count in sorted({min(count, max_count) for count in LATER_BLOCK_COUNTS}):
+                    call = query.apply_workaround(client.limits.audit.workaround).build_range_call(
+                        number, number + count
+                    )
+                    [result] = await client.call([call], is_conclusive)
+                    if result.logs is None:
+                        break
+                    served = drop_unrequested_logs(result.logs, query, number, number + count)
+                    logs = validate_block_logs(client, served, header, query)
+                    if (served.block_number > number).any() or has_last_transaction(header, logs):
+                        return logs.take(log_filter.match(logs))
+        return None
