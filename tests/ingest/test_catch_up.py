@@ -87,16 +87,7 @@ async def find_unindexed_block(node):
         return await index_lag.find_unindexed_block(client.select_endpoint(0, 0), query, LogBatch.empty())
 
 
-@pytest.mark.parametrize(
-    "trait",
-    [
-        "later_false_match",
-        "later_empty_blocks",
-        pytest.param(
-            "no_blooms", marks=pytest.mark.xfail(strict=True, reason="Blooms select the blocks to read")
-        ),
-    ],
-)
+@pytest.mark.parametrize("trait", ["later_false_match", "later_empty_blocks", "no_blooms"])
 async def test_unindexed_block_is_found_below_the_last_blocks(trait):
     node = FaultyNode(10, head_block=HEAD_BLOCK)
     late_block = HEAD_BLOCK - (100 if trait == "later_empty_blocks" else 20)

@@ -5,19 +5,64 @@ import asyncio
 import pytest
 
 from chainfill.ingest.audit import index_lag
-from tests.ingest.faulty_node import FaultyNode, fetch_logs, open_nodes
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, open_nodes
 from tests.ingest.test_catch_up import AUDITED_BLOCK, HEAD_BLOCK, find_unindexed_block, index_history
 from tests.rpc.fake_provider import format_hash, list_batch_keys
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The search ends after MAX_QUIET_BLOCKS")
-async def test_unindexed_block_is_found_below_many_empty_blocks():
+def remove_blooms(header):
+    return header | {"logsBloom": "0x" + "00" * 256}
+
+
+@pytest.mark.parametrize(
+    "recent_block_count",
+    [
+        index_lag.MAX_RECENT_BLOCKS,
+        pytest.param(256, marks=pytest.mark.xfail(strict=True, reason="Each empty block costs a header")),
+    ],
+)
+async def test_unindexed_block_is_found_below_many_empty_blocks(recent_block_count, monkeypatch):
+    monkeypatch.setattr(index_lag, "MAX_RECENT_BLOCKS", recent_block_count)
     node, late_block = FaultyNode(10, head_block=HEAD_BLOCK), HEAD_BLOCK - 400
     node.blocks, node.omits = [late_block], lambda log, query: query is not None
     assert await find_unindexed_block(node) == (late_block, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a later log clears a bloom without logs")
+async def test_transaction_receipts_show_an_unindexed_block_on_a_chain_without_blooms():
+    node, late_block = FaultyNode(10, head_block=HEAD_BLOCK), HEAD_BLOCK - 100
+    node.blocks, node.omits = [late_block], lambda log, query: query is not None
+    node.edit_header, node.receipts_refusal = remove_blooms, "method not found"
+    assert await find_unindexed_block(node) == (late_block, True)
+
+
+async def test_logs_that_are_indexed_between_their_query_and_the_check_are_found():
+    node, late_block = FaultyNode(10, head_block=HEAD_BLOCK), HEAD_BLOCK - 100
+    node.blocks, node.other_blocks = [late_block], [HEAD_BLOCK - 10]
+    assert await find_unindexed_block(node) == (late_block, True)
+
+
+async def test_block_without_a_bloom_logs_or_receipts_is_awaited():
+    node, late_block = FaultyNode(10, head_block=HEAD_BLOCK), HEAD_BLOCK - 20
+    node.blocks = [number for number in node.blocks if number < late_block] + [late_block]
+    node.edit_header, node.omits = remove_blooms, lambda log, _: get_block(log) == late_block
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        task = asyncio.create_task(fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK))
+        while not (task.done() or f"block {late_block}" in (permits.get_stall_reason("test") or "")):
+            await asyncio.sleep(0.1)
+        node.omits = lambda log, query: False
+        assert list_batch_keys(await task) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+
+
+async def test_bloom_without_logs_is_not_awaited_if_a_later_transaction_has_a_receipt():
+    node = FaultyNode(10, head_block=HEAD_BLOCK)
+    node.blocks, node.omits = [HEAD_BLOCK - 10], lambda log, _: True
+    fields = {"transactions": [format_hash(HEAD_BLOCK << 32)]}
+    node.edit_header = lambda header: header | (fields if header["number"] == hex(HEAD_BLOCK) else {})
+    assert await find_unindexed_block(node) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the end of a stuck log index")
 async def test_failed_transaction_with_bloom_bits_delays_a_catch_up_only_until_the_timeout(monkeypatch):
     monkeypatch.setattr(index_lag, "MAX_LAG_SECONDS", 0.5)
     node, failed_block = FaultyNode(10, head_block=HEAD_BLOCK), HEAD_BLOCK - 1

@@ -4,59 +4,127 @@ Above the highest known log, a range proof checks only headers. See journal/bug-
 """
 
 import asyncio
+import contextlib
 import math
 from typing import NamedTuple
 
-from chainfill.ingest.audit.reader import AuditReader
+from chainfill.ingest.audit.reader import AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.block_query import (
+    MissingLogsError,
+    fetch_block_receipts,
+    fetch_receipt_logs,
+    fetch_transaction_logs,
+)
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import UNFILTERED
 
 MAX_LAG_SECONDS = 60.0
 """A block that lacks known logs for longer is left to the audit, which looks for a persistent cause."""
 STEP_BLOCK_COUNT = 32
-MAX_QUIET_BLOCKS = 256
 MAX_RECENT_BLOCKS = 2_048
-"""Within this distance of the head, the search goes on through `MAX_QUIET_BLOCKS` without any bloom."""
+"""Within this distance of the head, the search goes on through empty blocks unless a later one has logs."""
 
 
 class UnindexedBlock(NamedTuple):
     number: int
     has_known_logs: bool
-    """Another route has served logs that the range lacks. Otherwise only the bloom suggests some."""
+    """Another route has served logs that the range lacks. Otherwise only the header suggests some."""
+
+
+class _BlockCheck(NamedTuple):
+    logs: LogBatch
+    """From the routes that need no log index."""
+    is_suspect: bool
+    """The header shows a log or a transaction that none of them has."""
 
 
 async def find_unindexed_block(client: EndpointClient, query: Query, logs: LogBatch) -> UnindexedBlock | None:
-    """Return one of the last blocks of `query` whose receipts or bloom show more than the sorted `logs`."""
-    reader, log_filter = AuditReader(client, query.log_filter), query.log_filter
-    width = min(STEP_BLOCK_COUNT, math.ceil(reader.get_window_width(client.limits.audit.log_density)))
+    """Return one of the last blocks of `query` for which there is more than the sorted `logs`."""
+    reader = AuditReader(client, query.log_filter)
     blocks = range(int(logs.block_number.max(initial=query.blocks.start)), query.blocks.stop)
+    if found := await _search_blocks(reader, query, logs, blocks):
+        return found
+    # The index is complete now, but may have caught up only after `logs` were served.
+    log_filter = query.log_filter.apply_workaround(client.limits.audit.workaround)
+    repeated = (await reader.read_window(log_filter, blocks, keeps_end=True)).logs or LogBatch.empty()
+    missing = find_missing_logs(query.select_logs(repeated), logs.slice_blocks(blocks[0], blocks[-1]))
+    return UnindexedBlock(int(missing.block_number[0]), has_known_logs=True) if missing else None
+
+
+async def _search_blocks(
+    reader: AuditReader, query: Query, logs: LogBatch, blocks: range
+) -> UnindexedBlock | None:
+    """Read `blocks` from the end down to the highest log that the index has."""
+    client, has_later_logs = reader.client, None
+    width = min(STEP_BLOCK_COUNT, math.ceil(reader.get_window_width(client.limits.audit.log_density)))
     while blocks:
         window = await reader.read_window(UNFILTERED, blocks[-width:], keeps_end=True)
         known = window.logs or LogBatch.empty()
         # An index grows in block order, so the blocks below its highest log are complete.
         first_block = int(known.block_number.max(initial=blocks[-STEP_BLOCK_COUNT:].start))
         headers = await reader.read_headers(range(first_block, blocks.stop))
-        blooms = [(sampled, bloom) for sampled in headers if (bloom := sampled.header.logs_bloom)]
-        candidates = [sampled for sampled, bloom in blooms if log_filter.may_match_bloom(bloom)]
-        for reading in await asyncio.gather(*(reader.read_block(sampled, known) for sampled in candidates)):
-            number = reading.header.number
-            if find_missing_logs(query.select_logs(reading.logs), logs.slice_blocks(number, number)):
+        blocks_with_logs = {sampled.header.number for sampled in headers if sampled.header.logs_bloom}
+        candidates = [sampled for sampled in headers if _may_match(reader, query, sampled.header)]
+        if candidates and not reader.has_blooms:
+            await _find_known_transaction(reader, known or logs)
+        checks = await asyncio.gather(*(_check_block(reader, sampled, known) for sampled in candidates))
+        for sampled, check in zip(candidates, checks, strict=True):
+            number = sampled.header.number
+            if find_missing_logs(query.select_logs(check.logs), logs.slice_blocks(number, number)):
                 return UnindexedBlock(number, has_known_logs=True)
-            # Some chains have bloom bits without logs, so a later log clears the block.
-            is_suspect = reader.judge_block(reading) in (Verdict.INCOMPLETE, Verdict.PRUNED)
-            if is_suspect and not await _has_later_logs(reader, number):
+            # Some chains have transactions without receipts, and bloom bits without logs.
+            if check.is_suspect and not (
+                await _has_later_logs(reader, number) or await _has_later_receipts(reader, number)
+            ):
                 return UnindexedBlock(number, has_known_logs=False)
-        # Blooms without any served log show that the index may end further down.
-        has_blooms = any(sampled.header.number in window.blocks for sampled, _ in blooms)
-        is_recent = first_block > client.limits.lowest_head - MAX_RECENT_BLOCKS
-        is_near_end = is_recent and first_block > query.blocks.stop - MAX_QUIET_BLOCKS
-        if known or window.logs is None or not (has_blooms or is_near_end):
+            if check.logs:
+                blocks_with_logs.add(number)
+        if known or (window.logs is None and blocks_with_logs):
             break
+        # Logs that the window lacks show that the index may end further down.
+        if not any(number in window.blocks for number in blocks_with_logs):
+            if first_block <= client.limits.lowest_head - MAX_RECENT_BLOCKS:
+                break
+            if has_later_logs is None:
+                has_later_logs = await _has_later_logs(reader, query.blocks[-1])
+            if has_later_logs:
+                break
         blocks = range(blocks.start, first_block)
     return None
+
+
+def _may_match(reader: AuditReader, query: Query, header: BlockHeader) -> bool:
+    if header.logs_bloom is None:
+        return header.has_transactions and not reader.has_blooms
+    return query.log_filter.may_match_bloom(header.logs_bloom)
+
+
+async def _find_known_transaction(reader: AuditReader, logs: LogBatch) -> None:
+    """Its receipt tells receipts that trail their block from a gateway that always answers `null`."""
+    client, reference = reader.client, reader.client.limits.highest_reference_log
+    if not (logs or client.has_served_receipts) and reference is not None and reference.block_hash:
+        logs = await reader.read_by_hash(reference.block_number, reference.block_hash)
+    if logs:
+        client.known_transaction_hash = logs.transaction_hash[0].tobytes()
+
+
+async def _check_block(reader: AuditReader, sampled: SampledHeader, known: LogBatch) -> _BlockCheck:
+    client, header = reader.client, sampled.header
+    if header.logs_bloom is not None:
+        reading = await reader.read_block(sampled, known)
+        return _BlockCheck(reading.logs, reader.judge_block(reading) in (Verdict.INCOMPLETE, Verdict.PRUNED))
+    try:
+        if (logs := await fetch_receipt_logs(client, header)) is None:
+            logs = await fetch_transaction_logs(client, header)
+    except RpcError as error:
+        is_suspect = isinstance(error, MissingLogsError) and header.number not in known.block_number
+        return _BlockCheck(LogBatch.empty(), is_suspect)
+    return _BlockCheck(logs or LogBatch.empty(), is_suspect=False)
 
 
 async def _has_later_logs(reader: AuditReader, number: int) -> bool:
@@ -66,8 +134,20 @@ async def _has_later_logs(reader: AuditReader, number: int) -> bool:
     for window, keeps_end in ((blocks[:width], False), (blocks[-width:], True)) if blocks else ():
         if (await reader.read_window(UNFILTERED, window, keeps_end)).logs:
             return True
-    # Where no unfiltered query works, the receipts of the head show that the node has passed the block.
-    headers = await reader.read_headers(blocks[-STEP_BLOCK_COUNT:]) if limits.requires_address else []
-    for sampled in [sampled for sampled in headers if sampled.header.logs_bloom][-1:]:
-        return bool((await reader.read_block(sampled, LogBatch.empty())).logs)
+    return False
+
+
+async def _has_later_receipts(reader: AuditReader, number: int) -> bool:
+    """A node stores receipts in block order too, so one of a later block shows that it has passed `number`."""
+    client = reader.client
+    blocks = range(number + 1, client.limits.lowest_head + 1)
+    numbers = sorted({*blocks[:STEP_BLOCK_COUNT], *blocks[-STEP_BLOCK_COUNT:]})
+    sampled_headers = await reader.read_headers(numbers) if numbers else []
+    headers = [sampled.header for sampled in sampled_headers if sampled.header.has_transactions]
+    for header in headers[:1] + headers[1:][-1:]:
+        with contextlib.suppress(RpcError):
+            if (await fetch_block_receipts(client, header)).receipt_count:
+                return True
+            if await fetch_transaction_logs(client, header, header.transaction_count or 0) is not None:
+                return True
     return False

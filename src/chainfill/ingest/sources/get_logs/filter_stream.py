@@ -93,6 +93,8 @@ class FilterStream:
         """A response is no progress for it."""
         self._lag_time: float | None = None
         """When the end of the task first lacked logs."""
+        self._was_lagging = False
+        """At the last check. Responses from before the check that passes may still lack logs."""
         self._retries = RetryState()
         self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
         self._hedge_count = 0
@@ -159,7 +161,9 @@ class FilterStream:
         is_new = blocks[-1] > client.limits.audit.audited_through
         if is_new and served.queries and blocks[-1] >= self._bounds.get_last_block():
             query = Query(self.log_filter, blocks)
-            if found := await index_lag.find_unindexed_block(client, query, served.logs):
+            found = await index_lag.find_unindexed_block(client, query, served.logs)
+            was_lagging, self._was_lagging = self._was_lagging, found is not None
+            if found:
                 self._lag_time = self._lag_time or time.monotonic()
                 # The audit would take a bloom without logs for pruning of all blocks below it.
                 if not found.has_known_logs or time.monotonic() - self._lag_time < index_lag.MAX_LAG_SECONDS:
@@ -169,7 +173,7 @@ class FilterStream:
                     await asyncio.sleep(LAG_RETRY_SECONDS)
                     return False
                 served = served._replace(unindexed_block=found.number)
-            elif client.has_skipped_calls:
+            elif client.has_skipped_calls or was_lagging:
                 return False
         return await audit_range(self._client, served)
 
