@@ -1,6 +1,6 @@
 """Suspends the comparison of head blocks with their receipts on an endpoint that cannot keep up with it.
 
-See journal/bug-receipt-check-stops-the-head.md.
+That applies only to blocks that a later log covers. See journal/bug-receipt-check-stops-the-head.md.
 """
 
 import asyncio
@@ -15,6 +15,9 @@ from chainfill.rpc.headers import BlockHeader
 MIN_BUDGET_SECONDS = 1.25
 BLOCK_TIME_SHARE = 0.25
 """A check is slow if it delays its blocks by more than both of these."""
+MIN_FAST_STEP_BLOCKS = 4
+MIN_FAST_BUDGET_SECONDS = 0.3
+"""Replaces `MIN_BUDGET_SECONDS` in a step of that many blocks, where each delay lengthens the next step."""
 MIN_LONG_STEP_BLOCKS = 16
 STEP_TIME_SHARE = 0.5
 """A longer step is also slow if its logs and receipts together take this share of its blocks' time."""
@@ -75,7 +78,8 @@ class CheckBudget:
         first = self._first_header = self._first_header or headers[0]
         block_seconds = (headers[-1].timestamp - first.timestamp) / (headers[-1].number - first.number or 1)
         step_seconds = min(block_seconds, self._head_interval) * len(headers)
-        deadline = time.monotonic() + max(MIN_BUDGET_SECONDS, BLOCK_TIME_SHARE * step_seconds)
+        min_seconds = MIN_BUDGET_SECONDS if len(headers) < MIN_FAST_STEP_BLOCKS else MIN_FAST_BUDGET_SECONDS
+        deadline = time.monotonic() + max(min_seconds, BLOCK_TIME_SHARE * step_seconds)
         is_long = len(headers) >= MIN_LONG_STEP_BLOCKS and step_seconds > 0
         return min(deadline, start_time + STEP_TIME_SHARE * step_seconds) if is_long else deadline
 

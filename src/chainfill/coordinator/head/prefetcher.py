@@ -21,6 +21,9 @@ from chainfill.rpc.log_filter import build_head_filter
 
 MAX_LOG_COUNT = 750_000
 """Bounds the memory of a step that meets a sudden rise in density. The next step is shorter."""
+LAG_POLL_SECONDS = 0.25
+MAX_LAG_POLL_COUNT = 8
+"""A gateway may answer `latest` from a node that is ahead of those that serve blocks by number."""
 
 Result = TypeVar("Result")
 
@@ -43,6 +46,8 @@ class HeadPrefetcher:
         self._headers: dict[tuple[int, int], asyncio.Future[dict[int, BlockHeader | None]]] = {}
         """By endpoint index and block number, the last request that included the block."""
         self._log_tasks: dict[_LogKey, asyncio.Task[BlockLogs]] = {}
+        self._new_heads: dict[int, bytes] = {}
+        """By endpoint index, the hash from `add_head` until `fetch_ancestors` is called for it."""
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def close(self) -> None:
@@ -52,6 +57,7 @@ class HeadPrefetcher:
     def add_head(self, head: BlockHeader, endpoint_index: int) -> None:
         future = self._headers[endpoint_index, head.number] = asyncio.get_running_loop().create_future()
         future.set_result({head.number: head})
+        self._new_heads[endpoint_index] = head.hash
 
     async def fetch_headers(self, numbers: Sequence[int], endpoint_index: int) -> list[BlockHeader | None]:
         """Ask the endpoint, and keep its answers for `fetch_ancestors`. Raises `RpcError`."""
@@ -61,7 +67,22 @@ class HeadPrefetcher:
     async def fetch_ancestors(
         self, numbers: Sequence[int], head: BlockHeader, endpoint_index: int
     ) -> list[BlockHeader | None]:
-        """Like `fetch_headers`, but reuse earlier answers if they link to `head`."""
+        """Like `fetch_headers`, but reuse earlier answers if they link to `head`.
+
+        The first call after `add_head` waits for an endpoint that lacks some. Otherwise each poll of a fast
+        chain would fail, since its head is always newer than the blocks that are served by number.
+        """
+        is_new_head = self._new_heads.pop(endpoint_index, None) == head.hash
+        headers = await self._fetch_linked_headers(numbers, head, endpoint_index)
+        for _ in range(MAX_LAG_POLL_COUNT if is_new_head and None in headers else 0):
+            await asyncio.sleep(LAG_POLL_SECONDS)
+            if await self._client.get_header(head.number, endpoint_index) is not None:
+                return await self.fetch_headers(numbers, endpoint_index)
+        return headers
+
+    async def _fetch_linked_headers(
+        self, numbers: Sequence[int], head: BlockHeader, endpoint_index: int
+    ) -> list[BlockHeader | None]:
         missing = [number for number in numbers if (endpoint_index, number) not in self._headers]
         if len(missing) < len(numbers) and numbers[-1] == head.number - 1:
             self._request_headers(missing, endpoint_index)
