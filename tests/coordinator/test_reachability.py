@@ -1,18 +1,23 @@
 """Tasks move away from a node that can't reach the provider, but not during the provider's own outage."""
 
 import asyncio
+from contextlib import closing
 
-import pytest
+from msgspec.structs import replace
 
-from chainfill.protocol import CancelTask, Heartbeat, Hello, LeaderHeartbeat, ReportCall, Task
+from chainfill.coordinator.scheduling.permit_server import PermitServer
+from chainfill.model.config.model import ChainConfig, Endpoint
+from chainfill.protocol import AcquirePermit, CancelTask, Heartbeat, Hello, LeaderHeartbeat, ReportCall, Task
 from chainfill.rpc.endpoints import reachability
-from chainfill.rpc.endpoints.permits import CallReport, Outcome
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, CallReport, Outcome, PermitRequest
 from chainfill.rpc.endpoints.reachability import Reachability
 from tests.coordinator.model import DEFINITION
 from tests.coordinator.test_dispatcher import ScriptedChannel, leader  # noqa: F401
 
 SUCCESS = CallReport("test", 0, call_count=1)
 FAILURE = CallReport("test", 0, outcome=Outcome.UNAVAILABLE, call_count=1, failed_count=1)
+REFUSAL = replace(FAILURE, outcome=Outcome.RATE_LIMITED, refused_count=1)
 
 
 def test_outage_of_the_provider_cuts_no_node_off():
@@ -69,13 +74,35 @@ async def test_other_nodes_are_probed_while_a_worker_is_suspect(leader, monkeypa
             await asyncio.sleep(0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="HTTP 429 pauses the endpoint for all nodes, and cuts none off")
 def test_node_whose_calls_are_all_rate_limited_is_cut_off():
     nodes = Reachability()
-    refusal = CallReport(
-        "test", 0, outcome=Outcome.RATE_LIMITED, call_count=1, failed_count=1, refused_count=1
-    )
     for now in range(0, 300, 20):
         nodes.record_report("b", SUCCESS, now)
-        nodes.record_report("a", refusal, now)
+        nodes.record_report("a", REFUSAL, now)
     assert nodes.is_cut_off("a")
+
+
+def test_limit_that_refuses_all_nodes_is_not_taken_for_that_of_one():
+    nodes = Reachability()
+    for now in range(0, 300, 20):
+        nodes.record_report("b", SUCCESS, now)
+        nodes.record_report("c", replace(SUCCESS, endpoint_index=1), now)
+        nodes.record_report("b", REFUSAL, now)
+        nodes.record_report("a", REFUSAL, now)
+        assert not (nodes.has_own_limit("a") or nodes.is_cut_off("a"))
+
+
+async def test_retry_after_of_a_node_that_alone_is_refused_pauses_only_that_node(monkeypatch):
+    monkeypatch.setattr(reachability, "CUT_OFF_SECONDS", 0.1)
+    monkeypatch.setattr(reachability, "MIN_NODE_PAUSE", 0.0)
+    chain = ChainConfig(DEFINITION, (Endpoint("http://127.0.0.1", "provider"),))
+    request, grants = PermitRequest("test", HEAD_PRIORITY, endpoint_index=0), []
+    with closing(LocalPermitSource({"test": chain})) as permits:
+        async with asyncio.timeout(30):
+            for node, report in ("a", REFUSAL), ("b", SUCCESS), ("a", replace(REFUSAL, retry_after=300)):
+                await asyncio.sleep(0.1)
+                permits.report(replace(report, permit_id=(await permits.acquire(request)).permit_id), node)
+            with closing(PermitServer(permits, "a", grants.append)) as server:
+                server.enqueue_request(AcquirePermit(1, request))
+                await permits.acquire(request)
+    assert grants == []

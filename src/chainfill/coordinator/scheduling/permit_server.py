@@ -1,27 +1,41 @@
 """Answers the permit requests of one worker."""
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 
 from chainfill.protocol import AcquirePermit, GrantPermit, LeaderMessage, RevokePrefetchedPermits
-from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.local_permits import MIN_TIMER_DELAY, LocalPermitSource
 from chainfill.rpc.endpoints.permits import Permit, PermitRequest
 
 
 class PermitServer:
-    def __init__(self, permits: LocalPermitSource, send_message: Callable[[LeaderMessage], None]) -> None:
+    def __init__(
+        self, permits: LocalPermitSource, node: str, send_message: Callable[[LeaderMessage], None]
+    ) -> None:
         self._permits = permits
+        self._node = node
         self._send_message = send_message
+        self._timers: dict[int, asyncio.TimerHandle] = {}
+        """By `request_id`, of the requests that wait for a Retry-After of this node alone."""
         self._requests: dict[int, tuple[int, PermitRequest]] = {}
         """By `request_id`, with the pool's ticket."""
         self._prefetch_epochs: dict[str, int] = {}
         """By chain name, the limits epoch of the oldest prefetched permits that the worker may hold."""
 
     def enqueue_request(self, message: AcquirePermit) -> None:
+        self._timers.pop(message.request_id, None)
+        if pause_seconds := self._permits.get_node_pause_seconds(message.request.chain, self._node):
+            self._timers[message.request_id] = asyncio.get_running_loop().call_later(
+                max(pause_seconds, MIN_TIMER_DELAY), self.enqueue_request, message
+            )
+            return
         ticket = self._permits.enqueue(message.request, partial(self._send_permit, message.request_id))
         self._requests[message.request_id] = (ticket, message.request)
 
     def cancel_request(self, request_id: int) -> None:
+        if request_id in self._timers:
+            self._timers.pop(request_id).cancel()
         if request_id in self._requests:
             ticket, request = self._requests.pop(request_id)
             self._permits.cancel(request.chain, ticket)
@@ -37,7 +51,7 @@ class PermitServer:
             self._send_message(RevokePrefetchedPermits(chain_name))
 
     def close(self) -> None:
-        for request_id in list(self._requests):
+        for request_id in [*self._timers, *self._requests]:
             self.cancel_request(request_id)
 
     def _send_permit(self, request_id: int, permit: Permit) -> None:

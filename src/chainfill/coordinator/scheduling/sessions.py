@@ -46,7 +46,7 @@ class WorkerSession:
         self.name = hello.name
         self.node = hello.node
         self.channel = channel
-        self.permits = PermitServer(permits, channel.send)
+        self.permits = PermitServer(permits, self.node, channel.send)
         self.capacity = 0
         """Tasks per chain, so that a chain whose provider hangs can't occupy the others' slots."""
         self.error: str | None = None

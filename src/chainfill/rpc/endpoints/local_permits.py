@@ -4,11 +4,14 @@ import asyncio
 import math
 from collections.abc import Callable, Mapping
 
+import msgspec
+
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
     CallReport,
     EndpointStatus,
+    Outcome,
     Permit,
     PermitRequest,
     build_release_report,
@@ -34,6 +37,8 @@ class LocalPermitSource:
         self._is_closed = False
 
     async def acquire(self, request: PermitRequest) -> Permit:
+        while pause_seconds := self.get_node_pause_seconds(request.chain, LEADER_PROCESS):
+            await asyncio.sleep(max(pause_seconds, MIN_TIMER_DELAY))
         granted: asyncio.Queue[Permit] = asyncio.Queue()
         ticket = self.enqueue(request, granted.put_nowait)
         try:
@@ -60,6 +65,10 @@ class LocalPermitSource:
     def report(self, report: CallReport, node: str = LEADER_PROCESS) -> None:
         if (reachability := self.reachability.get(report.chain)) is not None:
             reachability.record_report(node, report, self._loop.time())
+            if report.refused_count and reachability.has_own_limit(node):
+                report = msgspec.structs.replace(
+                    report, outcome=Outcome.CANCELLED, failed_count=0, refused_count=0, latency=0.0
+                )
         self._pool.record_report(report, self._loop.time())
         self._request_dispatch()
 
@@ -84,6 +93,10 @@ class LocalPermitSource:
     def is_node_suspect(self, chain: str, node: str) -> bool:
         """Whether the calls of `node` have been failing for a while."""
         return self.reachability[chain].is_suspect(node, self._loop.time())
+
+    def get_node_pause_seconds(self, chain: str, node: str) -> float:
+        """Return how long the requests of `node` must wait before they are enqueued."""
+        return self.reachability[chain].get_pause_seconds(node, self._loop.time())
 
     def get_waiting_count(self, chain: str) -> int:
         """Count the backfill requests that wait for a permit."""
