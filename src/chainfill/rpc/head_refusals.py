@@ -40,7 +40,7 @@ class BlockEvidence(NamedTuple):
     timeout: float = 0.0
     """The block is refused for at least this many seconds, unless settled blocks have its `defect` too."""
     is_index_visible: bool = False
-    """It has no receipts, but the block has logs, and unfiltered queries can show where the log index ends."""
+    """The block has logs but no receipts, and unfiltered queries can show where the log index ends."""
 
 
 @dataclass

@@ -138,7 +138,7 @@ async def _has_later_logs(reader: AuditReader, number: int) -> bool:
 
 
 async def _has_later_receipts(reader: AuditReader, number: int) -> bool:
-    """A node stores receipts in block order too, so one of a later block shows that it has passed `number`."""
+    """A node stores receipts in block order too, so a later one shows that it has passed `number`."""
     client = reader.client
     blocks = range(number + 1, client.limits.lowest_head + 1)
     numbers = sorted({*blocks[:STEP_BLOCK_COUNT], *blocks[-STEP_BLOCK_COUNT:]})

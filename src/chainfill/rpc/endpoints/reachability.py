@@ -1,4 +1,4 @@
-"""Which nodes get no response, or only refusals, from a chain's endpoints while others do. No I/O and no clock."""
+"""Which nodes a chain's endpoints ignore or refuse while they answer others. No I/O and no clock."""
 
 from dataclasses import dataclass, field
 
