@@ -15,6 +15,7 @@ receipts. A suspension lasts 30 s and doubles up to 600 s. A check that ends in 
 **Rejected.** Skipping the check whenever the follower is behind: a refused block puts it behind, so the fault would turn its own check off.
 Skipping it only for blocks older than 10 s: the head would stay that far behind, and `latest` would never be readable.
 
-**Cost.** During a suspension, a partly served block is incomplete until its recount. `latest` may be refused for the first 10 s, and briefly after each suspension.
+**Cost.** During a suspension, a partly served block was incomplete until its recount. Now it [skips only blocks that a later log covers](bug-head-block-without-receipts.md),
+and so starts at 0.3 s for steps of 4 blocks or more. `latest` may be refused for the first 10 s, and briefly after each suspension.
 
 **Tests.** `test_blocked_receipt_methods_do_not_count_against_the_endpoint`, `test_receipts_that_take_longer_than_the_blocks_give_way_to_the_recount`.

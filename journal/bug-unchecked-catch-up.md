@@ -22,7 +22,7 @@ tester (a model) showed two losses and a needless wait.
 **Cost.** Up to 8 more samples, of about 4 calls, for each catch-up or doubling. For each filter of such a task, a query, a header and a
 block's receipts on a busy chain, and up to 256 headers on a quiet one. Optional fields in the saved endpoint state and in permits.
 
-**Remains.** Inside a catch-up, a fault in few blocks is still found only by chance. Trailing logs are missed on a chain without blooms, or below 256
-empty blocks.
+**Remains.** Inside a catch-up, a fault in few blocks is still found only by chance. Chains without blooms, and quiet ones, needed
+[another fix](bug-trailing-logs-of-quiet-chain.md).
 
 **Tests.** `tests/ingest/test_catch_up.py`.

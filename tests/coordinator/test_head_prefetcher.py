@@ -13,6 +13,7 @@ from chainfill.metastore.manifest import BlockId, SetBase
 from chainfill.rpc.errors import RpcError
 from chainfill.simulator.digest import digest_logs
 from tests.ingest.fetch_driver import open_driver
+from tests.rpc.fake_provider import FakeProvider, open_client
 
 TIP_DEPTH = 12
 
@@ -87,6 +88,17 @@ async def test_the_ancestors_of_an_abandoned_head_are_not_all_requested_again(si
         simulator.chain.post("counters/reset")
         assert (await fetch_branch(driver, prefetcher, head))[-2].hash != head.parent_hash
         assert simulator.chain.get("counters")["calls"] < 2 * TIP_DEPTH
+
+
+async def test_poll_waits_until_its_head_is_served_by_number():
+    provider = FakeProvider([], head_block=100)
+    async with open_client(provider) as (client, _):
+        head = await client.get_header("latest", 0)
+        provider.head_block = 96
+        asyncio.get_running_loop().call_later(0.5, setattr, provider, "head_block", 100)
+        with closing(HeadPrefetcher(ChainState(), client)) as prefetcher:
+            prefetcher.add_head(head, 0)
+            assert None not in await prefetcher.fetch_ancestors(range(95, 100), head, 0)
 
 
 async def test_a_failed_prefetch_is_raised_once(simulator):
