@@ -13,6 +13,6 @@ the skipped epochs as lost. Deactivating a chain publishes a change. A cursor wh
 
 The first object namespace was to be the id, but a replica that loads an old checkpoint does not know it.
 
-**Limit.** An anchor from a deployment whose data directory was deleted can't be told from one of its successor.
+At first, the first log of a new store still began at epoch 0. See [bug-anchor-of-deleted-deployment.md](bug-anchor-of-deleted-deployment.md).
 
 **Test.** `tests/end_to_end/test_log_identity.py`, which includes cursors that the previous release issued.

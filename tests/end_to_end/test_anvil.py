@@ -156,7 +156,7 @@ def test_uniswap_events_equal_web3_before_and_after_a_64_block_reorg(testbed, an
     events_after = assert_matches_web3(indexer, exchange)
     assert events_after == [event for event in events_before if event["block_number"] <= ancestor_block]
     assert list_child_addresses(indexer) == surviving_pools
-    assert indexer.api.get_status()["branch_epoch"] == 1
+    assert indexer.api.count_rollbacks() == 1
     with pytest.raises(HttpError) as refusal:
         indexer.api.get("events", limit=len(events_before) - 1, cursor=cursor)
     assert (refusal.value.status, refusal.value.code) == (409, "reorg")

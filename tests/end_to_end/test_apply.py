@@ -72,7 +72,7 @@ def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbe
             indexer.signal_processes("coordinator")
             indexer.signal_processes("worker")
             chain.run_action("reorg", depth=10)
-            indexer.wait_for_status(lambda status: status["branch_epoch"] > 0, "the rollback")
+            indexer.wait_for_status(lambda _: indexer.api.count_rollbacks() > 0, "the rollback")
             chain.post("provider", stalls=[])
             indexer.wait_for_head()
         finally:

@@ -152,7 +152,7 @@ def test_one_fetch_with_other_events_does_not_replace_the_stored_ones(testbed):
 
     assert served_times
     assert indexer.api.list_events(timeout=10) == events
-    assert indexer.api.get_status()["branch_epoch"] == 0
+    assert indexer.api.count_rollbacks() == 0
 
 
 def test_lost_segment_is_replaced_with_fewer_rows_only_on_command(testbed):

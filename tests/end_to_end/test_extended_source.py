@@ -127,7 +127,7 @@ def test_additions_survive_a_crash_and_a_reorg_below_finality(testbed):
     indexer.signal_processes("coordinator")
     indexer.signal_processes("worker")
     chain.run_action("reorg", depth=100)
-    indexer.wait_for_status(lambda status: status["branch_epoch"] > 0, "the rollback")
+    indexer.wait_for_status(lambda _: indexer.api.count_rollbacks() > 0, "the rollback")
     chain.post("provider", stalls=[])
     indexer.wait_for_head()
     chain.run_action("reorg", depth=20)

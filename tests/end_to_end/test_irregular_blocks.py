@@ -64,7 +64,8 @@ def test_logs_without_the_hash_of_their_header_are_followed_through_a_reorg(depl
     indexer, chain = deployment[0], deployment[1]["other_hashes"]
     assert_follows_chain(indexer, "other_hashes", chain)
     chain.replace_branch(2_990, 3_012)
-    assert assert_follows_chain(indexer, "other_hashes", chain)["branch_epoch"] == 1
+    assert_follows_chain(indexer, "other_hashes", chain)
+    assert indexer.get_clients("other_hashes")[0].count_rollbacks() == 1
 
 
 def test_second_log_at_a_position_stalls_the_chain_unless_the_receipts_have_it(deployment):

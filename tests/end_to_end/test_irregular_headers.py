@@ -46,12 +46,15 @@ def test_skipped_numbers_are_followed_and_reorgs_create_and_fill_them(deployment
     assert assert_follows_chain(indexer, name, chain)["finalized_block"] == 2_980
     for head_block in (3_002, 3_004, 3_009, 3_050, 3_060):
         chain.mine_through(head_block)
-        assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
+        assert_follows_chain(indexer, name, chain)
+        assert indexer.get_clients(name)[0].count_rollbacks() == 0
 
     chain.replace_branch(3_058, 3_061, skipped_blocks=SKIPPED | {3_059, 3_060})
-    assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 1
+    assert_follows_chain(indexer, name, chain)
+    assert indexer.get_clients(name)[0].count_rollbacks() == 1
     chain.replace_branch(3_058, 3_061, skipped_blocks=SKIPPED | {3_060})
-    assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 2
+    assert_follows_chain(indexer, name, chain)
+    assert indexer.get_clients(name)[0].count_rollbacks() == 2
     assert chain.list_event_keys()[-1][0] == 3_059
 
 
@@ -80,9 +83,11 @@ def test_reorg_is_followed_without_block_0_and_without_parent_links(deployment, 
     assert_follows_chain(indexer, name, chain)
     for head_block in (3_003, 3_004, 3_010):
         chain.mine_through(head_block)
-        assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
+        assert_follows_chain(indexer, name, chain)
+        assert indexer.get_clients(name)[0].count_rollbacks() == 0
     chain.replace_branch(3_002, 3_011)
-    assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 1
+    assert_follows_chain(indexer, name, chain)
+    assert indexer.get_clients(name)[0].count_rollbacks() == 1
 
 
 def test_block_without_a_header_stalls_the_head_until_it_is_finalized(deployment):

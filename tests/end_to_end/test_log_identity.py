@@ -169,9 +169,6 @@ def test_cursors_that_the_release_of_format_2_issued(testbed):
         api.get("events", cursor=cursors["poll"], **query)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the first log of every new store starts at epoch 0"
-)
 def test_anchor_of_a_deleted_data_directory_is_refused(testbed):
     chain = start_chain(testbed, 1)
     indexer = testbed.start_indexer(testbed.write_config(format_chain(chain, "main")))
@@ -183,3 +180,5 @@ def test_anchor_of_a_deleted_data_directory_is_refused(testbed):
     indexer.start().wait_for_watermark(chain.head_block)
 
     assert_anchor_is_refused(indexer, anchor)
+    assert indexer.api.count_rollbacks() == 0
+    assert len(indexer.api.list_events(to_block=50, **read_anchor(indexer))) == 1

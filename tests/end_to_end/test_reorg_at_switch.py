@@ -47,7 +47,7 @@ def run_scenario_with_open_backfill(testbed, planted_bug=None):
     chain.post("provider", stalls=[])
 
     assert_removed_pools_are_gone(indexer, chain)
-    assert indexer.api.get_status()["branch_epoch"] == 1
+    assert indexer.api.count_rollbacks() == 1
 
 
 def test_reorg_before_the_last_range_of_the_backfill(testbed):

@@ -121,11 +121,13 @@ def test_new_leader_does_not_follow_an_endpoint_that_has_never_advanced(testbed)
     for balancer in balancers:
         wait_until(lambda balancer=balancer: balancer.count_polls() >= 8, "polls of the endpoint", 40)
     for name, (healthy, _) in chains.items():
-        assert get_status(indexer, name)["branch_epoch"] == 0
+        get_status(indexer, name)
+        assert indexer.get_clients(name)[0].count_rollbacks() == 0
         del healthy._eth_getblockbynumber
         healthy.mine_through(3_010)
     for name, (healthy, _) in chains.items():
-        assert assert_follows_chain(indexer, name, healthy)["branch_epoch"] == 0
+        assert_follows_chain(indexer, name, healthy)
+        assert indexer.get_clients(name)[0].count_rollbacks() == 0
 
 
 def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testbed):
@@ -134,9 +136,9 @@ def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testb
     for chain in chains.values():
         chain.head_block = 3_000
     indexer = start_irregular_indexer(testbed, chains)
-    balancers = {}
+    balancers, first_epochs = {}, {}
     for name, chain in chains.items():
-        assert_follows_chain(indexer, name, chain)
+        first_epochs[name] = assert_follows_chain(indexer, name, chain)["branch_epoch"]
         stopped = copy_chain(chain)
         stopped.head_block = 3_200
 
@@ -153,7 +155,9 @@ def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testb
 
         def is_decided(status, name=name):
             is_rejected = re.search(rf"Chain {name}\S* fetches blocks again", indexer.log_path.read_text())
-            return status["branch_epoch"] and (is_rejected or status["watermark"] > 2_910)
+            return status["branch_epoch"] > first_epochs[name] and (
+                is_rejected or status["watermark"] > 2_910
+            )
 
         indexer.wait_for_status(is_decided, "a record or its rejection", 60, name)
         balancers[name].remove_stopped_backend()

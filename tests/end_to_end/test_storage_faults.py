@@ -92,13 +92,15 @@ def test_deep_reorg_waits_for_the_segment_that_it_cuts(testbed):
 
     with hide_objects(indexer):
         chain.reorganize(HEAD_BLOCK - 50)
-        status = indexer.wait_for_status(
-            lambda status: status["branch_epoch"] or "waits for object" in (status["stall_reason"] or ""),
+        indexer.wait_for_status(
+            lambda status: (
+                indexer.api.count_rollbacks() or "waits for object" in (status["stall_reason"] or "")
+            ),
             "a rollback or its delay",
         )
-        assert status["branch_epoch"] == 0
+        assert indexer.api.count_rollbacks() == 0
 
-    indexer.wait_for_status(lambda status: status["branch_epoch"], "the rollback")
+    indexer.wait_for_status(lambda _: indexer.api.count_rollbacks(), "the rollback")
     assert indexer.api.list_events(to_block=2_000, timeout=0) == expected
 
 

@@ -158,12 +158,13 @@ def test_decreasing_timestamps_and_a_reorg_below_finality(testbed):
     )
     assert len(expected) > 20
 
+    first_epoch = indexer.api.get_status()["branch_epoch"]
     chain.get_timestamp = lambda number: START_TIME + number * 37 % 1000 + (number > 2905)
     with chain._lock:
         chain.reorganize(2905)
         del add_ping(chain, 2910)["blockTimestamp"]
     indexer.wait_for_status(
-        lambda status: status["branch_epoch"] and status["watermark"] == 3000, "the new branch"
+        lambda status: status["branch_epoch"] > first_epoch and status["watermark"] == 3000, "the new branch"
     )
 
     assert_exact_timestamps(indexer, chain)

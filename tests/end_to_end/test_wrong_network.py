@@ -105,12 +105,14 @@ def test_live_chain_keeps_its_events_and_resumes(deployment):
         assert_follows_chain(indexer, name, chain)
         chain.route_to(other)
     for name, chain, _ in routes:
-        assert wait_for_network_stall(indexer, name)["branch_epoch"] == 0
+        wait_for_network_stall(indexer, name)
+        assert indexer.get_clients(name)[0].count_rollbacks() == 0
         assert list_event_keys(indexer, name, "finalized") == chain.list_event_keys()[: 2_980 // 7]
         chain.mine_through(3_200)
         chain.route_to(chain)
     for name, chain, _ in routes:
-        assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
+        assert_follows_chain(indexer, name, chain)
+        assert indexer.get_clients(name)[0].count_rollbacks() == 0
 
 
 @pytest.mark.parametrize("network", [name for name in OTHER_NETWORKS if name != "unfinalized_fork"])
@@ -119,7 +121,8 @@ def test_backfill_saves_nothing_of_the_other_network(deployment, network):
     chain = deployment[1][name]
     wait_for_network_stall(indexer, name)
     chain.route_to(chain)
-    assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
+    assert_follows_chain(indexer, name, chain)
+    assert indexer.get_clients(name)[0].count_rollbacks() == 0
 
 
 @pytest.mark.parametrize("network", OTHER_NETWORKS)
@@ -131,7 +134,8 @@ def test_other_endpoint_takes_over(deployment, network):
     for head_block in (3_007, 4_500, 4_508):
         other.mine_through(other.head_block + 1)
         healthy.mine_through(head_block)
-        assert assert_follows_chain(indexer, name, healthy)["branch_epoch"] == 0
+        assert_follows_chain(indexer, name, healthy)
+        assert indexer.get_clients(name)[0].count_rollbacks() == 0
 
 
 def test_backfill_saves_nothing_of_a_network_that_is_served_between_two_checks(testbed):
@@ -164,7 +168,8 @@ def test_restart_on_another_network_serves_the_stored_events(testbed):
         chain.mine_through(3_200)
         chain.route_to(chain)
     for name, chain in chains.items():
-        assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
+        assert_follows_chain(indexer, name, chain)
+        assert indexer.get_clients(name)[0].count_rollbacks() == 0
 
 
 def test_empty_store_follows_the_majority_of_the_endpoints_and_stalls_without_one(testbed):
@@ -191,8 +196,9 @@ def test_reorg_below_finality_is_followed_up_to_the_bound_and_beyond_it_once_acc
     status = indexer.wait_for_status(
         lambda status: "accept-reorg" in (status["stall_reason"] or ""), "a stall that names the command"
     )
-    assert status["branch_epoch"] == 1
+    assert indexer.api.count_rollbacks() == 1
     arguments = re.search(r"`chainfill (accept-reorg .*?)`", status["stall_reason"])[1].split()
     result = CliRunner().invoke(app, [*arguments, "--data-dir", str(indexer.data_directory)])
     assert result.exit_code == 0
-    assert assert_follows_chain(indexer, "main", chain)["branch_epoch"] == 2
+    assert_follows_chain(indexer, "main", chain)
+    assert indexer.get_clients("main")[0].count_rollbacks() == 2

@@ -146,7 +146,7 @@ def _show_reorg(indexer: Indexer, chain: SimulatorClient) -> None:
         raise GroundTruthMismatchError(f"{len(remaining_events)} events of removed pools survived the reorg")
     verify_ranges(indexer.get_clients(), [chain], [(max(0, ancestor_block - 1000), status["watermark"])])
     console.print(
-        f"After {seconds:.2f} s: every API server is on the new branch (epoch {status['branch_epoch']}). "
+        f"After {seconds:.2f} s: every API server is on the new branch. "
         "The pools and their events are gone, and the new blocks match the ground truth."
     )
 

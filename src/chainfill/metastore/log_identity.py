@@ -13,6 +13,10 @@ from chainfill.metastore.connect import RESTORED_KEY
 from chainfill.metastore.manifest import ChangeReason, StartLog
 from chainfill.metastore.replica import ChainReplica
 
+FIRST_EPOCH_UNIT_NANOSECONDS = 10_000_000
+"""A new store may follow a deleted one, so its logs start at the time too. The unit exceeds a millisecond
+so that they stay below the epochs of restores, which then rise in the order of the restores."""
+
 
 def draw_epoch_gap() -> int:
     """Random, so that two restores of one backup get different epochs, whatever their clocks say."""
@@ -34,4 +38,6 @@ async def decide_log_start(replica: ChainReplica, chain_name: str) -> list[Start
         return [StartLog(log_id, min_epoch, ChangeReason.CONFIG)]
     if not log_id:
         return []
-    return [StartLog(log_id, min_epoch if await store.get(RESTORED_KEY) else 0, ChangeReason.RESTORE)]
+    if not await store.get(RESTORED_KEY):
+        min_epoch = time.time_ns() // FIRST_EPOCH_UNIT_NANOSECONDS
+    return [StartLog(log_id, min_epoch, ChangeReason.RESTORE)]

@@ -333,7 +333,7 @@ class StartLog(Struct, frozen=True, array_like=True, tag=50):
     log_id: str
     """Empty if the log is not new."""
     min_epoch: int
-    """The next epoch, above those of the name's other logs. 0 if there were none."""
+    """The next epoch, apart from those of the name's other logs. 0 keeps the epoch."""
     reason: ChangeReason
 
 

@@ -40,7 +40,9 @@ def find_proposal_changes(state: ChainState, proposed: ChainDefinition) -> list[
     if proposed.version in current_versions:
         return []
     retained = {key: item for key, item in state.previous_definitions.items() if key not in current_versions}
-    may_be_forgotten = bool(state.feed.lost_epochs) or len(state.previous_definitions) >= RETAINED_DEFINITIONS
+    # The cursors from before a log's start have another log's id.
+    has_lost_entries = any(item.backup_epoch >= 0 for item in state.feed.lost_epochs)
+    may_be_forgotten = has_lost_entries or len(state.previous_definitions) >= RETAINED_DEFINITIONS
     if not (retained or may_be_forgotten):
         return []
     new, own_version = state.divide_definition(proposed)[0], frozenset([proposed.version])

@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
+from prometheus_client.parser import text_string_to_metric_families
+
 from chainfill.testbed.http import HttpError, open_response, request_json
 
 Json = dict[str, Any]
@@ -44,6 +46,18 @@ class ApiClient:
                 return None
             raise
         return status
+
+    def count_rollbacks(self) -> int:
+        """How often the chain's `branch_epoch` has risen since its first value."""
+        with open_response(f"{self.url}/metrics", headers=self.headers) as response:
+            families = text_string_to_metric_families(response.read().decode())
+        (count,) = (
+            sample.value
+            for family in families
+            for sample in family.samples
+            if sample.name == "chainfill_rollbacks_total" and sample.labels["chain"] == self.chain
+        )
+        return int(count)
 
     def get_if_available(self, resource: str, **parameters: Any) -> Json | None:
         """Like `get`, but None for HTTP 503."""
