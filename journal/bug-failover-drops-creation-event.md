@@ -6,6 +6,6 @@
 
 **Fix.** The saved progress of a command lists these blocks, in one optional field.
 
-**Limit.** Progress is saved once a second, and only for `chainfill repair`. A failover within that second, or during an automatic repair, still drops the block.
+That left a second between two saves, and automatic repairs. See [bug-automatic-repair-restarts.md](bug-automatic-repair-restarts.md).
 
 **Test.** `test_next_leader_fetches_the_creation_event_until_it_is_repaired`.

@@ -9,6 +9,6 @@ since it could not tell whether they had started after the request.
 tasks. It saves what is done and not what is pending, so that a source that a config adds meanwhile is covered, and an old value only repeats work.
 A task that has sent its rows is left out: adopted, it would send them again and count as its own second fetch.
 
-**Cost.** One optional field, and one write a second while a repair advances. Automatic repairs still start again with each leader.
+**Cost.** One optional field, and one write a second while a repair advances. Automatic repairs followed [later](bug-automatic-repair-restarts.md).
 
 **Test.** `test_repair_ends_although_no_leader_lasts_for_a_whole_fetch`.

@@ -2,13 +2,15 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
 from chainfill.coordinator.maintenance.repair.retimed_rows import add_retimed_rows
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
-from chainfill.metastore.operations import FetchContext, RecordDifference, Repair
+from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference, Repair
+from chainfill.protocol import LateChild
 from chainfill.storage import BlobStore, damage_monitor
 from chainfill.storage.object_store.local import DirectoryStore
 from chainfill.storage.timestamp_reader import TimestampReader
@@ -45,7 +47,7 @@ async def test_confirmed_loss_ends_the_backoff_of_a_repair(state, blobs, tmp_pat
     tracker.now = 1e12  # The backoff cannot expire during the test.
     tracker.start_attempt("attempt", state.records["low"])
     tracker.record_failure("attempt", "the object is not known to be lost")
-    driver = RepairDriver(state, SimpleNamespace(repairs=tracker), None, blobs, None, None, None)
+    driver = RepairDriver(state, SimpleNamespace(repairs=tracker), None, blobs, None, None, None, None)
     task = asyncio.create_task(driver.run())
     try:
         blob = await blobs.put_bytes("key", b"content")
@@ -54,5 +56,31 @@ async def test_confirmed_loss_ends_the_backoff_of_a_repair(state, blobs, tmp_pat
         (tmp_path / "objects" / "key").unlink()
         blobs.damage.watch_object(blob)
         await wait_until_async(is_retried, "the end of the backoff")
+    finally:
+        task.cancel()
+
+
+async def test_creation_event_is_saved_before_the_invalidation(state, blobs):  # noqa: F811
+    (tracker := RepairTracker(state)).add_request(REQUEST)
+    saved_blocks, blocks_at_commit = set(), asyncio.Future()
+
+    async def save_progress():
+        saved_blocks.update(block for _, block in tracker.export_progress(REQUEST).added_blocks)
+
+    async def commit_operation(_):
+        blocks_at_commit.set_result(set(saved_blocks))
+
+    committer, fetch_hash = (
+        SimpleNamespace(commit_operation=commit_operation),
+        AsyncMock(return_value=bytes(32)),
+    )
+    driver = RepairDriver(
+        state, SimpleNamespace(repairs=tracker), committer, blobs, None, fetch_hash, None, save_progress
+    )
+    task = asyncio.create_task(driver.run())
+    try:
+        change = ChildSetChange(state.definition.sources[1].fingerprint, 15, "")
+        driver.report_late_child(LateChild("test", 0, change, 0))
+        assert await asyncio.wait_for(blocks_at_commit, 30) == {15}
     finally:
         task.cancel()

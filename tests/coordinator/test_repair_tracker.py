@@ -1,8 +1,11 @@
 """Which records a repair request fetches again, and when it is complete."""
 
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
+from chainfill.coordinator.maintenance import suspect_ranges
 from chainfill.coordinator.maintenance.repair.tracker import MAX_RETRY_SECONDS, RepairTracker
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.metastore.chain_state import ChainState
@@ -13,13 +16,14 @@ from chainfill.metastore.manifest import (
     ProposeDefinition,
     RecordKind,
     RemoveRecords,
+    RepairProgress,
     SetBase,
     SetFinalized,
     SetSuspectRanges,
     SuspectRange,
 )
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources
-from chainfill.metastore.repair_requests import RepairProgress, RepairRequest
+from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import DEFINITION
 
@@ -55,6 +59,13 @@ def list_target_ids(tracker):
     return [target.record.id for target in tracker.iterate_targets(is_head=False)]
 
 
+def commit_invalidation(tracker):
+    fingerprints = [source.fingerprint for source in DEFINITION.sources[1:]]
+    change = ChildSetChange(fingerprints[0], 15, "")
+    tracker.add_creation_events(change)
+    tracker.handle_commit(InvalidateSources(change, 0, frozenset(fingerprints), (), 0.0))
+
+
 def test_merge_does_not_complete_a_repair(state, tracker):
     state.apply(3, [RemoveRecords(("low", "high")), AddRecord(build_record("merged", 0, 19))])
     assert list_target_ids(tracker) == ["children", "merged"]
@@ -81,9 +92,7 @@ def test_rejected_repair_stalls_and_is_retried_later(state, tracker):
 
 
 def test_child_found_outside_the_range_gets_its_creation_event(tracker):
-    fingerprints = [source.fingerprint for source in DEFINITION.sources[1:]]
-    change = ChildSetChange(fingerprints[0], 15, "")
-    tracker.handle_commit(InvalidateSources(change, 0, frozenset(fingerprints), (), 0.0))
+    commit_invalidation(tracker)
     assert list_target_ids(tracker) == ["children", "low", "high"]
 
 
@@ -95,21 +104,18 @@ def finish_attempt(state, tracker, record_id):
 def test_next_leader_fetches_the_creation_event_until_it_is_repaired(state, tracker):
     def resume_repair(previous):
         (successor := RepairTracker(state)).add_request(REQUEST)
-        data = msgspec.msgpack.encode(previous.export_progress(REQUEST, set()))
+        data = msgspec.msgpack.encode(previous.export_progress(REQUEST))
         successor.import_progress(REQUEST, msgspec.msgpack.decode(data, type=RepairProgress))
         return successor
 
-    fingerprints = [source.fingerprint for source in DEFINITION.sources[1:]]
-    change = ChildSetChange(fingerprints[0], 15, "")
     for _ in range(2):
-        tracker.handle_commit(InvalidateSources(change, 0, frozenset(fingerprints), (), 0.0))
+        commit_invalidation(tracker)
         tracker = resume_repair(resume_repair(tracker))
         assert "high" in list_target_ids(tracker)
         finish_attempt(state, tracker, "high")
         assert "high" not in list_target_ids(resume_repair(tracker))
 
 
-@pytest.mark.xfail(strict=True, reason="an automatic repair starts again with each leader")
 def test_next_leader_continues_an_automatic_repair(state):
     state.apply(3, [SetSuspectRanges(frozenset([SuspectRange(0, 19, is_incomplete=True)]), 0)])
     ranges = SuspectRanges("test", state, tracker := RepairTracker(state), list)
@@ -121,3 +127,48 @@ def test_next_leader_continues_an_automatic_repair(state):
     SuspectRanges("test", state, successor := RepairTracker(state), list).decide_progress()
 
     assert list_target_ids(successor) == ["high"]
+
+
+def start_leader(state, *omission_stats):
+    """The state passes through its stored form."""
+    state = ChainState.decode_checkpoint(state.sequence, state.encode_checkpoint())
+    ranges = SuspectRanges("test", state, tracker := RepairTracker(state), lambda: omission_stats)
+    ranges.resume_repairs()
+    return state, ranges, tracker
+
+
+def commit_progress(state, ranges):
+    operations = ranges.decide_additions() or ranges.decide_progress()
+    state.apply(state.sequence + 1, operations)
+    for operation in operations:
+        ranges.handle_commit(operation)
+
+
+def test_next_leader_adopts_the_task_of_an_automatic_repair(state):
+    state.apply(3, [SetSuspectRanges(frozenset([SuspectRange(5, 5, is_incomplete=True)]), 5)])
+    state, ranges, tracker = start_leader(state)
+    tracker.start_attempt("attempt", state.records["low"])
+    for _ in range(2):
+        commit_progress(state, ranges)
+        state, ranges, tracker = start_leader(state)
+
+    assert not tracker.adopt_attempt("earlier attempt", state.records["low"])
+    assert tracker.adopt_attempt("attempt", state.records["low"])
+
+
+@pytest.mark.parametrize("max_progress_bytes", [1 << 16, 0])
+def test_range_that_is_suspect_again_keeps_only_its_creation_events(state, monkeypatch, max_progress_bytes):
+    monkeypatch.setattr(suspect_ranges, "MAX_PROGRESS_BYTES", max_progress_bytes)
+    state.apply(3, [SetSuspectRanges(frozenset([SuspectRange(5, 5, is_incomplete=True)]), 5)])
+    stats = Mock(list_suspect_ranges=list, audit=Mock(suspect_blocks=(5, 5)))
+    state, ranges, tracker = start_leader(state, stats)
+    finish_attempt(state, tracker, "low")
+    commit_invalidation(tracker)
+    commit_progress(state, ranges)
+    assert ("low" in list_target_ids(start_leader(state)[2])) == (not max_progress_bytes)
+
+    stats.list_suspect_ranges = lambda: [(5, 5)]
+    commit_progress(state, ranges)
+
+    for item in (tracker, start_leader(state)[2]):
+        assert list_target_ids(item) == ["children", "low", "high"]

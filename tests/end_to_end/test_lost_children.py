@@ -14,10 +14,7 @@ factories = [{ source = "Factory", event = "Created", parameter = "owner" }]
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a record's checksums also cover its removed sources"
-)
-def test_lost_children_of_a_record_with_a_removed_source_do_not_stall_the_head(testbed):
+def lose_objects_of_a_removed_source(testbed):
     chain = testbed.start_scripted_chain(head_block=200, finality_depth=10)
     for index in range(10_000):
         addresses = [build_address(index), build_address(f"owner {index}")]
@@ -30,12 +27,22 @@ def test_lost_children_of_a_record_with_a_removed_source_do_not_stall_the_head(t
     for path in (indexer.data_directory / "objects").rglob("*"):
         if path.suffix in (".children", ".parquet"):
             path.unlink()
-    chain.head_block += 1
+    return chain, indexer
+
+
+@pytest.mark.parametrize("head_block", [201, 20_000], ids=["leader", "workers"])
+def test_lost_children_of_a_record_with_a_removed_source_do_not_stall_the_head(testbed, head_block):
+    chain, indexer = lose_objects_of_a_removed_source(testbed)
+    chain.add_log(201, build_log(build_address(7), "Note(bytes)", types=["bytes"], values=[b"note"]))
+    chain.head_block = head_block
 
     status = indexer.start(wait=False).wait_for_status(
-        lambda status: status["watermark"] == 201 or "known to be lost" in (status["stall_reason"] or ""),
-        "the next block or a stall",
-        LOSS_CONFIRMATION_SECONDS,
+        lambda status: (
+            status["watermark"] == head_block or "known to be lost" in (status["stall_reason"] or "")
+        ),
+        "the head or a stall",
+        LOSS_CONFIRMATION_SECONDS - 10,
     )
 
-    assert status["watermark"] == 201
+    assert status["watermark"] == head_block
+    assert len(indexer.api.list_events(from_block=201, to_block=201, timeout=10)) == 1

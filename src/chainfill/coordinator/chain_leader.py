@@ -30,6 +30,7 @@ from chainfill.metastore.manifest import (
     DiscardFetches,
     ProposeDefinition,
     RecordKind,
+    RepairProgress,
     ReportHead,
     SetStallReason,
     SetSuspectRanges,
@@ -45,10 +46,10 @@ from chainfill.metastore.operations import (
     Reorg,
 )
 from chainfill.metastore.repair_requests import (
-    RepairProgress,
     RepairRequest,
     read_repair_progress,
     save_repair_progress,
+    submit_repair_request,
 )
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig
@@ -123,6 +124,8 @@ class ChainLeader:
         self._store = replica.store
         self._damage = blobs.damage
         self._saved_repair_progress: dict[RepairRequest, RepairProgress] = {}
+        """Of the requests in the metadata store that have started."""
+        self._repair_progress_lock = asyncio.Lock()
         self._scrubber = Scrubber(self.key, self.state.objects, replica.store, blobs.verify)
         self._client = ChainClient(chain, transport, permits)
         self._client.get_anchor = self._head.network_guard.get_anchor
@@ -135,6 +138,7 @@ class ChainLeader:
             fetcher,
             self._fetch_block_hash,
             self._client.get_finalized_headers,
+            self._save_all_repair_progress,
         )
         self._timestamps = TimestampDriver(
             replica,
@@ -191,7 +195,12 @@ class ChainLeader:
 
     async def resume_repairs(self) -> None:
         """Call before workers connect, so that their running repair tasks are adopted."""
-        self._saved_repair_progress = await read_repair_progress(self._store, self.key)
+        self._suspect_ranges.resume_repairs()
+        self._saved_repair_progress = {
+            request: progress
+            for request, progress in (await read_repair_progress(self._store, self.key)).items()
+            if request.object_key is None or progress != RepairProgress()
+        }
         for request in self._saved_repair_progress:
             self.repairs.start_request(request)
         for request, progress in self._saved_repair_progress.items():
@@ -203,24 +212,32 @@ class ChainLeader:
             is_complete = await self._update_range_repair(request)
         else:
             is_complete = await self._update_object_repair(request, request.object_key)
-        if is_complete:
-            self._timestamps.finish_repair(request)
+        if not is_complete:
+            await self._save_repair_progress(request)
+            return False
+        async with self._repair_progress_lock:
+            if request.object_key is not None:
+                # The request ends with its object, since workers wait for that.
+                for _, number in self._saved_repair_progress.get(request, RepairProgress()).added_blocks:
+                    await submit_repair_request(self._store, RepairRequest(self.key, None, number, number))
             self._saved_repair_progress.pop(request, None)
-            self.scheduler.repairs.cancel_request(request)
-            self.cancels_tasks = True
-        return is_complete
+        self._timestamps.finish_repair(request)
+        self.scheduler.repairs.cancel_request(request)
+        self.cancels_tasks = True
+        return True
+
+    def _start_repair(self, request: RepairRequest) -> None:
+        self._saved_repair_progress.setdefault(request, RepairProgress())
+        self.repairs.start_request(request)
+
+    def _check_timestamps(self, request: RepairRequest) -> bool:
+        """Start the check of a range's timestamps if it is new. Return whether it is complete."""
+        saved = self._saved_repair_progress[request]
+        return saved.are_timestamps_checked or self._timestamps.update_repair(request)
 
     async def _update_range_repair(self, request: RepairRequest) -> bool:
-        saved = self._saved_repair_progress.get(request, RepairProgress())
-        self.repairs.start_request(request)
-        is_checked = saved.are_timestamps_checked or self._timestamps.update_repair(request)
-        if is_checked and await self.repairs.finish_request(request):
-            return True
-        progress = replace(self.repairs.export_progress(request), are_timestamps_checked=is_checked)
-        if request.command_id and progress != saved:
-            await save_repair_progress(self._store, self.committer.leadership, request, progress)
-            self._saved_repair_progress[request] = progress
-        return False
+        self._start_repair(request)
+        return self._check_timestamps(request) and await self.repairs.finish_request(request)
 
     async def _update_object_repair(self, request: RepairRequest, key: str) -> bool:
         """A damaged object is replaced. What cannot be replaced is dropped only once the object is lost."""
@@ -229,12 +246,28 @@ class ChainLeader:
             return True
         condition = self._damage.watch_object(catalog.locate_blob(key))
         if condition in (ObjectCondition.DAMAGED, ObjectCondition.LOST):
-            self.repairs.start_request(request)
+            self._start_repair(request)
             self._timestamps.update_repair(request)
         if condition is ObjectCondition.LOST:
             await self._timestamps.discard_lost_page(key)
             return await self.repairs.finish_request(request)
         return condition is ObjectCondition.INTACT
+
+    async def _save_repair_progress(self, request: RepairRequest) -> None:
+        async with self._repair_progress_lock:
+            if request not in self._saved_repair_progress or not self.scheduler.repairs.has_request(request):
+                return
+            is_checked = request.object_key is None and self._check_timestamps(request)
+            progress = self.scheduler.repairs.export_progress(request)
+            progress = replace(progress, are_timestamps_checked=is_checked)
+            if progress != self._saved_repair_progress[request]:
+                await save_repair_progress(self._store, self.committer.leadership, request, progress)
+                self._saved_repair_progress[request] = progress
+
+    async def _save_all_repair_progress(self) -> None:
+        await self.committer.commit(self._decide_maintenance)
+        for request in list(self._saved_repair_progress):
+            await self._save_repair_progress(request)
 
     def lease_task(self, max_waiting_bytes: int) -> Task | None:
         if (

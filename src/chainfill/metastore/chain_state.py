@@ -56,6 +56,7 @@ from chainfill.metastore.manifest import (
     Rollback,
     SaveTimestampPage,
     SetBase,
+    SetChildDigests,
     SetEndBlock,
     SetFinalized,
     SetObjectNamespace,
@@ -317,6 +318,9 @@ class ChainState:
             case RemoveRecords(ids):
                 for record_id in ids:
                     self._remove_record(self.records[record_id])
+            case SetChildDigests(record_id, digests):
+                self._remove_record(record := self.records[record_id])
+                self._add_record(msgspec.structs.replace(record, child_digests=digests))
             case DeactivateDefinitions():
                 self._retain_definition(self.query_definition)
                 self.query_definition = self.pending_query_definition = None

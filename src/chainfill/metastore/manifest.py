@@ -73,6 +73,8 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
     """Of the rows of `logs`, whatever their encoding. 0 if unknown."""
     void_row_count: int = 0
     """Rows of `logs` that have lost all of their sources. Compaction frees their space."""
+    child_digests: tuple[int, ...] = ()
+    """For each of `sources`, of its rows in `children`. Empty if unknown, or if that blob is no object."""
 
     def remove_sources(self, fingerprints: Collection[str]) -> "ManifestEntry":
         """Return the record with the same blobs and fewer `sources`, which may then be empty."""
@@ -97,6 +99,7 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
             last_block_hash=last_block.hash,
             row_counts=tuple(entry for entry in self.row_counts if entry.last_block <= last_block.number),
             content_digest=0,
+            child_digests=(),
         )
 
     def count_source_rows(self, fingerprint: str) -> int:
@@ -138,6 +141,13 @@ class AddRecord(Struct, frozen=True, array_like=True, tag=0):
 
 class RemoveRecords(Struct, frozen=True, array_like=True, tag=1):
     ids: tuple[str, ...]
+
+
+class SetChildDigests(Struct, frozen=True, array_like=True, tag=34):
+    """For a record that an earlier release wrote, or that was clipped."""
+
+    record_id: str
+    digests: tuple[int, ...]
 
 
 class AppendBlocks(Struct, frozen=True, array_like=True, tag=2):
@@ -217,6 +227,22 @@ class SetStallReason(Struct, frozen=True, array_like=True, tag=9):
     reason: str | None
 
 
+class RepairProgress(Struct, frozen=True):
+    """What the next leader need not repeat for a request. An earlier value is as safe as the latest."""
+
+    repaired_blocks: tuple[tuple[RecordKind, str, tuple[tuple[int, int], ...]], ...] = ()
+    """The block ranges of each record kind and source fingerprint."""
+    attempt_ids: frozenset[str] = frozenset()
+    """The running tasks that started after the request."""
+    digests: dict[str, frozenset[int]] = {}
+    """By record id, of the changed rows that wait for a second fetch."""
+    are_timestamps_checked: bool = False
+    added_blocks: frozenset[tuple[str, int]] = frozenset()
+    """The source fingerprint and block of each creation event outside the request that it has to fetch."""
+    is_object_replaced: bool = False
+    """Only removed sources still refer to the damaged object."""
+
+
 class SuspectRange(Struct, frozen=True, array_like=True):
     first_block: int
     last_block: int
@@ -230,6 +256,8 @@ class SetSuspectRanges(Struct, frozen=True, array_like=True, tag=33):
     ranges: frozenset[SuspectRange] = frozenset()
     first_pending_block: int = MAX_BLOCK
     """Of the incomplete ranges. The watermark stays below it."""
+    progress: dict[tuple[int, int], RepairProgress] = {}
+    """By the first and last block of a range."""
 
 
 class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
@@ -389,6 +417,7 @@ Mutation = (
     | DiscardSources
     | ResetChildren
     | RemoveRecords
+    | SetChildDigests
     | AppendBlocks
     | SetBase
     | AddCheckpoint

@@ -41,6 +41,7 @@ from chainfill.metastore.manifest import (
     Rollback,
     SaveTimestampPage,
     SetBase,
+    SetChildDigests,
     SetEndBlock,
     SetFinalized,
     SetObjectNamespace,
@@ -229,6 +230,7 @@ TimestampOperation = AppendTimestamps | CompactTimestamps | InvalidateTimestamps
 Bookkeeping = (
     AppendBlocks
     | SetBase
+    | SetChildDigests
     | AddCheckpoint
     | DiscardFetches
     | RejectLogs

@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from chainfill.metastore.election import Leadership
-from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.manifest import RepairProgress
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_key_range
 
 _PREFIX = "repairs/"
@@ -28,28 +28,19 @@ class RepairRequest(Struct, frozen=True):
         return f"{_PREFIX}{self.chain_key}/{name}"
 
 
-class RepairProgress(Struct, frozen=True):
-    """What the next leader need not repeat for a command. An earlier value is as safe as the latest."""
-
-    repaired_blocks: tuple[tuple[RecordKind, str, tuple[tuple[int, int], ...]], ...] = ()
-    """The block ranges of each record kind and source fingerprint."""
-    attempt_ids: frozenset[str] = frozenset()
-    """The running tasks that started after the request."""
-    digests: dict[str, frozenset[int]] = {}
-    """By record id, of the changed rows that wait for a second fetch."""
-    are_timestamps_checked: bool = False
-    added_blocks: frozenset[tuple[str, int]] = frozenset()
-    """The source fingerprint and block of each creation event outside the request that it has to fetch."""
-
-
 class _StoredProgress(Struct):
     """A further field in the value of a request."""
 
     progress: RepairProgress = RepairProgress()
 
 
+def _decode_progress(value: bytes) -> RepairProgress:
+    return msgspec.msgpack.decode(value, type=_StoredProgress).progress
+
+
 async def submit_repair_request(store: MetadataStore, request: RepairRequest) -> None:
-    await store.transact({}, {request.key: msgspec.msgpack.encode(request)})
+    """Has no effect if the request is pending, so its progress is kept."""
+    await store.transact({request.key: None}, {request.key: msgspec.msgpack.encode(request)})
 
 
 async def report_corrupt_object(store: MetadataStore, chain_key: str, object_key: str) -> None:
@@ -59,9 +50,10 @@ async def report_corrupt_object(store: MetadataStore, chain_key: str, object_key
 
 
 async def is_object_repaired(store: MetadataStore, chain_key: str, object_key: str) -> bool:
-    """Tell whether the object is known to have no pending request."""
+    """Tell whether the object is known to have no pending request for a source in use."""
     with contextlib.suppress(MetadataUnavailableError):
-        return await store.get(RepairRequest(chain_key, object_key=object_key).key) is None
+        value = await store.get(RepairRequest(chain_key, object_key=object_key).key)
+        return value is None or _decode_progress(value).is_object_replaced
     return False
 
 
@@ -70,12 +62,11 @@ async def list_repair_requests(store: MetadataStore) -> list[RepairRequest]:
 
 
 async def read_repair_progress(store: MetadataStore, chain_key: str) -> dict[RepairRequest, RepairProgress]:
-    """Return the progress of each command for the chain."""
-    progress = {}
-    for _, value in await store.get_prefix(f"{_PREFIX}{chain_key}/"):
-        if (request := msgspec.msgpack.decode(value, type=RepairRequest)).command_id:
-            progress[request] = msgspec.msgpack.decode(value, type=_StoredProgress).progress
-    return progress
+    """Return the progress of each request for the chain."""
+    return {
+        msgspec.msgpack.decode(value, type=RepairRequest): _decode_progress(value)
+        for _, value in await store.get_prefix(f"{_PREFIX}{chain_key}/")
+    }
 
 
 async def save_repair_progress(

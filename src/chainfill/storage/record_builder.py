@@ -9,7 +9,12 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children, Matcher
 from chainfill.storage import BlobStore, EncodedSegment, SegmentWriter
 from chainfill.storage.format.layout import ROW_GROUP_ROWS
-from chainfill.storage.row_summary import ContentDigest, RowCounter, find_timestamp_bounds
+from chainfill.storage.row_summary import (
+    ContentDigest,
+    RowCounter,
+    compute_child_digests,
+    find_timestamp_bounds,
+)
 
 MAX_INLINE_BYTES = 8 << 10
 """For the blobs of finalized records."""
@@ -125,11 +130,14 @@ class RecordBuilder:
         else:
             logs = self._encoded
         children: Blob | None = None
+        child_digests: tuple[int, ...] = ()
         if self._children:
-            children = InlineBlob(Children.concatenate(self._children).to_bytes())
+            announcements = Children.concatenate(self._children)
+            children = InlineBlob(announcements.to_bytes())
             if len(children.data) > self._max_inline_bytes:
                 key = build_object_key(namespace, generation, record_id, "children")
                 children = await blobs.put_bytes(key, children.data)
+                child_digests = compute_child_digests(announcements, len(self._sources))
         return ManifestEntry(
             id=record_id,
             kind=self._kind,
@@ -141,6 +149,7 @@ class RecordBuilder:
             children=children,
             row_counts=self._counter.list_counts(self.last_block),
             content_digest=self._digest.compute_digest(),
+            child_digests=child_digests,
             has_block_counts=self._has_block_counts,
             first_timestamp=self._timestamps[0],
             last_timestamp=self._timestamps[1],

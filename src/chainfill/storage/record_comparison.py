@@ -14,6 +14,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.storage.record_content import align_rows, read_record_children, read_record_rows
+from chainfill.storage.row_summary import compute_child_digests
 
 LOST_CHILDREN_DESCRIPTION = "lost children differ from those fetched again"
 
@@ -147,6 +148,11 @@ async def _compare_children(
     try:
         before = await read_record_children(blobs, stored)
     except (MissingObjectError, CorruptObjectError):
+        digests = compute_child_digests(after, len(fetched.sources))
+        if stored.child_digests and all(
+            stored.child_digests[old] == digests[new] for old, new in bits.values()
+        ):
+            return None
         return ChildSetChange(min(bits), stored.first_block, LOST_CHILDREN_DESCRIPTION)
     changes = []
     for fingerprint, (stored_bit, fetched_bit) in bits.items():

@@ -10,6 +10,7 @@ from chainfill.metastore.manifest import RowCount
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.columns import BLOCK_TIMESTAMP, DATA, DATA_OFFSETS, SOURCE_MASK, STRIDES
 from chainfill.model.logs.gather import get_column_address, get_row_count
+from chainfill.model.matching import Children
 from chainfill.runtime.jit import kernel
 from chainfill.runtime.memory import (
     count_set_bits,
@@ -115,3 +116,13 @@ class ContentDigest:
 
     def compute_digest(self) -> int:
         return xxhash.xxh3_64_intdigest(b"" if self._is_empty else self._digests.tobytes())
+
+
+def compute_child_digests(children: Children, source_count: int) -> tuple[int, ...]:
+    """Return a digest of each source's announcements, whatever their order and repetition."""
+    blocks = children.block_number.astype(">i8").view(np.uint8).reshape(-1, 8)
+    rows = np.ascontiguousarray(np.hstack([blocks, children.address])).view("V28").ravel()
+    return tuple(
+        xxhash.xxh3_64_intdigest(np.unique(rows[children.source_index == index]).tobytes())
+        for index in range(source_count)
+    )

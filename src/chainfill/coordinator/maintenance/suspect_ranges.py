@@ -1,14 +1,17 @@
 """Repairs the blocks of an endpoint that has omitted logs, with the watermark below the incomplete ones.
 
-No I/O and no clock. The ranges are in the commit log, so a new leader continues their repair.
+No I/O and no clock.
+The ranges and their progress are in the commit log, so a new leader continues their repair.
 """
 
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+
+import msgspec
 
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import DiscardFetches, SetSuspectRanges, SuspectRange
+from chainfill.metastore.manifest import DiscardFetches, RepairProgress, SetSuspectRanges, SuspectRange
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
@@ -16,6 +19,9 @@ from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 
 logger = logging.getLogger(__name__)
+
+MAX_PROGRESS_BYTES = 64 << 10
+"""Above it, the earlier progress stays in the log."""
 
 
 class SuspectRanges:
@@ -34,6 +40,10 @@ class SuspectRanges:
         self._saved_ranges: list[BlockRange | None] = []
         for stats in list_omission_stats():
             stats.audit.abandon_recount()
+
+    def resume_repairs(self) -> None:
+        for blocks in self._state.suspect_ranges.ranges:
+            self._resume_request(blocks)
 
     def needs_saved_findings(self, operations: Sequence[Operation]) -> bool:
         """Tell whether the endpoints' findings must be written together with `operations`."""
@@ -59,7 +69,8 @@ class SuspectRanges:
             return []
         saved = self._state.suspect_ranges
         first_block = min(saved.first_pending_block, self._get_first_incomplete_block(added))
-        return [SetSuspectRanges(saved.ranges | added, first_block)]
+        ranges = saved.ranges | added
+        return [SetSuspectRanges(ranges, first_block, self._export_progress(ranges, restarted=added))]
 
     def decide_progress(self) -> list[Operation]:
         """Return the operations that raise the watermark over the repaired blocks."""
@@ -71,15 +82,15 @@ class SuspectRanges:
             if self._get_first_pending_block(blocks) == MAX_BLOCK and not prunes:
                 prunes = self._tracker.finish_request(self._create_request(blocks))
                 ranges.remove(blocks)
-        # A new leader starts each range again, which is no reason to lower the watermark.
+        # A new leader may repeat some work, which is no reason to lower the watermark.
         first_block = max(saved.first_pending_block, self._get_first_incomplete_block(ranges))
-        update = SetSuspectRanges(frozenset(ranges), first_block)
+        update = SetSuspectRanges(frozenset(ranges), first_block, self._export_progress(ranges))
         return [] if update == saved else [*prunes, update]
 
     def handle_commit(self, operation: Operation) -> None:
         if isinstance(operation, SetSuspectRanges):
             for stats, blocks in self._uncommitted:
-                bounds = blocks.first_block, blocks.last_block
+                bounds = _get_bounds(blocks)
                 logger.warning("Repairing blocks %d to %d of chain %s", *bounds, self._chain_key)
                 # This also restarts the repair of a range that has become suspect again.
                 self._tracker.add_request(self._create_request(blocks))
@@ -95,7 +106,44 @@ class SuspectRanges:
         )
 
     def _get_first_pending_block(self, blocks: SuspectRange) -> int:
+        return self._tracker.get_first_pending_block(self._resume_request(blocks))
+
+    def _resume_request(self, blocks: SuspectRange) -> RepairRequest:
         request = self._create_request(blocks)
         if not self._tracker.has_request(request):
             self._tracker.add_request(request)
-        return self._tracker.get_first_pending_block(request)
+            if progress := self._state.suspect_ranges.progress.get(_get_bounds(blocks)):
+                self._tracker.import_progress(request, progress)
+        return request
+
+    def _export_progress(
+        self, ranges: Iterable[SuspectRange], restarted: Collection[SuspectRange] = ()
+    ) -> dict[BlockRange, RepairProgress]:
+        """The `restarted` ranges keep only their creation events."""
+        progress = {
+            _get_bounds(item): self._tracker.export_progress(self._resume_request(item)) for item in ranges
+        }
+        if len(msgspec.msgpack.encode(_exclude_empty_progress(progress))) > MAX_PROGRESS_BYTES:
+            saved = self._state.suspect_ranges.progress
+            progress = {
+                bounds: _keep_creation_events(saved.get(bounds, RepairProgress()), item)
+                for bounds, item in progress.items()
+            }
+        for bounds in map(_get_bounds, restarted):
+            progress[bounds] = RepairProgress(added_blocks=progress[bounds].added_blocks)
+        return _exclude_empty_progress(progress)
+
+
+def _get_bounds(blocks: SuspectRange) -> BlockRange:
+    return blocks.first_block, blocks.last_block
+
+
+def _keep_creation_events(earlier: RepairProgress, current: RepairProgress) -> RepairProgress:
+    """The repaired blocks of `earlier` may include a creation event that was added since."""
+    if earlier.added_blocks == current.added_blocks:
+        return earlier
+    return RepairProgress(added_blocks=current.added_blocks)
+
+
+def _exclude_empty_progress(progress: dict[BlockRange, RepairProgress]) -> dict[BlockRange, RepairProgress]:
+    return {bounds: item for bounds, item in progress.items() if item != RepairProgress()}

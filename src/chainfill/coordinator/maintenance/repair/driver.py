@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 
 from chainfill.coordinator.committer import CommitCallback, Committer
+from chainfill.coordinator.maintenance.repair.child_digests import maintain_child_digests
 from chainfill.coordinator.maintenance.repair.retimed_rows import HeaderFetcher, add_retimed_rows
 from chainfill.coordinator.maintenance.repair.tracker import RepairTarget
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher, select_window
@@ -17,7 +18,8 @@ from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.operations import ChildSetChange, FetchContext, Operation, Repair
 from chainfill.metastore.preconditions import Rejection
 from chainfill.metastore.preconditions.records import CHANGED_CHILDREN
-from chainfill.metastore.repair_requests import RepairProgress, RepairRequest
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.protocol import CommitRequest, LateChild
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore, ObjectStoreError
@@ -41,6 +43,7 @@ class RepairDriver:
         fetcher: UnfinalizedFetcher,
         fetch_block_hash: Callable[[int], Awaitable[bytes]],
         fetch_headers: HeaderFetcher,
+        save_progress: Callable[[], Awaitable[None]],
     ) -> None:
         self._state = state
         self._scheduler = scheduler
@@ -50,14 +53,15 @@ class RepairDriver:
         self._fetcher = fetcher
         self._fetch_block_hash = fetch_block_hash
         self._fetch_headers = fetch_headers
+        self._save_progress = save_progress
         self._timestamps = TimestampReader(blobs)
-        self._committing_ids: set[str] = set()
         self._jobs: asyncio.Queue[Callable[[], Coroutine[object, object, object]]] = asyncio.Queue()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._repair_unfinalized_records())
             group.create_task(self._retry_after_losses())
+            group.create_task(maintain_child_digests(self._state, self._committer, self._blobs))
             while True:
                 group.create_task((await self._jobs.get())())
 
@@ -67,9 +71,6 @@ class RepairDriver:
             records = self._tracker.add_request(request)
             subject = request.object_key or f"blocks {request.first_block} to {request.last_block}"
             logger.warning("Repairing %s of chain %s: %d records", subject, request.chain_key, len(records))
-
-    def export_progress(self, request: RepairRequest) -> RepairProgress:
-        return self._tracker.export_progress(request, self._committing_ids)
 
     async def finish_request(self, request: RepairRequest) -> bool:
         """End `request` if it is complete, and drop what it could not repair. Return whether it has ended."""
@@ -88,10 +89,10 @@ class RepairDriver:
         async def commit_request() -> None:
             assert request.difference is not None
             repair = Repair(request.record, request.context, request.replaces[0], request.difference)
-            self._committing_ids.add(request.task_id)
+            self._tracker.committing_ids.add(request.task_id)
             rejection = await self._commit_repair(request.task_id, repair)
             self._tracker.end_attempt(request.task_id)
-            self._committing_ids.discard(request.task_id)
+            self._tracker.committing_ids.discard(request.task_id)
             callback(None if rejection is None else rejection.reason)
 
         self._jobs.put_nowait(commit_request)
@@ -134,7 +135,11 @@ class RepairDriver:
             invalidation = await prepare_invalidation(
                 self._state, self._blobs, self._fetch_block_hash, change, branch_epoch
             )
-        except (RpcError, ObjectStoreError) as error:
+            if change.description != LOST_CHILDREN_DESCRIPTION:
+                # Saved first, since the invalidation removes the difference that names the block.
+                self._tracker.add_creation_events(change)
+                await self._save_progress()
+        except (RpcError, ObjectStoreError, MetadataUnavailableError) as error:
             logger.warning("Cannot discard the blocks from %d on: %s", change.block_number, error)
             return Rejection(str(error))
         if (rejection := await self._committer.commit_operation(invalidation)) is None:

@@ -7,20 +7,25 @@ Rules:
 - Likewise, a task may hold wrong rows for blocks that have no record yet, so a request waits for those.
 - Changed rows are committed only once two attempts have fetched the same.
 - A record whose attempt has failed is retried with exponential backoff.
-- A new leader continues a command from its `RepairProgress`.
+- A new leader continues a request from its `RepairProgress`.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from itertools import product
 from typing import NamedTuple
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_gate_mask
-from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
+from chainfill.metastore.manifest import (
+    ManifestEntry,
+    ObjectBlob,
+    RecordKind,
+    RepairProgress,
+)
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg, Repair
-from chainfill.metastore.repair_requests import RepairProgress, RepairRequest
+from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import (
     find_dependent_fingerprints,
     find_unused_fingerprints,
@@ -62,6 +67,8 @@ class RepairTracker:
         self.now = 0.0
         """The caller's monotonic time."""
         self.attempts: dict[str, RepairAttempt] = {}
+        self.committing_ids: set[str] = set()
+        """The attempts that have sent their rows. Adopted, one would resend them as its own second fetch."""
         self._state = state
         self._pending: dict[RepairRequest, Coverage] = {}
         self._failures: dict[str, _Failure] = {}
@@ -78,7 +85,7 @@ class RepairTracker:
         return request in self._pending
 
     def add_request(self, request: RepairRequest) -> list[ManifestEntry]:
-        """Return the records that `request` names."""
+        """Return the records that `request` names. A request that has started starts again."""
         state, pending = self._state, Coverage()
         if request.object_key is not None:
             records = [record for record in state.records.values() if _has_object(record, request.object_key)]
@@ -95,22 +102,27 @@ class RepairTracker:
             if request.command_id:
                 self._failures.pop(record.id, None)
         self._pending[request], self._repaired[request] = pending, defaultdict(BlockSet)
+        for fingerprint, block_number in list(self._added_blocks[request]):
+            self._add_event_block(request, fingerprint, block_number)
+        self._inherited_attempt_ids.pop(request, None)
         for key, attempt in self.attempts.items():
             self.attempts[key] = attempt._replace(requests=tuple(set(attempt.requests) - {request}))
         return records
 
-    def export_progress(self, request: RepairRequest, finished_ids: Set[str]) -> RepairProgress:
-        """`finished_ids` have sent their rows. Adopted, one would send them again as its own second fetch."""
+    def export_progress(self, request: RepairRequest) -> RepairProgress:
         pending, records = self._pending[request], self._state.records
+        attempt_ids = frozenset(key for key, item in self.attempts.items() if request in item.requests)
+        repaired = ((*key, tuple(blocks)) for key, blocks in sorted(self._repaired[request].items()))
         return RepairProgress(
-            tuple((*key, tuple(blocks)) for key, blocks in self._repaired[request].items()),
-            frozenset(key for key, item in self.attempts.items() if request in item.requests) - finished_ids,
+            tuple(item for item in repaired if item[-1]),
+            (attempt_ids | self._inherited_attempt_ids.get(request, frozenset())) - self.committing_ids,
             {
                 key: failure.digests
                 for key, failure in self._failures.items()
                 if failure.digests and key in records and pending.overlaps(records[key])
             },
             added_blocks=frozenset(self._added_blocks[request]),
+            is_object_replaced=request.object_key is not None and self.is_complete(request),
         )
 
     def import_progress(self, request: RepairRequest, progress: RepairProgress) -> None:
@@ -255,7 +267,7 @@ class RepairTracker:
         """Blocks that lose their records are fetched under a new branch epoch, so they need no repair."""
         if isinstance(operation, InvalidateSources):
             self._failures.clear()  # The records that it has cut keep their ids, but not their rows.
-        for request, pending in self._pending.items():
+        for pending in self._pending.values():
             match operation:
                 case Reorg(ancestor=ancestor):
                     pending.truncate(ancestor.number)
@@ -263,16 +275,19 @@ class RepairTracker:
                     for kind in RecordKind:
                         for fingerprint in fingerprints:
                             pending.get_blocks(kind, fingerprint).remove(change.block_number, MAX_BLOCK)
-                    if not request.first_block <= change.block_number <= request.last_block:
-                        self._add_creation_events(request, change)
 
-    def _add_creation_events(self, request: RepairRequest, change: ChildSetChange) -> None:
+    def add_creation_events(self, change: ChildSetChange) -> None:
         """The factory's own record of the block probably has the same fault as discovery had."""
-        for definition in self._state.definitions:
-            for source in definition.sources:
-                for rule in source.factories if source.fingerprint == change.fingerprint else ():
-                    parent = definition.sources[rule.parent_index]
-                    self._add_event_block(request, parent.fingerprint, change.block_number)
+        parents = {
+            definition.sources[rule.parent_index].fingerprint
+            for definition in self._state.definitions
+            for source in definition.sources
+            if source.fingerprint == change.fingerprint
+            for rule in source.factories
+        }
+        for request, fingerprint in product(self._pending, parents):
+            if not request.first_block <= change.block_number <= request.last_block:
+                self._add_event_block(request, fingerprint, change.block_number)
 
     def _add_event_block(self, request: RepairRequest, fingerprint: str, block_number: int) -> None:
         self._pending[request].get_blocks(RecordKind.EVENTS, fingerprint).add(block_number, block_number)
