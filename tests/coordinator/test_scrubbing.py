@@ -29,7 +29,7 @@ async def test_pass_resumes_in_the_next_term_at_a_bounded_rate_and_reports_damag
         verified_keys.append(blob.key)
         if len(verified_keys) == 3:
             raise asyncio.CancelledError
-        await blobs.verify(blob)
+        return await blobs.verify(blob)
 
     async with await open_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
         start_time = time.monotonic()

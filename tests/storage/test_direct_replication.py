@@ -12,6 +12,7 @@ from math import comb
 import aiohttp
 import pytest
 
+from chainfill.coordinator.maintenance import scrubbing
 from chainfill.coordinator.maintenance.replication import driver
 from chainfill.metastore.backup import Backup, create_backup
 from chainfill.metastore.election import NotLeaderError
@@ -317,3 +318,22 @@ def test_copysets_are_few_even_and_span_zones():
     assert all(len({node.zone for node in members}) == 3 for members in copysets)
     counts = Counter(node for members in copysets for node in members)
     assert counts.keys() == set(nodes) and max(counts.values()) <= 5
+
+
+async def test_scrub_that_a_holder_did_not_answer_is_repeated(cluster, monkeypatch):
+    monkeypatch.setattr(scrubbing, "FIRST_PASS_DELAY_SECONDS", 0)
+    monkeypatch.setattr(scrubbing, "REPEAT_INTERVAL_SECONDS", 0)
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    flip_bit(path := cluster.directory / "a" / blob.key)
+    scrubber = scrubbing.Scrubber("chain", cluster.catalog, cluster.store, cluster.objects.verify_blob)
+    await cluster.stop_node("a")
+    await scrubber.finish_pass()
+    await cluster.start_node("a")
+
+    await asyncio.wait_for(scrubber.finish_pass(), 20)
+
+    await cluster.run_until_stable()
+    assert path.read_bytes() == cluster.contents[blob.key]
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(scrubber.finish_pass(), 0.5)

@@ -113,9 +113,9 @@ class BlobStore:
             yield logs
             await asyncio.sleep(0)
 
-    async def verify(self, blob: ObjectBlob) -> None:
-        """Check the stored object itself, whatever the cache holds."""
-        await self.objects.verify_blob(blob)
+    async def verify(self, blob: ObjectBlob) -> bool:
+        """Check the stored object itself, whatever the cache holds. Return whether every copy was checked."""
+        return await self.objects.verify_blob(blob)
 
     def read_local_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes] | None:
         """Return the parts if this machine has intact copies of all.

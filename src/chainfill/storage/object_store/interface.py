@@ -79,8 +79,10 @@ class ObjectStore(ABC):
     async def read_whole_blob(self, blob: ObjectBlob) -> bytes:
         return await self.read_blob(blob, 0, blob.size, lambda data: compute_checksum(data) == blob.checksum)
 
-    async def verify_blob(self, blob: ObjectBlob) -> None:
+    async def verify_blob(self, blob: ObjectBlob) -> bool:
+        """Raise unless a copy is intact. Return whether every holder of a copy has answered."""
         await self.read_whole_blob(blob)
+        return True
 
     def get_local_path(self, key: str) -> str | None:
         """Return the object's file if it is on this machine, where a cache would gain nothing."""

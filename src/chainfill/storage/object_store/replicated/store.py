@@ -100,14 +100,15 @@ class ReplicatedStore(ObjectStore):
         except MetadataUnavailableError as error:
             raise ObjectStoreError(blob.key, f"cannot tell whether Garage has it: {error}") from None
 
-    async def verify_blob(self, blob: ObjectBlob) -> None:
+    async def verify_blob(self, blob: ObjectBlob) -> bool:
         """Have each holder check its copy. The leader finds a discarded one missing from the inventory."""
         holders = [
             node for node in await self.membership.get_nodes(blob.key) if node.disk_id in blob.disk_ids
         ]
-        intact, _ = await ask_nodes(holders, lambda node: self.client.verify_copy(node, blob))
+        intact, errors = await ask_nodes(holders, lambda node: self.client.verify_copy(node, blob))
         if not intact:
             await self.read_whole_blob(blob)
+        return all(isinstance(error, MissingObjectError | CorruptObjectError) for error in errors)
 
     async def put(self, key: str, data: bytes) -> None:
         await self.write_blob(ObjectBlob(key, len(data), compute_checksum(data)), data)
