@@ -32,7 +32,7 @@ groups:
       - alert: ChainfillFinalizedDataRolledBack
         expr: max by (chain) (delta(chainfill_error_rollbacks[15m])) > 0
         labels: {severity: warning}
-        annotations: {summary: "Finalized events of {{ $labels.chain }} were replaced. See `last_error` in its status."}
+        annotations: {summary: "Finalized events of {{ $labels.chain }} were replaced by a repair or a deep reorg. See `last_error` in its status, and the leader's log."}
 
       - alert: ChainfillEndpointUnhealthy
         expr: max by (chain, endpoint) (chainfill_endpoint_healthy) == 0

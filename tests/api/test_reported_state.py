@@ -4,6 +4,7 @@ import asyncio
 
 from chainfill.api.context import Chain
 from chainfill.metastore.manifest import SetSuspectRanges, SuspectRange
+from tests.api.test_changes import publish_repair
 from tests.api.test_rpc import SWAP_FILTER, get_logs
 
 
@@ -40,3 +41,27 @@ async def test_latest_logs_never_end_below_the_block_number_of_another_process(
 
     assert (await get_logs(lagging_server, **SWAP_FILTER))["error"]["code"] == -32002
     assert "result" in await get_logs(lagging_server, **SWAP_FILTER, toBlock="0x20")
+
+
+async def test_stream_takes_back_the_blocks_that_are_known_to_lack_logs(server, leader):
+    subscriber, later_subscriber = [await server.subscribe(from_block=number) for number in (5, 70)]
+    for item in (subscriber, later_subscriber):
+        await item.read_until("heartbeat", to_block=110)
+
+    await leader.commit(SetSuspectRanges(frozenset([SuspectRange(40, 60, True)]), 40))
+
+    assert (await subscriber.read_until("heartbeat", watermark=39)).data["to_block"] == 39
+    assert (await later_subscriber.read_until("heartbeat", watermark=39)).data["to_block"] == 110
+    await leader.commit(SetSuspectRanges())
+    await subscriber.read_until("heartbeat", to_block=110)
+    rollbacks = [message.data for message in subscriber.messages if message.name == "rollback"]
+    assert rollbacks == [{"ancestor_block": 39, "reason": "repair"}]
+    assert subscriber.events == leader.list_events(5)
+
+
+async def test_repair_of_finalized_events_counts_for_the_alert(server, leader):
+    await leader.reorganize(105, length=6)
+    await publish_repair(server, leader)
+
+    async with server.request("/metrics") as response:
+        assert 'chainfill_error_rollbacks{chain="test"} 1.0' in await response.text()

@@ -15,6 +15,8 @@ from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.request_metrics import LATENCY_BOUNDS_SECONDS, ProcessCounters
 from chainfill.api.routes.status import describe_cluster
 from chainfill.api.status import describe_chain
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import ChangeReason
 from chainfill.metastore.progress import Progress
 from chainfill.query.errors import UnavailableError
 from chainfill.query.snapshots import IndexingState
@@ -74,6 +76,14 @@ async def _describe_readable_chains(context: Context) -> list[models.ChainStatus
     return list(filter(None, await asyncio.gather(*map(describe_if_readable, context.chains.values()))))
 
 
+def _count_error_rollbacks(state: ChainState) -> int:
+    """A repair that changes no child has no entry in `rollbacks`."""
+    errors = [entry for entry in state.rollbacks if entry.is_error]
+    entries = state.feed.finalized_entries
+    repair_epochs = {entry.epoch for entry in entries if entry.change.reason is ChangeReason.REPAIR}
+    return len(errors) + len(repair_epochs - {entry.feed_epoch or entry.epoch for entry in errors})
+
+
 def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Iterator[Metric]:
     for name, (field, description) in STATUS_GAUGES.items():
         yield _create_metric(name, description, ["chain"], (([s.chain], getattr(s, field)) for s in statuses))
@@ -83,9 +93,7 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
     replicas = [([name], chain.reader.replica) for name, chain in context.chains.items() if name in names]
     change_counts = ((labels, replica.state.feed.change_count) for labels, replica in replicas)
     yield _create_metric("rollbacks_total", "Changes of events that were readable.", ["chain"], change_counts)
-    errors = (
-        (labels, sum(entry.is_error for entry in replica.state.rollbacks)) for labels, replica in replicas
-    )
+    errors = ((labels, _count_error_rollbacks(replica.state)) for labels, replica in replicas)
     yield _create_metric(
         "error_rollbacks", "Retained rollbacks of finalized or wrong data.", ["chain"], errors
     )

@@ -15,9 +15,12 @@ from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain
 from chainfill.api.live_feed import MAX_SHARED_BLOCKS, RenderedEvents
 from chainfill.api.parameters import STREAM_PARAMETERS, Query
 from chainfill.api.responses import abort_connection, join_json_array, send_chunk
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.change_feed import find_deepest_change
+from chainfill.metastore.manifest import Change, ChangeReason
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
-from chainfill.query.cursor_checks import find_cursor_change
+from chainfill.query.cursor_checks import find_cursor_change, get_covered_scope
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.errors import InvalidRequestError, QueryError
 from chainfill.query.filters import EventFilter, InvalidFilterError
@@ -56,6 +59,16 @@ def _create_first_cursor(
     pinned = PinnedRange(snapshot, ScanRange(range_request.first_block, start_block - 1), selection)
     cursor = pinned.create_cursor(query.digest, get_block_end(start_block - 1), follows_chain=True)
     return msgspec.structs.replace(cursor, first_covered_block=start_block)
+
+
+def _list_incomplete_blocks(state: ChainState) -> list[Change]:
+    """No row of them has changed yet, but each `to_block` above them would claim that they are complete."""
+    first_block = state.suspect_ranges.first_pending_block
+    return [
+        Change(ChangeReason.REPAIR, max(blocks.first_block, first_block) - 1, blocks.last_block)
+        for blocks in state.suspect_ranges.ranges
+        if blocks.is_incomplete and blocks.last_block >= first_block
+    ]
 
 
 class _Subscription:
@@ -97,6 +110,9 @@ class _Subscription:
     def _follow_changes(self, snapshot: Snapshot) -> None:
         cursor, state = self._cursor, self._chain.reader.replica.state
         change = find_cursor_change(state, cursor, self._selection, snapshot.definition)
+        if incomplete_blocks := _list_incomplete_blocks(state):
+            scope = get_covered_scope(state, cursor, self._selection, snapshot.definition)
+            change = find_deepest_change([*filter(None, [change]), *incomplete_blocks], scope)
         self._selection.config_changes.clear()
         position = cursor.position if change is None else get_block_end(change.ancestor_block)
         moved = cursor.move(position, snapshot, self._selection)
