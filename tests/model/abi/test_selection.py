@@ -101,7 +101,7 @@ def test_unsuitable_filter_value_is_refused(declaration, comparison, text, messa
 def test_rows_of_other_events_are_identified_and_left_out_of_the_columns():
     events = [parse_signature("A(uint64 x, int8 y)"), parse_signature("B(bool z)")]
     batch = build_batch([encode_log(events[1], [True]), encode_log(events[0], [2**64 - 1, -1]), Log()])
-    assert identify_events(batch, np.arange(3), events).tolist() == [1, 0, -1]
+    assert identify_events(batch, np.arange(3), events)[0].tolist() == [1, 0, -1]
     rows, _, columns = ColumnDecoder(events, events[0], ["x"]).decode(batch, np.arange(3))
     assert rows.tolist() == [1]
     assert {name: column.to_pylist() for name, column in columns.items()} == {"x": [2**64 - 1]}

@@ -6,16 +6,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.abi.arguments import ArgumentPath, Operator, encode_operands, get_parameter
-from chainfill.model.abi.decoder import Bytes, Integers, decode_rows
+from chainfill.model.abi.decoder import AMBIGUOUS, Bytes, Integers, decode_rows
 from chainfill.model.abi.model import Event, Parameter
 from chainfill.model.abi.program import compile_events
 from chainfill.model.abi.types import get_base_type, get_integer_format, get_value_slice, is_hashed
 from chainfill.model.logs import LogBatch
 
 
-def identify_events(logs: LogBatch, rows: Integers, events: Sequence[Event]) -> Integers:
-    """Return, per row, the index of its event among the `events` of one source, or -1."""
-    return decode_rows(compile_events(tuple(events), ()), logs, rows).event_indexes
+def identify_events(
+    logs: LogBatch, rows: Integers, events: Sequence[Event]
+) -> tuple[Integers, NDArray[np.bool_]]:
+    """Return, per row, its event's index among the `events` of one source or -1, and whether several fit."""
+    tokens = decode_rows(compile_events(tuple(events), ()), logs, rows)
+    return tokens.event_indexes, tokens.statuses == AMBIGUOUS
 
 
 def extract_addresses(

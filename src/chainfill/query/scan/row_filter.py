@@ -21,11 +21,12 @@ def _test_events(
         if present_mask >> source_index & 1:
             rows = (is_candidate & (logs.source_mask & np.uint64(1 << source_index) != 0)).nonzero()[0]
             events = event_filter.definition.sources[source_index].events
-            event_indexes = abi.identify_events(logs, rows, events)
+            event_indexes, is_ambiguous = abi.identify_events(logs, rows, events)
             for event_index, test in tests.items():
-                masks[test.filter_rows(logs, rows[event_indexes == event_index])] |= np.uint64(
-                    1 << source_index
-                )
+                is_event = event_indexes == event_index
+                if test.arguments:
+                    is_event &= ~is_ambiguous  # Such a row has no arguments.
+                masks[test.filter_rows(logs, rows[is_event])] |= np.uint64(1 << source_index)
     return masks
 
 

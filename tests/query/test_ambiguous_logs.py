@@ -1,0 +1,29 @@
+"""A log that fits two events of its source has no arguments."""
+
+from chainfill.query.filters import build_event_filter
+from chainfill.query.scan.row_filter import filter_logs
+from tests.model.abi.generators import encode_log
+from tests.model.logs.builders import build_batch
+from tests.query.stored_chain import parse_definition
+
+SOURCES = """
+[sources.Token]
+events = ["Moved(uint8 indexed first, uint256 second)", "Moved(uint8 first, uint256 indexed second)"]
+chains.test.addresses = "*"
+"""
+
+
+def test_argument_filter_passes_only_logs_with_one_layout():
+    definition = parse_definition(SOURCES)
+    event = definition.sources[0].events[0]
+    # 300 is no uint8, so only the first layout fits block 1.
+    rows = enumerate([[7, 8], [7, 300]])
+    logs = build_batch(
+        [encode_log(event, values, block_number=block, source_mask=1) for block, values in rows]
+    )
+
+    def list_blocks(**filters):
+        return filter_logs(logs, build_event_filter(definition, **filters)).block_number.tolist()
+
+    assert list_blocks(arguments={"first": ["7"]}) == [1]
+    assert list_blocks(events=["Moved"]) == [0, 1]
