@@ -1,7 +1,7 @@
 """The engine on stored chains, in this process."""
 
 import json
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 from random import Random
 
@@ -238,13 +238,30 @@ async def test_stored_timestamp_beyond_the_year_9999_is_null(tmp_path, run_query
     assert run_query("SELECT block_timestamp FROM events", chain) == [[None]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidRequestError, reason="A value that mixes both kinds is not taken apart"
+@pytest.mark.parametrize("columns", [("sender", "memo"), ("memo", "sender")], ids=["address", "string"])
+@pytest.mark.parametrize(
+    "operand",
+    [
+        "({0}, {1})[1]",
+        "struct_extract(({1}, {0}), 2)",
+        "(1, ({1}, {0}))[2][2]",
+        "json_object('a', {0}, 'b', {1})->>'a'",
+        "json_object('a', {1}, 'b', json_object('a', {0}))->>'$.b.a'",
+        "SELECT json_object('a', {0}, 'b', {1})->>k FROM (VALUES ('a')) t(k)",
+        "json_object('my key', {0})->>'my key'",
+        "json_object('ab', json_object('c', {0}))->('a' || chr(98 + log_index::INT))->>'c'",
+    ],
 )
-@pytest.mark.parametrize("operand", ["(sender, memo)[1]", "json_object('a', sender, 'b', memo)->>'a'"])
-def test_address_that_is_taken_out_of_a_mixed_value_matches(bridge_chain, run_query, operand):
-    query = f"SELECT ({operand}) = '{MIXED_CASE_ADDRESS}' FROM Bridge_Sent"
+def test_address_that_is_taken_out_of_a_mixed_value_matches(bridge_chain, run_query, operand, columns):
+    query = f"SELECT ({operand.format(*columns)}) = '{MIXED_CASE_ADDRESS}' FROM Bridge_Sent"
     assert run_query(query, bridge_chain) == [[True]]
+
+
+def test_string_behind_a_computed_key_is_matched_or_refused(bridge_chain, run_query):
+    operand = "args->('rou' || 'te' || repeat('x', log_index::INT))->>'target'"
+    with suppress(InvalidRequestError):
+        query = f"SELECT count(*) FROM events WHERE ({operand}) = '{MIXED_CASE_ADDRESS}'"
+        assert run_query(query, bridge_chain) == [[1]]
 
 
 async def test_json_keys_that_differ_only_in_case_are_told_apart(tmp_path, run_query):

@@ -25,6 +25,7 @@ def evaluate_expression():
     ("expression", "expected"),
     [
         ("a - 1e18", "1"),
+        ("a > '1000000000000000000' AND a > '-2.00' AND split_part('7.5', '.', 1)::BIGNUM = 7", True),
         ("a IN [1e18]", False),
         ("(a, 1) = (1e18, 1)", False),
         ("list_contains([a], 1e18)", False),
@@ -144,6 +145,13 @@ def test_edit_leaves_the_rest_of_a_query_unchanged(query):
         "bignum_multiply(a, 1e30 + 1)",
         "length((7::BIGNUM * 3)::VARCHAR)",
         "TRY_CAST(a AS DECIMAL(38, 0))",
+        "a > '1.5'",
+        "a IN ('1', '2.5')",
+        "a BETWEEN '0.5' AND '3'",
+        "greatest(a, '1.5')",
+        "'1.5'::BIGNUM",
+        "bignum_multiply(a, '1.5')",
+        "(SELECT a > b::BIGNUM FROM (VALUES ('1.5')) t(b))",
     ],
 )
 def test_inexact_expression_is_refused(evaluate_expression, expression):

@@ -14,6 +14,7 @@ from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.plan_checks import (
     get_function_name,
     has_text,
+    list_constant_texts,
     list_texts,
     list_value_operands,
 )
@@ -23,6 +24,7 @@ from chainfill.query.sql.messages import TextField
 
 _HEX_LITERAL = re.compile(r"0x([0-9a-f]{40}|[0-9a-f]{64})", re.IGNORECASE)
 _FIELD_ACCESS = re.compile(r"(struct|array|list)_(extract|element)|->>?|json_(extract\w*|value)")
+_FIELD_NAME = re.compile(r"[^\W\d][\w$]*|\$[\w$]+")
 _COMBINATION = re.compile(r"\|\||concat(_ws)?|format|printf|list_value|map|json_(object|array)")
 """They put their arguments together. Every other function may compare them."""
 _ARGUMENT_OF_EXTREME = re.compile(r"arg_?(min|max)\w*|(min|max)_by")
@@ -127,13 +129,35 @@ class _Tracer:
                 for position, (field_name, operand) in enumerate(zip(names, operands, strict=False))
                 for origin in self.trace_value(operand)
             }
+        if name == "json_object" and (keys := self._list_object_keys(operands[::2])):
+            return {
+                origin._replace(path=(_Field(key), *origin.path))
+                for key, operand in zip(keys, operands[1::2], strict=True)
+                for origin in self.trace_value(operand)
+            }
         is_combination = has_text(node) and (not name or _COMBINATION.fullmatch(name))
         origins = self.trace_operands(
             operands[: 1 if _ARGUMENT_OF_EXTREME.fullmatch(name) else None], not is_combination
         )
-        if _FIELD_ACCESS.fullmatch(name) and (keys := list_texts(operands[1:])):
-            origins = {origin for key in keys for origin in _select_field(origins, key)}
+        if _FIELD_ACCESS.fullmatch(name):
+            origins = self._select_fields(origins, operands)
         return origins if has_text(node) else set()
+
+    def _list_object_keys(self, operands: list[Node]) -> list[str]:
+        """Return nothing unless each operand is one name that `_select_field` can find."""
+        keys = [list_constant_texts([operand], self._lineage) for operand in operands]
+        is_known = all(len(texts) == 1 and _FIELD_NAME.fullmatch(texts[0]) for texts in keys)
+        return [texts[0] for texts in keys] if is_known else []
+
+    def _select_fields(self, origins: set[_Origin], operands: list[Node]) -> set[_Origin]:
+        value, *key_operands = operands
+        if keys := list_constant_texts(key_operands, self._lineage):
+            return {origin for key in keys for origin in _select_field(origins, key)}
+        if any(map(has_text, key_operands)):
+            return _select_field(origins, "*")
+        if value.get("return_type", {}).get("id") == "TUPLE":
+            return _select_position(origins, key_operands[0])
+        return origins
 
     def _find_constants(self, node: Node) -> Iterator[_Constant]:
         """A constant that is folded, or in a lambda, has no location. It can be any copy of its text."""
@@ -168,11 +192,24 @@ def _can_meet(constant: _Origin, other: _Origin) -> bool:
     )
 
 
+def _select_position(origins: set[_Origin], index: Node) -> set[_Origin]:
+    """`index` counts the fields of an unnamed struct from 1."""
+    while index["type"] == "OPERATOR_CAST":
+        index = index["children"][0]
+    if index["type"] != "VALUE_CONSTANT" or not isinstance(number := index["value"].get("value"), int):
+        return _select_field(origins, "*")
+    return {
+        origin._replace(path=origin.path[1:])
+        for origin in origins
+        if not origin.path or origin.path[0].position in (None, number - 1)
+    }
+
+
 def _select_field(origins: set[_Origin], key: str) -> set[_Origin]:
     """`key` is a name or a JSON path. Text without known fields, such as a `string` argument, stays."""
     if "*" in key or ".." in key:
         return {_Origin(origin.value) for origin in origins}
-    for name in re.findall(r"[^\W\d][\w$]*|\$[\w$]+", key):
+    for name in _FIELD_NAME.findall(key):
         names = {origin.path[0].name for origin in origins if origin.path}
         # A JSON key must have the same case, and a struct's field need not.
         matches = {name} if name in names else {item for item in names if item.lower() == name.lower()}

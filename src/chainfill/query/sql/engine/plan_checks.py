@@ -34,6 +34,7 @@ _EXACT_FORMS = {
     **dict.fromkeys(["@", "abs"], "bignum_abs(a)"),
     **dict.fromkeys(["round", "floor", "ceil", "ceiling", "trunc"], "the value itself"),
 }
+_FRACTION = re.compile(r"\.\d*[1-9]")
 _FRACTION_TYPES = frozenset({"DOUBLE", "FLOAT", "DECIMAL"})
 _TIMESTAMP_TYPES = frozenset({"TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"})
 _WIDE_INTEGER_TYPES = frozenset({"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT"})
@@ -94,6 +95,12 @@ def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> Non
         if source == "VARCHAR" and target in _TIMESTAMP_TYPES:
             findings.time_constants += _list_constants(cast["children"], lineage)
             findings.time_inputs += _list_text_inputs(cast, lineage)
+        if (source, target) == ("VARCHAR", "BIGNUM"):
+            texts = list_texts(_list_constants(cast["children"], lineage))
+            findings.errors += (
+                f"The cast of {text[:80]!r} would round it to a BIGNUM. Write an integer, or a::DOUBLE."
+                for text in filter(_FRACTION.search, texts)
+            )
         if source in _FRACTION_TYPES and target in (*_WIDE_INTEGER_TYPES, "BIGNUM"):
             findings.integer_constants += _list_constants(cast["children"])
         if (source, target) == ("DOUBLE", "BIGNUM"):
@@ -180,12 +187,22 @@ def _list_constants(operands: list[Node], lineage: PlanLineage | None = None) ->
 
     With `lineage`, also those that reach it through a column.
     """
+    return [leaf for leaf in _list_sources(operands, lineage) if leaf["type"] == "VALUE_CONSTANT"]
+
+
+def list_constant_texts(operands: list[Node], lineage: PlanLineage) -> list[str]:
+    """Return all strings that `operands` can have, or none unless only constants reach them."""
+    sources = [leaf for leaf in _list_sources(operands, lineage) if not lineage.get_origins(leaf)]
+    return list_texts(sources) if all(leaf["type"] == "VALUE_CONSTANT" for leaf in sources) else []
+
+
+def _list_sources(operands: list[Node], lineage: PlanLineage | None) -> list[Node]:
     leaves: dict[int, Node] = {}
     while operands:
         new_leaves = {id(leaf): leaf for leaf in _list_leaves(operands) if id(leaf) not in leaves}
         leaves |= new_leaves
         operands = [item for leaf in new_leaves.values() if lineage for item in lineage.get_origins(leaf)]
-    return [leaf for leaf in leaves.values() if leaf["type"] == "VALUE_CONSTANT"]
+    return list(leaves.values())
 
 
 def _list_text_inputs(cast: Node, lineage: PlanLineage) -> list[Node]:
