@@ -5,6 +5,7 @@ import random
 import shutil
 import time
 from contextlib import closing
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -83,6 +84,25 @@ def test_revoked_right_to_connect_ends_the_sink(copy, chain, indexer, monkeypatc
 
     assert sink.wait(30) == 1
     assert "permission denied" in sink.read_log()
+
+
+def test_login_that_pg_hba_conf_rejects_ends_the_sink(copy, chain, indexer, monkeypatch):
+    copy.run_query("CREATE ROLE writer LOGIN; GRANT CREATE ON DATABASE postgres TO writer")
+    with monkeypatch.context() as patch:
+        patch.setattr(copy.server, "url", copy.server.url.replace("postgres@", "writer@"))
+        sink = copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+
+    path = Path(copy.run_query("SHOW hba_file")[0]["hba_file"])
+    path.write_text(f"host all writer all reject\n{path.read_text()}")
+    copy.run_query("SELECT pg_reload_conf()")
+
+    def is_login_rejected():
+        copy.run_query("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'writer'")
+        return "pg_hba.conf rejects" in sink.read_log()
+
+    wait_until(is_login_rejected, "a rejected login", interval=1)
+    assert sink.wait(30) == 1
 
 
 def test_updated_at_of_a_finalized_copy_stops_with_the_chain(copy, chain, indexer):
@@ -171,4 +191,28 @@ def test_long_replacement_lowers_only_its_own_watermark(
         follower.ChainFollower(copy.server.url, ChangingClient(indexer.api.url, None, "main", False), 4).run()
 
     assert snapshots[-1] == {"token_ping": expected_watermark, "token_named": 100}
+    assert list_pings(copy) == [5, 50]
+
+
+def test_reload_advances_although_each_load_of_the_head_passes_its_deadline(
+    copy, chain, indexer, monkeypatch
+):
+    monkeypatch.setattr("chainfill.sinks.planner.MAX_SHARED_BLOCKS", 30)
+    monkeypatch.setattr(follower, "HEAD_LOAD_SECONDS", 0)
+    indexer.wait_for_head()
+
+    class GrowingClient(FeedClient):
+        def fetch_update(self, cursor, waits_for_change):
+            if chain.head_block == 110:
+                raise KeyboardInterrupt
+            chain.head_block += 1
+            indexer.wait_for_watermark(chain.head_block)
+            update = super().fetch_update(cursor, waits_for_change=False)
+            if chain.head_block == 104:
+                update.tables[0].changed_blocks.append(ChangedBlocks(0, None))
+            return update
+
+    with pytest.raises(KeyboardInterrupt):
+        follower.ChainFollower(copy.server.url, GrowingClient(indexer.api.url, None, "main", False), 1).run()
+
     assert list_pings(copy) == [5, 50]

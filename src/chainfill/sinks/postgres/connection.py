@@ -17,7 +17,7 @@ _DEFAULT_PARAMETERS: dict[str, str | int] = {
 _TEMPORARY_CLASSES = ("08", "40", "53", "55", "57", "58")
 """SQLSTATE classes: connection, rollback, resources, locks, operator intervention, system error."""
 _REJECTED_LOGIN = re.compile(
-    r"FATAL: .*(permission denied|authentication failed|does not exist|not permitted)"
+    r"FATAL: .*(permission denied|authentication failed|does not exist|not permitted|pg_hba\.conf)"
 )
 
 

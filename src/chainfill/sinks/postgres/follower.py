@@ -116,7 +116,8 @@ class ChainFollower:
                 schema.save_watermarks({table.name: watermark for table in load.tables})
 
         def run_parallel_load(load: Load) -> None:
-            if time.monotonic() < deadline or load is loads[0]:
+            # The last one too, or a slow load of the head would leave no time for any reload.
+            if time.monotonic() < deadline or load is loads[0] or load is loads[-1]:
                 with open_connection(self._dsn) as connection:
                     run_load(schema.use_connection(connection), load)
 
