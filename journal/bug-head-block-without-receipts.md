@@ -17,7 +17,7 @@ the response that has its logs also has one of its last transaction, or of a lat
 - If the receipts of the last verified block fail too, the method has failed and the new block is not merely too recent. It is then treated as on an endpoint
   without receipts. Refusals in the 40 s after the failure: none for an error or HTTP 403, 1 s for `null`, 11 s for a hang and 18 s for HTTP 429.
 
-**Rejected.** Removing the suspension: at 4 blocks and 10 calls a second the follower then stayed 7 s behind, and finalized blocks went to the workers,
+**Rejected.** Removing the suspension: in a run in which it never began, at 4 blocks and 10 calls a second, the follower was 7 s behind. Finalized blocks then go to the workers,
 who rely on the order anyway. Waiting without a limit: on a quiet chain whose last transaction has no logs, nothing would ever arrive.
 
 **Cost.** On an endpoint without receipts, a block whose last transaction has no logs waits for the chain's next log, at up to 4 calls a second for the

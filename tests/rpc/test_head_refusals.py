@@ -6,7 +6,7 @@ import contextlib
 import pytest
 from aiohttp import web
 
-from chainfill.rpc import check_budget, head_receipts, head_refusals
+from chainfill.rpc import check_budget, head_audit, head_receipts, head_refusals
 from chainfill.rpc.block_query import MissingLogsError
 from tests.ingest.faulty_node import get_block, get_index, open_nodes
 from tests.rpc.test_head_receipts import LateLogNode, count_logs, wait_for_suspect_ranges
@@ -126,6 +126,7 @@ async def test_partly_served_block_is_exact_or_refused_although_receipts_are_slo
 @pytest.mark.parametrize("step_size", [1, 5])
 async def test_partly_served_head_is_completed_by_slow_block_receipts(slow_node, step_size):
     slow_node.receipts_refusal = None
+    slow_node.edit_header = lambda header: header | {"timestamp": hex(1_000)}
     slow_node.delay_logs(100)
     async with open_nodes(slow_node) as (client, _):
         for last_block in range(100 - 4 * step_size, 101, step_size):
@@ -133,12 +134,16 @@ async def test_partly_served_head_is_completed_by_slow_block_receipts(slow_node,
 
 
 @pytest.mark.usefixtures("short_timeouts")
-async def test_defective_block_is_fetched_again_although_an_earlier_one_keeps_the_defect():
+async def test_defective_block_is_fetched_again_although_an_earlier_one_keeps_the_defect(monkeypatch):
+    monkeypatch.setattr(head_audit, "MIN_RECOUNT_DELAY", 0.0)
+    monkeypatch.setattr(head_audit, "MAX_IDLE_SECONDS", 0.1)
     node = LateLogNode("block")
     truncate_blocks(node, (50, 60))
     async with open_nodes(node) as (client, permits), asyncio.timeout(30):
         [stats] = permits.list_trust_states("test")
         assert [await count_logs(client, number, number) for number in (50, 60)] == [1, 1]
+        while stats.audit.pending_recount_blocks:
+            await client.get_header("latest", 0)
         truncate_blocks(node, [50])
         while not stats.audit.suspect_blocks:
             await count_logs(client, 100, 100)
