@@ -22,7 +22,7 @@ responses of real providers are missing. Those responses are third-party data, a
 
 | Exemption | Now |
 |---|---|
-| The finalized block may fall during a repair with any old `last_error` | It needs a new `last_error_time` |
+| The finalized block may fall during a repair with any old `last_error` | It needs a new `last_error_time`. The first run with that rule failed: the watermark had fallen below blocks that were found to have wrong logs, as P1 requires, which is no rollback. So it may also fall with the watermark while a planted log fault lasts |
 | `event_count` may be null for good after one config change | For at most 60 s in a row on one server |
 | `/rpc` error -32602 always passes | Only if some branch, or the config that may be active, lacks the event that the request was made from. Likewise -32005 needs over 10,000 results |
 | A `repair` rollback needs no cause | It needs an earlier repair, restore, prune or disk fault, or a provider that gave a wrong response in the run |
