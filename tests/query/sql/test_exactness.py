@@ -74,6 +74,27 @@ def test_expression_is_exact_unless_it_is_floating_point(evaluate_expression, ex
     assert evaluate_expression(expression) == expected
 
 
+@pytest.mark.parametrize("offset", ["+0200", "+02:00", "+02"])
+def test_time_constant_keeps_an_offset_that_follows_a_space(evaluate_expression, offset):
+    local_time = f"'2024-05-01 00:30:00 {offset}'"
+    assert evaluate_expression(f"TIMESTAMP {local_time}") == "2024-04-30 22:30:00"
+    assert evaluate_expression(f"TIMESTAMP '2024-04-30 22:30:00' = {local_time}") is True
+
+
+@pytest.mark.parametrize("suffix", ["CEST", "PDT", "PM"])
+def test_time_constant_with_an_unknown_zone_is_refused_unless_it_is_text(evaluate_expression, suffix):
+    text = f"'2024-05-01 00:30:00 {suffix}'"
+    assert evaluate_expression(f"length({text})") == len(text) - 2
+    for expression in (
+        f"TIMESTAMP {text}",
+        f"TRY_CAST({text} AS TIMESTAMP)",
+        f"TIMESTAMP '2024-05-01' < {text}",
+        f"trim({text})::TIMESTAMP",
+    ):
+        with pytest.raises(InvalidRequestError, match="unknown time zone"):
+            evaluate_expression(expression)
+
+
 def test_time_constant_keeps_its_offset_through_a_column(evaluate_expression):
     for table in (
         f"(SELECT {LOCAL_TIME})",

@@ -84,11 +84,22 @@ def _cast_large_integers(parser: Parser, tree: Node) -> bool:
 
 
 def _convert_times_to_utc(parser: Parser, tree: Node) -> dict[str, str]:
-    """Return the time in UTC by string constant, for those that are a time with another offset."""
+    """Return the time in UTC by string constant, for those that are a time with another offset.
+
+    It is empty for an unknown time zone. A cast to TIMESTAMP ignores whatever follows a space.
+    """
     texts = list({constant["literal"]["text"] for constant in _find_literals(tree, "STRING")})
-    utc_time = "nullif(TRY(text::TIMESTAMPTZ::TIMESTAMP), TRY_CAST(text AS TIMESTAMP))::VARCHAR"
-    times = parser.evaluate_expression(f"[{utc_time} FOR text IN $1]", texts) if texts else []
-    return {text: time for text, time in zip(texts, times, strict=True) if time}
+    utc_time = r"TRY(regexp_replace(text, ' +([-+][\d:]+|Z) *$', '\1')::TIMESTAMPTZ::TIMESTAMP)::VARCHAR"
+    expression = f"[[{utc_time}, TRY_CAST(text AS TIMESTAMP)::VARCHAR] FOR text IN $1]"
+    times = parser.evaluate_expression(expression, texts) if texts else []
+    return {text: utc or "" for text, (utc, local) in zip(texts, times, strict=True) if utc != local}
+
+
+def _get_utc_time(utc_times: dict[str, str], text: str) -> str:
+    """Raises `InvalidRequestError` if `text` has an unknown time zone."""
+    if not utc_times[text]:
+        raise InvalidRequestError(f"{text!r} has an unknown time zone. Use an offset, such as +02:00.")
+    return utc_times[text]
 
 
 def _convert_cast_times(parser: Parser, tree: Node) -> bool:
@@ -101,7 +112,8 @@ def _convert_cast_times(parser: Parser, tree: Node) -> bool:
     ]
     utc_times = _convert_times_to_utc(parser, {"constants": constants})
     for literal in (constant["literal"] for constant in constants):
-        literal["text"] = utc_times.get(literal["text"], literal["text"])
+        if literal["text"] in utc_times:
+            literal["text"] = _get_utc_time(utc_times, literal["text"])
     return bool(utc_times)
 
 
@@ -165,7 +177,7 @@ def _edit_times(
     for text in list_texts(
         [node for node in findings.time_inputs if get_location(node) not in edited_locations]
     ):
-        if text in utc_times:
+        if text in utc_times and _get_utc_time(utc_times, text):
             raise InvalidRequestError(
                 f"A cast to TIMESTAMP would drop the offset of {text!r}. Use TIMESTAMPTZ."
             )
@@ -174,7 +186,7 @@ def _edit_times(
         if text in utc_times and time_use_counts[location]:
             if time_use_counts[location] < use_counts[location] or location in text_locations:
                 raise InvalidRequestError(f"{text!r} is used as a time and as text. Cast it to TIMESTAMPTZ.")
-            yield constant, {"literal": {"kind": "STRING", "text": utc_times[text]}}
+            yield constant, {"literal": {"kind": "STRING", "text": _get_utc_time(utc_times, text)}}
 
 
 def _edit_copies(tree: Node, edits: list[Edit], use_counts: Counter[Location]) -> Iterator[Edit]:
