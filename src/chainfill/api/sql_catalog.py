@@ -1,10 +1,12 @@
 """Finds the tables that a query names, and their schemas."""
 
+import re
 from collections.abc import Iterable, Sequence
 
 from chainfill.api.context import Chain
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.reader_client import ReaderClient
+from chainfill.query.errors import UnavailableError
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.selection import Selection
 from chainfill.query.sql.messages import References, TableSchema
@@ -16,6 +18,21 @@ _DEFAULT_QUALIFIERS = frozenset({"", "memory", "all chains"})
 
 TableSelection = Selection[dict[str, Table]]
 """Its filter has the named tables of a definition, by name."""
+
+
+def check_unions(tables: Iterable[Table], references: References, chain_names: Iterable[str]) -> None:
+    """Raise `UnavailableError` if a table over several chains would join the columns of two configs."""
+    qualifiers = _DEFAULT_QUALIFIERS - {name.lower() for name in chain_names}
+    names = {name for qualifier, name in references.tables if qualifier in qualifiers}
+    first_tables: dict[str, EventTable] = {}
+    for table in tables:
+        if isinstance(table, EventTable) and references.reads_rows and table.name.lower() in names:
+            first = first_tables.setdefault(table.name.lower(), table)
+            if (first.source, first.event) != (table.source, table.event):
+                raise UnavailableError(
+                    f"{first.qualified_name} and {table.qualified_name} have different events until both "
+                    "chains have the new config. Name the chain of each table, or try again then."
+                )
 
 
 class SqlCatalog:
@@ -42,7 +59,7 @@ class SqlCatalog:
                 if references.reads_catalog or name.lower() in names
             }
             if tables:
-                selections[chain] = self._create_selection(tables, references.reads_catalog)
+                selections[chain] = self._create_selection(tables, references)
         return selections
 
     def get_tables(self, definition: ChainDefinition) -> dict[str, Table]:
@@ -58,7 +75,9 @@ class SqlCatalog:
             self._schemas.update(zip(new_tables, schemas, strict=True))
         return [self._schemas[table] for table in tables]
 
-    def _create_selection(self, tables: dict[str, Table], is_listing: bool) -> TableSelection:
+    def _create_selection(self, tables: dict[str, Table], references: References) -> TableSelection:
+        is_listing = references.reads_catalog
+
         def find_tables(definition: ChainDefinition) -> dict[str, Table]:
             known_tables = self.get_tables(definition)
             for name, table in tables.items():
@@ -67,5 +86,11 @@ class SqlCatalog:
             return {name: known_tables[name] for name in tables if name in known_tables}
 
         sources = {table.source for table in tables.values() if isinstance(table, EventTable)}
-        needs_all_sources = is_listing or not all(isinstance(table, EventTable) for table in tables.values())
-        return Selection(find_tables, () if needs_all_sources else sources)
+        if is_listing:
+            return Selection(find_tables)
+        if all(isinstance(table, EventTable) for table in tables.values()):
+            return Selection(find_tables, sources)
+        # Constants are what names a source in a chain's `events`. A JSON path has several names.
+        names = references.texts.union(*(re.findall(r"\w+", text) for text in references.texts))
+        addresses = [name for name in names if re.fullmatch("0x[0-9a-fA-F]{40}", name)]
+        return Selection(find_tables, addresses=addresses, possible_names=names)

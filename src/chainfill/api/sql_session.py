@@ -9,7 +9,7 @@ from functools import partial
 import msgspec
 
 from chainfill.api.context import Chain, Context
-from chainfill.api.sql_catalog import SqlCatalog, TableSelection
+from chainfill.api.sql_catalog import SqlCatalog, TableSelection, check_unions
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import get_sql_limits
 from chainfill.query.bulk.sockets import Role
@@ -148,6 +148,7 @@ class SqlSession:
                 except (IncompleteRangeError, UnavailableError):
                     definition = chain.reader.configured_definition
             tables += selection.get_filter(definition).values()
+        check_unions(tables, references, (chain.name for chain in self._range_requests))
         self._schemas = await self._catalog.load_schemas(tables)
         return self._schemas
 

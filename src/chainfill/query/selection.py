@@ -30,8 +30,13 @@ class Selection(Generic[FilterT]):
         source_names: Collection[str] = (),
         addresses: Sequence[str] = (),
         kind: RecordKind = RecordKind.EVENTS,
+        possible_names: Collection[str] = (),
     ) -> None:
-        """`build_filter` raises `InvalidFilterError` if the definition lacks something that is named."""
+        """`build_filter` raises `InvalidFilterError` if the definition lacks something that is named.
+
+        Each of `possible_names` may name a source, an event or an argument, but restricts no rows.
+        """
+        self._possible_names = possible_names
         self.source_names = source_names
         self.kind = kind
         self.config_changes: dict[tuple[str, tuple[str, str]], list[Change]] = {}
@@ -104,7 +109,8 @@ class Selection(Generic[FilterT]):
                 item.name for item in pending.sources if (item.name, item.fingerprint) not in unchanged
             }
             if (
-                changed.isdisjoint(self.source_names)
+                changed.isdisjoint((*self.source_names, *self._possible_names))
+                and self._find_declared_names(pending) <= self._find_declared_names(active)
                 and self.is_valid_for(active)
                 and self._find_declared_addresses(pending) <= self._find_declared_addresses(active)
             ):
@@ -112,6 +118,14 @@ class Selection(Generic[FilterT]):
         definition = pending or active
         self.get_filter(definition)
         return definition
+
+    def _find_declared_names(self, definition: ChainDefinition) -> set[str]:
+        """Return those of `possible_names` that are an event or an argument of `definition`."""
+        events = [event for source in definition.sources if self._possible_names for event in source.events]
+        names = {event.name for event in events} | {
+            item.name for event in events for item in event.parameters
+        }
+        return names.intersection(self._possible_names)
 
     def _find_declared_addresses(self, definition: ChainDefinition) -> set[bytes]:
         """Return the query's addresses that `definition` lists. A newly listed one names a changed source."""

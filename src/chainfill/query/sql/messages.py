@@ -44,6 +44,8 @@ class References(Struct, tag=True):
     reads_catalog: bool
     may_exclude_chains: bool
     """The query uses the column `chain`, so only its plan tells which chains it needs."""
+    texts: set[str]
+    """Its string constants, which may name a source, an event, an argument or an address."""
 
 
 class TextField(Struct, frozen=True):

@@ -62,10 +62,12 @@ def find_references(tree: Node) -> References:
     }
     names = {(table["schema_name"].lower(), table["table_name"].lower()) for table in tables}
     reads_rows = any(id(table) not in described_ids for table in tables)
+    literals = [node["literal"] for node in find_nodes(tree, "CONSTANT")]
     return References(
         tables=names,
         reads_rows=reads_rows,
         reads_catalog=any(node["query"] is None for node in descriptions)
         or any(schema == "information_schema" for schema, _ in names),
         may_exclude_chains=reads_rows and "chain" in columns,
+        texts={literal["text"] for literal in literals if literal["kind"] == "STRING"},
     )

@@ -1,0 +1,64 @@
+"""While one chain backfills an `apply`, no SQL answer mixes two configs or lacks a named source."""
+
+import threading
+
+import pytest
+
+from chainfill.testbed.http import HttpError
+from tests.end_to_end.test_apply import apply_config
+from tests.end_to_end.test_timestamps import run_sql
+from tests.harness.scripted_chain import build_address, build_log
+
+HEAD_BLOCK = 100
+TOKEN, VAULT = map(build_address, range(2))
+VAULT_SOURCE = f'[sources.Vault]\nevents = ["Opened()"]\nchains.slow.addresses = ["{VAULT}"]\n'
+
+
+def format_token_source(argument):
+    chains = "".join(f'chains.{name}.addresses = ["{TOKEN}"]\n' for name in ("fast", "slow"))
+    return f'[sources.Token]\nevents = ["Sent(address indexed {argument})"]\n{chains}'
+
+
+def test_query_is_exact_or_refused_until_all_chains_have_the_config(testbed):
+    fast, slow = (
+        testbed.start_scripted_chain(head_block=HEAD_BLOCK, finality_depth=10, chain_id=chain_id)
+        for chain_id in (901, 902)
+    )
+    for chain in fast, slow:
+        chain.add_log(20, build_log(TOKEN, "Sent(address)", [VAULT]))
+    slow.add_log(30, build_log(VAULT, "Opened()"))
+    chains = fast.format_config("fast") + slow.format_config("slow")
+    indexer = testbed.start_indexer(testbed.write_config(chains + format_token_source("receiver")))
+    indexer.wait_for_watermark(HEAD_BLOCK, chain="slow")
+    old_version = indexer.wait_for_watermark(HEAD_BLOCK, chain="fast")["config_version"]
+    get_logs, is_released = slow._eth_getlogs, threading.Event()
+
+    def get_logs_with_delay(log_filter):
+        if VAULT in str(log_filter) and int(log_filter.get("fromBlock", "0xff"), 16) <= 30:
+            is_released.wait(60)
+        return get_logs(log_filter)
+
+    slow._eth_getlogs = get_logs_with_delay
+    config = chains + format_token_source("payee") + VAULT_SOURCE
+    expected_rows = {
+        "SELECT count(payee)::INT FROM Token_Sent": [[2]],
+        "SELECT count(args->>'$.payee')::INT FROM events": [[2]],
+        "SELECT count(*)::INT FROM slow.events WHERE source = 'Vault'": [[1]],
+        "SELECT count(*)::INT FROM slow.events WHERE event = 'Opened'": [[1]],
+        f"SELECT count(*)::INT FROM slow.events WHERE address = '{VAULT}'": [[1]],
+    }
+    try:
+        apply_config(testbed, indexer, config)
+        indexer.wait_for_status(lambda status: status["pending_config_version"], "the backfill", chain="slow")
+        indexer.wait_for_status(
+            lambda status: status["config_version"] != old_version, "a switch", chain="fast"
+        )
+        for query in expected_rows:
+            with pytest.raises(HttpError, match="503"):
+                run_sql(indexer, query, to_block=50, timeout=0)
+        query = "SELECT count(receiver)::INT FROM slow.Token_Sent, fast.events WHERE source = 'Token'"
+        assert run_sql(indexer, query, to_block=50) == [[1]]
+    finally:
+        is_released.set()
+    apply_config(testbed, indexer, config, "--wait")
+    assert {query: run_sql(indexer, query, to_block=50) for query in expected_rows} == expected_rows
