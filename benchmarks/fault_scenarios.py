@@ -32,6 +32,7 @@ class Scenario:
     blocked_endpoints: list[int] = field(default_factory=list)
     compares_indexes: bool = True
     start_block: int = 0
+    block_check_rate: float | None = None
     needs_block_check: bool = False
 
     @property
@@ -104,7 +105,7 @@ def draw_honest_scenario(seed):
 def draw_rare_scenario(seed):
     """A fault that the audit's samples miss, on a chain that the block check reads within a minute."""
     scenario, generator = draw_honest_scenario(seed), random.Random(f"rare {seed}")
-    scenario.needs_block_check = True
+    scenario.needs_block_check, scenario.block_check_rate = True, 3_000
     scenario.settings |= {
         "chain.block_count": SHORT_BLOCK_COUNT,
         "chain.event_count": generator.choice([100, 1_000, 10_000]),

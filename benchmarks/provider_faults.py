@@ -50,7 +50,6 @@ TIMEOUTS_PER_PHASE = 5
 SHARE_FIELDS = ("lag_share", "empty_share", "head_empty_share", "pruned_share")
 """With a share of 1, the indexer may have to wait."""
 PROGRESS_FIELDS = ("watermark", "discovery_frontier", "saved_event_count", "checked_block")
-BLOCK_CHECK_RATE = 3_000
 ACCEPTED_OUTCOMES = {"right", "rightly_stalled"}
 
 
@@ -72,8 +71,7 @@ class Result:
 
 
 class CampaignRun:
-    def __init__(self, scenario, indexer, chain, timeout, block_check_rate):
-        self._block_check_rate = block_check_rate or BLOCK_CHECK_RATE * scenario.needs_block_check
+    def __init__(self, scenario, indexer, chain, timeout):
         self._scenario, self._indexer, self._chain, self._timeout = scenario, indexer, chain, timeout
         self._api = indexer.api
         self._status = {}
@@ -187,9 +185,9 @@ class CampaignRun:
             path.write_text(
                 path.read_text().replace("{ addresses", f"{{ start_block = {start_block}, addresses")
             )
-        if self._block_check_rate:
+        if rate := self._scenario.block_check_rate:
             path, key = self._indexer.config_path, "block_check_calls_per_second"
-            table = rf"{{ url = \1, {key} = {self._block_check_rate} }}"
+            table = rf"{{ url = \1, {key} = {rate} }}"
             path.write_text(re.sub(r'("http[^"]+")', table, path.read_text()))
         self._indexer.start(wait=False)
         try:
@@ -217,7 +215,7 @@ def run_scenario(seed, scenario, options):
         ) as simulator,
         Indexer(simulator.config_path, Path(name), worker_count=1, executable=options.executable) as indexer,
     ):
-        run = CampaignRun(scenario, indexer, simulator.chain, options.timeout, options.block_check_rate)
+        run = CampaignRun(scenario, indexer, simulator.chain, options.timeout)
         try:
             outcome, detail = run.execute()
         except GroundTruthMismatchError as error:
@@ -294,6 +292,8 @@ def main():
         scenarios = list(map(draw_honest_scenario, seeds))
     if options.rare:
         scenarios = list(map(draw_rare_scenario, seeds))
+    for scenario in scenarios if options.block_check_rate else ():
+        scenario.block_check_rate = options.block_check_rate
     compile_kernels("run", options.executable)
     with ProcessPoolExecutor(options.jobs) as executor:
         results = list(executor.map(partial(run_scenario, options=options), seeds, scenarios))
