@@ -215,10 +215,7 @@ def test_block_at_the_height_of_the_tip_waits_while_another_backend_has_the_tip(
     assert poller.is_on(old)
 
 
-@pytest.mark.parametrize(
-    "added_seconds",
-    [10, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="only its timestamp shows a new head"))],
-)
+@pytest.mark.parametrize("added_seconds", [10, 0])
 def test_shorter_reorg_between_two_terms_contests_the_tip_of_a_stopped_endpoint(poller, added_seconds):
     old = poller.world.chain.blocks
     *new, last = poller.fork(old, 3, 2)
@@ -228,6 +225,39 @@ def test_shorter_reorg_between_two_terms_contests_the_tip_of_a_stopped_endpoint(
     for _ in range(5):
         poller.poll(0, new)
         assert not poller.poll(1, old)
+
+
+@pytest.mark.parametrize("missed_block_count", [0, 2])
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_new_leader_confirms_neither_of_two_branches_until_one_grows(
+    poller, missed_block_count, is_abandoned
+):
+    """The endpoint on the stored branch is polled last, and may have blocks that the last leader missed."""
+    lower = poller.world.chain.blocks
+    higher = poller.fork(lower, 2, 4)
+    for _ in range(2):
+        poller.poll(0, higher)
+    lower = lower if is_abandoned else poller.fork(higher, 3, 2)
+    higher = poller.fork(higher, 0, missed_block_count)
+    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    for _ in range(20):
+        assert not poller.poll(0, lower)
+        assert not poller.poll(1, higher)
+    higher = poller.fork(higher, 0, 1)
+    for _ in range(3):
+        assert poller.poll(1, higher)
+        assert not poller.poll(0, lower)
+
+
+def test_tip_is_unconfirmed_from_the_first_poll_that_returns_to_an_outgrown_branch(poller):
+    """A confirmation is valid for 4 s, so one that comes 1.5 s after the reorg outlasts the bound of 5 s."""
+    first = poller.world.chain.blocks
+    second = poller.fork(first, 2, 3)
+    for endpoint_index in (0, 0, 1):
+        poller.poll(endpoint_index, second)
+    poller.poll(0, first)
+    assert not poller.poll(1, second)
+    assert poller.poll(0, second)
 
 
 def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_parent(poller):

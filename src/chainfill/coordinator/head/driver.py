@@ -478,7 +478,10 @@ class HeadDriver:
         view = self._follower.views[observation.endpoint_index]
         reason = view.rejection_reason or (None if view.conflict_time is None else "it is on another branch")
         self.network_guard.set_head_conflict(observation.endpoint_index, reason)
-        if reason is None:
+        contest_reason = self._follower.get_contest_reason(time.monotonic()) if is_following else None
+        if contest_reason and not view.rejection_reason:
+            self._last_error = f"cannot confirm the head until a further block: {contest_reason}"
+        elif reason is None:
             self._last_error, self._success_time = None, time.monotonic()
         elif view.rejection_reason:
             self._last_error = f"cannot follow the head: {view.label}: {view.rejection_reason}"

@@ -22,6 +22,7 @@ class EndpointView:
     label: str
     head: BlockHeader | None = None
     first_head_time: float = float("inf")
+    last_head_time: float = float("-inf")
     has_been_polled: bool = False
     advance_time: float = float("-inf")
     conflict_time: float | None = None
@@ -41,7 +42,7 @@ class EndpointView:
         self.has_been_polled = True
         if head is None:
             return
-        self.first_head_time = min(self.first_head_time, now)
+        self.first_head_time, self.last_head_time = min(self.first_head_time, now), now
         # A load balancer that alternates between two stuck backends does not advance.
         if head.hash in self.seen_hashes:
             self.seen_hashes.remove(head.hash)

@@ -108,6 +108,9 @@ class HeadFollower:
             return False
         return self._state.coverage.get_frontier(definition, -1) >= backfill_end_block
 
+    def get_contest_reason(self, now: float) -> str | None:
+        return self._reorgs.get_contest_reason(now)
+
     def list_current_definitions(self, head_block: int) -> list[ChainDefinition]:
         """Return the definitions that are indexed through the tip, and need the blocks up to `head_block`."""
         return [
@@ -199,7 +202,8 @@ class HeadFollower:
         if is_stale or head.number < tip.number:
             return
 
-        if head.number == tip.number and self._reorgs.is_tip_contested(observation.monotonic_time):
+        is_contested = self.get_contest_reason(observation.monotonic_time) is not None
+        if is_contested and head.number == tip.number:
             yield Commit([report])
             return
 
@@ -220,10 +224,12 @@ class HeadFollower:
                 else:
                     yield from self._verify_descendants(observation)
             yield from confirm_ancestors([last])
+        # New blocks end a contest, unless their endpoint has had them since its first poll.
+        if view.has_advanced or not is_contested:
+            report = ReportHead(head.number, last.number, observation.after_sequence)
         if is_following:
-            yield from self._extend(observation, headers, finality)
+            yield from self._extend(head, report, headers, finality)
         else:
-            report = ReportHead(head.number, tip.number, observation.after_sequence)
             yield Commit([*self._advance_finality(head, finality, [], self._get_max_base_block()), report])
 
     def _complete_check(self, check: FinalityCheck, head: BlockHeader) -> Steps[FinalityCheck]:
@@ -365,18 +371,17 @@ class HeadFollower:
         return [*headers, head] if head.number in blocks else headers
 
     def _extend(
-        self, observation: Observation, headers: list[BlockHeader], finality: Finality | None
+        self, head: BlockHeader, report: ReportHead, headers: list[BlockHeader], finality: Finality | None
     ) -> Steps[None]:
-        assert observation.head is not None
         state = self._state
         tip_number = state.blocks[-1].number + len(headers)
         operations: list[Operation] = (
             [AppendBlocks(tuple(header.hash for header in headers))] if headers else []
         )
-        operations.append(ReportHead(observation.head.number, tip_number, observation.after_sequence))
+        operations.append(report)
         failure = None
         work = self._find_gap(tip_number)
-        has_more_headers = tip_number < min(observation.head.number, self._get_end_block())
+        has_more_headers = tip_number < min(head.number, self._get_end_block())
         if work is not None and has_more_headers and self._can_defer(work[1], tip_number, finality):
             self._deferred_headers += headers
         elif work is not None:
@@ -391,7 +396,7 @@ class HeadFollower:
                 max_base_block = min(max_base_block, work[1].first_block - 1)
             elif work[1].first_block == work[1].last_block == max_base_block + 1:
                 max_base_block += 1  # The follower can never index it, and nothing contradicts its logs.
-        yield Commit(operations + self._advance_finality(observation.head, finality, headers, max_base_block))
+        yield Commit(operations + self._advance_finality(head, finality, headers, max_base_block))
         if failure is not None:
             raise failure
         if work is not None and work[0] is state.definition:

@@ -9,7 +9,8 @@ An endpoint, or one backend behind it, may also have stopped on an abandoned bra
 - to an abandoned head, one that is not above the tip, or below finality to one that has not grown, while
   any backend still has the tip,
 - below finality to a head below the tip, until its branch has grown,
-- for one of several endpoints, until it has advanced in this term or all have left the stored branch, or
+- for one of several endpoints, until it has advanced or left the tip in this term, or all have left the
+  stored branch, or
 - for an endpoint that has never shown the tip while another one has it, until its branch has overtaken that.
 
 While a rollback waits for such evidence, the tip is contested, and no poll confirms it.
@@ -65,6 +66,8 @@ class _ConflictingHead:
     continues_abandoned: bool
     """`head` descends from a block that a rollback has removed."""
     poll_time: float = 0.0
+    label: str = ""
+    """Of the endpoint whose poll has last shown `head`."""
     has_recurred: bool = False
     """Its endpoint has shown it again after the tip."""
     is_deep: bool = False
@@ -91,13 +94,31 @@ class ReorgPlanner:
     def is_abandoned(self, head: BlockHeader) -> bool:
         return head.hash in self._state.header_chain.abandoned_hashes
 
-    def is_tip_contested(self, now: float) -> bool:
-        return any(
-            entry.tip_hash == self._state.blocks[-1].hash
+    def get_contest_reason(self, now: float) -> str | None:
+        """Return why no poll may confirm the tip, if it is contested."""
+        heads = [(view.label, view.head) for view in self._views if self._is_contesting(view, now)]
+        heads += [
+            (entry.label, entry.head)
+            for entry in self._conflicting_heads.values()
+            if entry.tip_hash == self._state.blocks[-1].hash
             and not (entry.is_deep or entry.is_superseded)
             and now - entry.poll_time < CONTEST_SECONDS
-            for entry in self._conflicting_heads.values()
-        )
+        ]
+        reasons = (f"{label} is on another branch at block {head.number}" for label, head in heads if head)
+        return next(reasons, None)
+
+    def _is_contesting(self, view: EndpointView, now: float) -> bool:
+        """Tell whether the endpoint's present head may be the result of a reorg that the others have missed.
+
+        Until an endpoint has advanced in this term, nothing shows which of them has stopped.
+        """
+        state, head = self._state, view.head
+        if head is None or view.rejection_reason or now - view.last_head_time >= CONTEST_SECONDS:
+            return False
+        if is_deep_reorg(state, head.number - 1) or state.get_block_hash(head.number) in (None, head.hash):
+            return False
+        has_left_tip = state.blocks[-1].hash in view.seen_hashes
+        return has_left_tip or not any(other.has_advanced for other in self._views)
 
     def resolve_conflict(self, observation: Observation, conflict: BlockId) -> Steps[bool]:
         """Return whether a reorg was committed. `conflict` is the endpoint's block at a stored height."""
@@ -109,7 +130,7 @@ class ReorgPlanner:
         if self.is_abandoned(head) and not (is_persistent and self._is_reversible(head)):
             yield from self.record_conflict(observation, conflict)
             return False
-        entry = yield from self._record_conflicting_head(head, now)
+        entry = yield from self._record_conflicting_head(view.label, head, now)
         if entry.tip_hash != tip.hash and head.number < tip.number:
             return False
         yield StartChainIdCheck()
@@ -140,6 +161,8 @@ class ReorgPlanner:
         }
         self._rejected_searches.clear()
         view.rejection_reason = None
+        if not view.has_advanced and tip.hash in view.seen_hashes:
+            view.advance_time = now  # An endpoint that stays on the old tip is now stale.
         for other in self._views:
             other.conflict_time = None
         return True
@@ -160,7 +183,7 @@ class ReorgPlanner:
                 head.timestamp > other.timestamp for other in heads if other.number > head.number
             )
         if may_be_reorg:
-            entry = yield from self._record_conflicting_head(head, now)
+            entry = yield from self._record_conflicting_head(view.label, head, now)
             if not has_seen_tip:
                 entry.delayed_view = view
 
@@ -170,7 +193,7 @@ class ReorgPlanner:
         is_recent = head.hash in self._reversible_hashes and tip_number <= self._reversible_through
         return is_recent or head.number >= tip_number
 
-    def _record_conflicting_head(self, head: BlockHeader, now: float) -> Steps[_ConflictingHead]:
+    def _record_conflicting_head(self, label: str, head: BlockHeader, now: float) -> Steps[_ConflictingHead]:
         entries, tip = self._conflicting_heads, self._state.blocks[-1]
         if (entry := entries.pop(head.hash, None)) is None:
             last = next(reversed(entries.values()), None)
@@ -189,7 +212,7 @@ class ReorgPlanner:
             entry = _ConflictingHead(head, tip.hash, has_grown, continues_abandoned)
         elif entry.is_superseded:
             entry.delayed_view, entry.has_recurred = None, True
-        entries[head.hash], entry.poll_time = entry, now
+        entries[head.hash], entry.poll_time, entry.label = entry, now, label
         if len(entries) > MAX_CONFLICTING_HEADS:
             del entries[next(iter(entries))]
         return entry
@@ -199,7 +222,8 @@ class ReorgPlanner:
         head, tip = entry.head, self._state.blocks[-1]
         is_unanimous = all(other.conflict_time is not None for other in self._views)
         needs_growth = entry.is_deep and head.number < tip.number
-        if not (view.has_advanced or is_unanimous) or (needs_growth and not entry.has_grown):
+        is_moving = view.has_advanced or (tip.hash in view.seen_hashes and not entry.is_deep)
+        if not (is_moving or is_unanimous) or (needs_growth and not entry.has_grown):
             return f"it is on another branch, which has shown no block after {head.number}"
         for other in () if tip.hash in view.seen_hashes else self._views:
             if other.conflict_time is None and other.head is not None and other.head.number >= tip.number:
