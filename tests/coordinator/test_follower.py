@@ -14,10 +14,11 @@ from chainfill.coordinator.head.commands import (
 )
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
+from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
 from chainfill.metastore.manifest import ActivateDefinition, ProposeDefinition
 from chainfill.model.config import parse_config
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
-from tests.coordinator.model import CONFIG, DEFINITION, Block, World
+from tests.coordinator.model import CONFIG, DEFINITION, FINALITY_DEPTH, Block, World
 
 
 class Poller:
@@ -274,6 +275,26 @@ def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_pa
     poller.world.execute = execute_on_either_backend
     for _ in range(30):
         assert not poller.poll(0, [*old, new[-1]], seconds=1)
+
+
+@pytest.mark.parametrize("fork_length", [FINALITY_DEPTH + RETAINED_HASH_COUNT - 1, 0])
+def test_tip_is_finalized_only_if_it_links_past_the_head_of_any_stopped_backend(poller, fork_length):
+    """Each read by number goes to the stopped backend if that has the block, also within a batch."""
+    old = poller.world.chain.blocks
+    stopped = poller.fork(old, 0, fork_length)
+    new = poller.fork(old, 2 if fork_length else 0, 2_000)
+    routed = [*stopped, *new[len(stopped) :]]
+
+    for _ in range(40):
+        poller.poll(0, routed, seconds=1)
+
+    assert poller.state.get_block_hash(poller.state.finalized_block) == (
+        new[poller.state.finalized_block].header.hash
+    )
+    assert poller.is_on(old if fork_length else new)
+    for _ in range(40):
+        poller.poll(0, new, seconds=1)
+    assert poller.is_on(new)
 
 
 def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):

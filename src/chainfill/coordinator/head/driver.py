@@ -302,9 +302,10 @@ class HeadDriver:
             return False
         is_following = self._is_following()
         if head is not None:
+            may_store_blocks = is_following or finality is not None or self._follower.is_verifying_tip
             branch, has_right_id = await asyncio.gather(
                 self._prefetch_blocks(head, finality, endpoint_index),
-                self._recheck_chain_id(head, is_following or finality is not None, endpoint_index),
+                self._recheck_chain_id(head, may_store_blocks, endpoint_index),
             )
             head = head if has_right_id else None
         if epoch == self._state.branch_epoch:
@@ -435,7 +436,8 @@ class HeadDriver:
         follower, prefetcher = self._follower, self._prefetcher
         if not self._is_following() or follower.views[endpoint_index].rejection_reason:
             return []
-        if finality and finality.header and follower.is_far_behind(finality.header.number):
+        is_far_behind = finality and finality.header and follower.is_far_behind(finality.header.number)
+        if is_far_behind or follower.is_verifying_tip:
             return []
         blocks, definitions = (
             follower.list_new_blocks(head.number),

@@ -27,7 +27,6 @@ from chainfill.coordinator.head.block_search import (
 from chainfill.coordinator.head.commands import (
     Commit,
     FetchAncestors,
-    FetchHeaders,
     InconsistentEndpointError,
     IndexBlocks,
     Observation,
@@ -35,6 +34,7 @@ from chainfill.coordinator.head.commands import (
     fetch_headers,
     require_headers,
 )
+from chainfill.coordinator.head.descendant_verifier import DescendantVerifier
 from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.coordinator.head.finality import Finality, FinalityCheck, FinalityResolver
 from chainfill.coordinator.head.link_verifier import LinkVerifier, PendingLinkError
@@ -77,8 +77,6 @@ LAG_LIMIT_GROWTH = 4
 MAX_LAG_LIMIT = 8_192
 """The chain grows while the follower waits for the workers. So each handover raises the limit for the next,
 until the follower has reached the head."""
-DESCENDANT_COUNT = 64
-"""Headers above the tip that must link to it before it is finalized without a link to a finalized block."""
 MAX_BACKFILL_LAG_BLOCKS = 512
 """The base rises in such steps during a backfill: each step costs tasks, and discovery has to reach it."""
 
@@ -97,7 +95,13 @@ class HeadFollower:
         self._deferred_headers: list[BlockHeader] = []
         """Of appended blocks whose logs are not fetched yet."""
         self._links = LinkVerifier(state)
+        self._descendants = DescendantVerifier(state, self._links)
         self._reorgs = ReorgPlanner(state, self.views)
+
+    @property
+    def is_verifying_tip(self) -> bool:
+        """The next step reads headers above the tip, and appends none."""
+        return self._descendants.pending_finality is not None
 
     def can_index(self, definition: ChainDefinition) -> bool:
         """Blocks above the base can be filtered only when all children through the base are known."""
@@ -140,6 +144,8 @@ class HeadFollower:
 
     def record_step(self, seconds: float, has_failed: bool) -> None:
         has_failed &= not self._is_link_pending  # No smaller step would shorten that wait.
+        if self.is_verifying_tip and not has_failed:
+            return
         if has_failed:
             self._log_step_size = 0
         if has_failed or seconds > 2 * STEP_SECONDS:
@@ -166,7 +172,7 @@ class HeadFollower:
         state, head = self._state, observation.head
         view = self.views[observation.endpoint_index]
         view.is_suspended = False
-        if self.is_behind and head is not None and view.head is not None:
+        if self.is_behind and not self.is_verifying_tip and head is not None and view.head is not None:
             min_step_size = CATCH_UP_SPEED * (head.number - view.head.number)
             self._step_size = max(self._step_size, min(min_step_size, MAX_BLOCKS_PER_STEP))
         view.observe(head, head is not None and self._is_outdated(head), observation.monotonic_time)
@@ -191,6 +197,7 @@ class HeadFollower:
                     self._raise_lag_limit()
             return
 
+        finality = finality or self._descendants.pending_finality
         if finality is not None and finality.backfill_end_block > head.number:
             finality = None
         is_far_behind = finality is not None and self.is_far_behind(finality.backfill_end_block, is_following)
@@ -210,19 +217,22 @@ class HeadFollower:
         yield from self._save_end_block_hash()
         if is_far_behind:
             assert finality is not None
-            yield from self._verify_descendants(observation)
+            if not (yield from self._verify_descendants(observation, finality, report)):
+                return
             yield Commit([*(yield from self._extend_backfill(head, finality)), report])
             if is_following:
                 self._raise_lag_limit()
             return
-        yield from self._links.verify_links(headers, observation.endpoint_index, observation.monotonic_time)
+        yield from self._links.verify_links(
+            tip, headers, observation.endpoint_index, observation.monotonic_time
+        )
         last = BlockId(headers[-1].number, headers[-1].hash) if headers else tip
         if last.number > (state.finalized_block or 0) and last.hash not in (head.hash, head.parent_hash):
             if finality is not None and finality.backfill_end_block > last.number:
                 if headers:
                     finality = None  # Later steps link these blocks to the finalized one.
-                else:
-                    yield from self._verify_descendants(observation)
+                elif not (yield from self._verify_descendants(observation, finality, report)):
+                    return
             yield from confirm_ancestors([last])
         # New blocks end a contest, unless their endpoint has had them since its first poll.
         if view.has_advanced or not is_contested:
@@ -240,23 +250,15 @@ class HeadFollower:
             return next((FinalityCheck(tag) for tag in tags if hashes.get(tag.number) == tag.hash), check)
         return check
 
-    def _verify_descendants(self, observation: Observation) -> Steps[None]:
-        """A gateway may send each call of a batch to a backend that has its block, and so to a stopped one.
-
-        The parent hash of the first block above that backend's head then shows the other branch.
-        """
-        assert observation.head is not None
-        tip_number = self._state.blocks[-1].number
-        count = 1 if tip_number == self._state.backfill_end_block else DESCENDANT_COUNT
-        try:
-            headers = yield FetchHeaders(range(tip_number + 1, observation.head.number + 1)[:count])
-        except RpcError:
-            if self._step_size > 1:
-                raise
-        else:
-            yield from self._links.verify_descendants(
-                headers, observation.endpoint_index, observation.monotonic_time
-            )
+    def _verify_descendants(
+        self, observation: Observation, finality: Finality, report: ReportHead
+    ) -> Steps[bool]:
+        """Return whether the tip may be finalized. If not, the next poll goes on with the verification."""
+        if (yield from self._descendants.verify_step(observation, finality, self._step_size == 1)):
+            return True
+        yield Commit([report])
+        self.is_behind = True
+        return False
 
     def _check_branch(
         self, observation: Observation, headers: list[BlockHeader], is_stale: bool

@@ -44,9 +44,11 @@ class LinkVerifier:
     def has_broken_links(self) -> bool:
         return self._accepted_count > 0
 
-    def verify_links(self, headers: Sequence[BlockHeader], endpoint_index: int, now: float) -> Steps[None]:
-        """Raise `InconsistentEndpointError` unless `headers` continue the stored branch."""
-        parents = [self._state.blocks[-1], *(BlockId(header.number, header.hash) for header in headers)]
+    def verify_links(
+        self, parent: BlockId, headers: Sequence[BlockHeader], endpoint_index: int, now: float
+    ) -> Steps[None]:
+        """Raise `InconsistentEndpointError` unless `headers` continue the branch of `parent`."""
+        parents = [parent, *(BlockId(header.number, header.hash) for header in headers)]
         breaks = [pair for pair in zip(parents, headers, strict=False) if pair[0].hash != pair[1].parent_hash]
         if not breaks:
             return
@@ -71,20 +73,6 @@ class LinkVerifier:
         yield from confirm_ancestors([BlockId(*entry) for entry in hashes.items()])
         self._accepted_count += len(breaks)
         self._last_parent = breaks[-1][0]
-
-    def verify_descendants(
-        self, headers: Sequence[BlockHeader | None], endpoint_index: int, now: float
-    ) -> Steps[None]:
-        """Like `verify_links`, but only up to the first missing header or through the first broken link."""
-        run, parent_hash = [], self._state.blocks[-1].hash
-        for header in headers:
-            if header is None:
-                break
-            run.append(header)
-            if header.parent_hash != parent_hash:
-                break
-            parent_hash = header.hash
-        yield from self.verify_links(run, endpoint_index, now)
 
     def find_conflict(self, head_block: int) -> Steps[BlockId | None]:
         """Return the endpoint's block below the last accepted link, if it is no longer the stored one."""
