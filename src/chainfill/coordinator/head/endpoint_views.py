@@ -57,6 +57,11 @@ class EndpointView:
     def has_advanced(self) -> bool:
         return self.advance_time > float("-inf")
 
+    def has_later_block(self, other: "EndpointView", first_tip: int) -> bool:
+        """Whether it has advanced, or has begun to answer after `other` with a head above `first_tip`."""
+        is_late = self.first_head_time > other.first_head_time + ADVANCE_TOLERANCE_SECONDS
+        return self.has_advanced or (is_late and self.head is not None and self.head.number > first_tip)
+
     def can_replace(self, other: "EndpointView") -> bool:
         """Whether this endpoint is on the stored branch, and has shown a block while `other` showed two."""
         is_moving = self.new_head_times[-1] >= other.new_head_times[0] - ADVANCE_TOLERANCE_SECONDS

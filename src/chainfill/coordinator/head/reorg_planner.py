@@ -83,6 +83,8 @@ class ReorgPlanner:
     def __init__(self, state: ChainState, views: list[EndpointView]) -> None:
         self._state = state
         self._views = views
+        self._first_tip = -1 if state.tip is None else state.tip.number
+        """The tip's number at the start of this term."""
         self._rejected_searches: dict[int, _Search] = {}
         """By endpoint."""
         self._conflicting_heads: dict[bytes, _ConflictingHead] = {}
@@ -110,7 +112,7 @@ class ReorgPlanner:
     def _is_contesting(self, view: EndpointView, now: float) -> bool:
         """Tell whether the endpoint's present head may be the result of a reorg that the others have missed.
 
-        Until an endpoint has advanced in this term, nothing shows which of them has stopped.
+        Until an endpoint has shown a later block in this term, nothing shows which of them has stopped.
         """
         state, head = self._state, view.head
         if head is None or view.rejection_reason or now - view.last_head_time >= CONTEST_SECONDS:
@@ -118,7 +120,7 @@ class ReorgPlanner:
         if is_deep_reorg(state, head.number - 1) or state.get_block_hash(head.number) in (None, head.hash):
             return False
         has_left_tip = state.blocks[-1].hash in view.seen_hashes
-        return has_left_tip or not any(other.has_advanced for other in self._views)
+        return has_left_tip or not any(other.has_later_block(view, self._first_tip) for other in self._views)
 
     def resolve_conflict(self, observation: Observation, conflict: BlockId) -> Steps[bool]:
         """Return whether a reorg was committed. `conflict` is the endpoint's block at a stored height."""
