@@ -14,6 +14,6 @@ now waits up to 7.5 s for it (`test_chain_starts_although_only_the_latest_tag_re
 
 **Cost.** About 5 more calls for each handover, 64 more if the tip was unfinalized, and 2 for each step of a catch-up.
 
-**Limit.** Without batches that reach one backend, an abandoned branch that goes on for over 64 blocks above the stored tip is unseen.
+A branch that went on for over 64 blocks was [still unseen](bug-long-fork-behind-split-batches.md) behind a gateway that splits batches.
 
 **Test.** `test_abandoned_tip_is_not_finalized_after_a_downtime`.

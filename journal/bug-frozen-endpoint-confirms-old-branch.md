@@ -7,8 +7,7 @@ that showed it, until the next block. So did a late endpoint after the other had
 
 **Fix.** The conflict of the lower-ranked endpoint still causes no rollback, but it contests the tip, so no poll confirms that.
 
-After a restart no endpoint has advanced, so there a lower head contests the tip if its timestamp is later. Without that condition, an endpoint that is
-stuck on a fork would block `latest` on an idle chain for good. A shorter reorg without a later timestamp stays unseen until the next block.
+A lower head of an endpoint that has not advanced contests the tip if its timestamp is later, or [in a new term](bug-shorter-reorg-between-terms.md).
 
 **Cost.** `latest` is refused until the next block, or for 10 s after the conflict has ended.
 

@@ -1,11 +1,16 @@
-# A return to an abandoned branch is followed late after a restart
+# A return to an abandoned branch was followed late after a restart
 
-Found by an independent tester (a model). **Open.** The chain goes from branch A to B, the indexer restarts, and one endpoint returns to A while the other stays on B.
+**Found by** an independent tester (a model). The chain goes from branch A to B, the indexer restarts, and one endpoint returns to A while the other stays on B.
 `latest` had B's events for 5.8 s and was then refused. f1caf36 followed A after 1 s.
 
-**Cause.** Abandoned hashes are now stored, so that a stopped backend cannot roll the chain back to them. Only a rollback of the current term may be reversed
-without a new block. A's head only contests the tip, and the last confirmation stays valid for 4 s more.
+**Cause.** An abandoned head contested the tip only after 1.5 s, and the last confirmation stayed valid for 4 s more. The rollback then waited for the endpoint
+to advance, and a return to an abandoned head is no advance.
 
-**Tried.** Contesting the tip cut the wrong answers from over 12 s to that. Undoing the stored hashes was rejected: it lets a stopped backend roll back finalized blocks again and again.
+**Fix.** No poll confirms the tip while an endpoint that has shown it shows another branch. That ends with the endpoint's next poll of the tip, so a
+lagging backend costs nothing. Leaving the tip also counts as an advance for a rollback above finality. The tester's case now has A's events after 2.7 s.
 
-**Test.** `test_return_to_an_abandoned_branch_after_a_restart_is_followed_within_5_seconds`, an expected failure.
+**Rejected.** Undoing the stored abandoned hashes lets a stopped backend roll back finalized blocks again and again. Starting the contest of 10 s
+at the first poll would refuse `latest` after every poll that reaches a lagging backend.
+
+**Tests.** `test_return_to_an_abandoned_branch_after_a_restart_is_followed_within_5_seconds`,
+`test_tip_is_unconfirmed_from_the_first_poll_that_returns_to_an_outgrown_branch`.
