@@ -209,7 +209,7 @@ class HeadFollower:
         if is_stale or head.number < tip.number:
             return
 
-        is_contested = self.get_contest_reason(observation.monotonic_time) is not None
+        is_contested = self._reorgs.get_contest_reason(observation.monotonic_time, headers) is not None
         if is_contested and head.number == tip.number:
             yield Commit([report])
             return

@@ -17,6 +17,7 @@ While a rollback waits for such evidence, the tip is contested, and no poll conf
 """
 
 import contextlib
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -96,9 +97,10 @@ class ReorgPlanner:
     def is_abandoned(self, head: BlockHeader) -> bool:
         return head.hash in self._state.header_chain.abandoned_hashes
 
-    def get_contest_reason(self, now: float) -> str | None:
-        """Return why no poll may confirm the tip, if it is contested."""
-        heads = [(view.label, view.head) for view in self._views if self._is_contesting(view, now)]
+    def get_contest_reason(self, now: float, new_headers: Sequence[BlockHeader] = ()) -> str | None:
+        """Return why no poll may confirm the tip and the `new_headers` above it, if they are contested."""
+        hashes = {header.number: header.hash for header in new_headers}
+        heads = [(view.label, view.head) for view in self._views if self._is_contesting(view, hashes, now)]
         heads += [
             (entry.label, entry.head)
             for entry in self._conflicting_heads.values()
@@ -109,7 +111,7 @@ class ReorgPlanner:
         reasons = (f"{label} is on another branch at block {head.number}" for label, head in heads if head)
         return next(reasons, None)
 
-    def _is_contesting(self, view: EndpointView, now: float) -> bool:
+    def _is_contesting(self, view: EndpointView, new_hashes: dict[int, bytes], now: float) -> bool:
         """Tell whether the endpoint's present head may be the result of a reorg that the others have missed.
 
         Until an endpoint has shown a later block in this term, nothing shows which of them has stopped.
@@ -117,7 +119,9 @@ class ReorgPlanner:
         state, head = self._state, view.head
         if head is None or view.rejection_reason or now - view.last_head_time >= CONTEST_SECONDS:
             return False
-        if is_deep_reorg(state, head.number - 1) or state.get_block_hash(head.number) in (None, head.hash):
+        expected_hash = new_hashes.get(head.number) or state.get_block_hash(head.number)
+        has_conflict = view.conflict_time is not None if expected_hash is None else expected_hash != head.hash
+        if not has_conflict or is_deep_reorg(state, head.number - 1):
             return False
         has_left_tip = state.blocks[-1].hash in view.seen_hashes
         return has_left_tip or not any(other.has_later_block(view, self._first_tip) for other in self._views)
