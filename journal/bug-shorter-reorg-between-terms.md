@@ -12,6 +12,9 @@ The first version also refused `latest` when a healthy endpoint came back from a
 `test_new_leader_does_not_follow_an_endpoint_that_has_never_advanced` showed. A first head above the stored tip now counts as an advance if it comes
 over 2 s after the other endpoint's. If that endpoint has stopped too, only a later timestamp of the lower head shows it.
 
+A new seeded simulation with a stopping endpoint then failed in 7 of 100 seeds, most of them with a fork above the stored tip, whose first blocks were confirmed.
+A contest now also covers the blocks that a poll appends, and a head above the tip. 2,000 seeds pass; their endpoint stops only at a head that has been polled, or between two terms.
+
 **Cost.** With an endpoint that is stuck on an unfinalized fork, `latest` is refused from each restart, failover or `apply` until the next block.
 
 **Tests.** `test_shorter_reorg_between_two_terms_contests_the_tip_of_a_stopped_endpoint`, `test_new_leader_confirms_neither_of_two_branches_until_one_grows`.

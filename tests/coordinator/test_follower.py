@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.head.commands import (
     FetchBranchHashes,
+    FetchHeaders,
     InconsistentEndpointError,
     Observation,
     ProbeBlock,
@@ -76,14 +77,16 @@ def test_lower_head_neither_confirms_nor_rolls_back(poller):
 
 @pytest.mark.parametrize("fork_length", [1, 2, 6])
 def test_endpoint_stuck_on_a_fork_loses_to_one_that_advances(poller, fork_length):
+    """Until it is overtaken, it looks like a prompt endpoint beside a delayed one: neither confirms."""
     blocks = poller.world.chain.blocks
     stuck = poller.fork(blocks, 2, fork_length)
     poller.poll(1, stuck)
     poller.poll(1, stuck)
-    for _ in range(2):
+    for _ in range(max(2, fork_length - 1)):
         blocks = poller.fork(blocks, 0, 1)
         poller.poll(0, blocks, seconds=2.1)
         poller.poll(0, blocks, seconds=1.6)
+        assert not poller.poll(1, stuck, seconds=0)
     epoch = poller.state.branch_epoch
 
     for _ in range(10):
@@ -196,6 +199,34 @@ def test_delayed_endpoint_does_not_bring_back_an_orphaned_branch_that_grows(poll
         assert not poller.poll(1, branch, seconds=3)
     assert poller.poll(1, canonical)
     assert poller.state.branch_epoch == 0
+
+
+def test_delayed_endpoint_does_not_bring_back_an_abandoned_branch_that_grows_up_to_the_tip(poller):
+    abandoned = poller.world.chain.blocks
+    canonical = poller.fork(abandoned, 1, 5)
+    poller.poll(0, canonical, seconds=12)
+    assert poller.poll(0, canonical)
+    for _ in range(4):
+        abandoned = poller.fork(abandoned, 0, 1)
+        for _ in range(2):
+            assert not poller.poll(1, abandoned, seconds=1.5)
+    assert poller.is_on(canonical)
+
+
+@pytest.mark.parametrize("is_abandoned", [True, False])
+def test_new_block_is_not_confirmed_if_a_suspended_endpoint_has_replaced_it(poller, is_abandoned):
+    blocks = poller.world.chain.blocks
+    delayed, execute = poller.fork(blocks, 0, 1), poller.world.execute
+    prompt = poller.fork(blocks if is_abandoned else delayed, 0, 3)
+    poller.follower.record_suspended_head(0, prompt[-1].header, poller.time)
+
+    def execute_on_either_endpoint(command):
+        if isinstance(command, FetchHeaders) and command.endpoint_index == 0:
+            return [prompt[number].header for number in command.blocks]
+        return execute(command)
+
+    poller.world.execute = execute_on_either_endpoint
+    assert poller.poll(1, delayed, seconds=5) != is_abandoned
 
 
 def test_block_that_a_delayed_endpoint_had_left_is_followed_once_it_returns_there(poller):

@@ -40,10 +40,7 @@ def wait_for_stall_or_block(indexer, name, block_number):
     "backends",
     [
         [(3_000, False), (3_000, True), (3_010, True), (3_100, False)],
-        pytest.param(
-            [(3_100, True)],
-            marks=pytest.mark.xfail(strict=True, reason="batches are split, and only 64 headers must link"),
-        ),
+        [(3_100, True), (3_290, True)],
     ],
     ids=["linked_or_anchored", "long_fork_and_split_batches"],
 )

@@ -227,6 +227,9 @@ class HeadFollower:
             tip, headers, observation.endpoint_index, observation.monotonic_time
         )
         last = BlockId(headers[-1].number, headers[-1].hash) if headers else tip
+        if headers and (yield from self._reorgs.is_new_block_replaced(view, last)):
+            yield Commit([report])
+            return
         if last.number > (state.finalized_block or 0) and last.hash not in (head.hash, head.parent_hash):
             if finality is not None and finality.backfill_end_block > last.number:
                 if headers:

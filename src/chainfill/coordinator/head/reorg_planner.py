@@ -64,8 +64,6 @@ class _ConflictingHead:
     """Of the stored tip when `head` was first seen."""
     has_grown: bool
     """`head` descends from an earlier head that conflicted with the same tip."""
-    continues_abandoned: bool
-    """`head` descends from a block that a rollback has removed."""
     poll_time: float = 0.0
     label: str = ""
     """Of the endpoint whose poll has last shown `head`."""
@@ -110,6 +108,17 @@ class ReorgPlanner:
         ]
         reasons = (f"{label} is on another branch at block {head.number}" for label, head in heads if head)
         return next(reasons, None)
+
+    def is_new_block_replaced(self, view: EndpointView, block: BlockId) -> Steps[bool]:
+        """Tell whether an endpoint that is not behind, but fails to serve its logs, has another `block`."""
+        for index, other in enumerate(self._views):
+            head = other.head
+            if other.is_suspended and head and head.number >= block.number and not other.has_stopped(view):
+                with contextlib.suppress(RpcError):
+                    [header] = yield from fetch_headers([block.number], index)
+                    if header.hash != block.hash:
+                        return True
+        return False
 
     def _is_contesting(self, view: EndpointView, new_hashes: dict[int, bytes], now: float) -> bool:
         """Tell whether the endpoint's present head may be the result of a reorg that the others have missed.
@@ -212,10 +221,7 @@ class ReorgPlanner:
                     or (yield from fetch_block_hash(last.head.number)) == last.head.hash
                 )
             )
-            continues_abandoned = head.parent_hash in self._state.header_chain.abandoned_hashes or (
-                last is not None and has_grown and last.continues_abandoned
-            )
-            entry = _ConflictingHead(head, tip.hash, has_grown, continues_abandoned)
+            entry = _ConflictingHead(head, tip.hash, has_grown)
         elif entry.is_superseded:
             entry.delayed_view, entry.has_recurred = None, True
         entries[head.hash], entry.poll_time, entry.label = entry, now, label
@@ -234,7 +240,7 @@ class ReorgPlanner:
         for other in () if tip.hash in view.seen_hashes else self._views:
             if other.conflict_time is None and other.head is not None and other.head.number >= tip.number:
                 is_ahead = head.number > other.head.number or other.has_stopped(view)
-                if not (entry.has_grown and (is_ahead or entry.continues_abandoned)):
+                if not (entry.has_grown and is_ahead):
                     entry.delayed_view = view
                     return f"it is on another branch, but {other.label} has the stored block {tip.number}"
         is_suspect = head.number <= tip.number or self.is_abandoned(head) or entry.has_recurred
