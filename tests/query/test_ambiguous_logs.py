@@ -1,5 +1,8 @@
 """A log that fits two events of its source has no arguments."""
 
+import pytest
+
+from chainfill.model.config import ConfigError
 from chainfill.query.filters import build_event_filter
 from chainfill.query.scan.row_filter import filter_logs
 from tests.model.abi.generators import encode_log
@@ -27,3 +30,27 @@ def test_argument_filter_passes_only_logs_with_one_layout():
 
     assert list_blocks(arguments={"first": ["7"]}) == [1]
     assert list_blocks(events=["Moved"]) == [0, 1]
+
+
+FACTORY_SOURCES = """
+[sources.Factory]
+events = [
+    "Created(address indexed pool, address indexed token, address creator)",
+    "Created(address indexed pool, address token, address indexed creator)",
+    "Created(address pool, address token, address creator)",
+]
+chains.test.addresses = "*"
+[sources.Child]
+events = ["Ping()"]
+factories = [{{ source = "Factory", event = "{}", parameter = "{}" }}]
+"""
+
+
+@pytest.mark.parametrize(
+    "event", ["Created", "Created(address indexed pool, address indexed token, address creator)"]
+)
+def test_child_must_have_one_position_in_layouts_that_look_alike(event):
+    assert parse_definition(FACTORY_SOURCES.format(event, "pool"))
+    for parameter in ("token", "creator"):
+        with pytest.raises(ConfigError, match="different positions"):
+            parse_definition(FACTORY_SOURCES.format(event, parameter))

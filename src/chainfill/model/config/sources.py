@@ -55,6 +55,9 @@ def declare_sources(
         for index, value in enumerate(table.factories):
             key = f"sources.{name}.factories[{index}]"
             sources[name].factories += _declare_factory(convert_table(value, FactoryTable, key), key, sources)
+    for name, source in sources.items():
+        for factory in source.factories:
+            _check_other_layouts(factory, sources[factory.parent].events, f"sources.{name}.factories")
     return sources
 
 
@@ -176,6 +179,19 @@ def _check_creation_event(event: Event, path: ArgumentPath, key: str) -> None:
             f"{key}.parameter: expected address or address[], but {parameter.name!r} has type "
             f"{format_type(parameter)} in {format_event(event)}"
         )
+
+
+def _check_other_layouts(factory: DeclaredFactory, events: Iterable[Event], key: str) -> None:
+    """A log does not tell which of its arguments are indexed, so the child must have one position in all."""
+    event, count = factory.event, factory.path[0] + 1
+    for other in events:
+        has_same_topics = (other.topic0, other.topic_count) == (event.topic0, event.topic_count)
+        if has_same_topics and not other.anonymous and other.layout[1][:count] != event.layout[1][:count]:
+            raise ConfigError(
+                f"{key}: the logs of {format_event(event)} and {format_event(other)} look alike, but have "
+                "the child in different positions; list only the right one in the parent's `events`, "
+                "or give each its own source with its addresses or blocks"
+            )
 
 
 def list_address_arguments(events: Iterable[Event]) -> list[str]:
