@@ -18,6 +18,7 @@ from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
+from tests.end_to_end.test_refetched_rows import TOKENS, build_ping, format_source
 from tests.harness.scripted_chain import build_log
 from tests.sinks.test_postgres_tables import CONTRACT, add_ping, build_config
 
@@ -216,3 +217,33 @@ def test_reload_advances_although_each_load_of_the_head_passes_its_deadline(
         follower.ChainFollower(copy.server.url, GrowingClient(indexer.api.url, None, "main", False), 1).run()
 
     assert list_pings(copy) == [5, 50]
+
+
+def test_two_logs_at_one_position_extend_the_key_of_their_table(testbed, copy, chain):
+    first = chain.add_log(30, build_ping(TOKENS[0]))
+    position = {key: first[key] for key in ("transactionHash", "transactionIndex", "logIndex")}
+    chain.add_log(30, build_ping(TOKENS[1])).update(position)
+    config = chain.format_config("main")
+    indexer = testbed.start_indexer(testbed.write_config(config + format_source("Token", TOKENS[:1])))
+    sink = copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+
+    apply_config(testbed, indexer, config + format_source("Token", TOKENS[:2]), "--wait")
+
+    def has_both_logs():
+        sink.check_running()
+        return len(copy.run_query("SELECT address FROM main.token_ping WHERE block_number = 30")) == 2
+
+    wait_until(has_both_logs, "both logs")
+
+
+def test_violation_of_a_users_unique_index_ends_the_sink(copy, chain, indexer):
+    sink = copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+    copy.run_query("CREATE UNIQUE INDEX ON main.token_ping (first)")
+
+    chain.add_log(101, build_log(CONTRACT, "Ping(uint8)", types=["uint8"], values=[5]))
+    chain.head_block = 101
+
+    assert sink.wait(30) == 1
+    assert "duplicate key" in sink.read_log()

@@ -21,7 +21,7 @@ from chainfill.api_requests import ApiRequestError
 from chainfill.sinks.feed_client import FeedClient
 from chainfill.sinks.planner import MAX_SHARED_BLOCKS, Load, is_following_head, plan_correction, plan_loads
 from chainfill.sinks.postgres.connection import is_permanent_error, open_connection
-from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection
+from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection, extend_primary_key
 from chainfill.table_feed import ChainUpdate
 
 logger = logging.getLogger(__name__)
@@ -57,7 +57,11 @@ class ChainFollower:
         while True:
             try:
                 with open_connection(self._dsn) as connection:
-                    self._follow_chain(connection)
+                    try:
+                        self._follow_chain(connection)
+                    except psycopg.errors.UniqueViolation as violation:
+                        if not extend_primary_key(connection, violation):
+                            raise
             except _TEMPORARY_ERRORS as error:
                 code = error.code if isinstance(error, ApiRequestError) else None
                 if code == "unauthorized" or (

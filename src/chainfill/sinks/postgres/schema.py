@@ -23,6 +23,7 @@ Connection = psycopg.Connection[tuple[Any, ...]]
 
 MAX_IDENTIFIER_BYTES = 63
 SYSTEM_COLUMNS = frozenset({"tableoid", "xmin", "xmax", "cmin", "cmax", "ctid"})
+_POSITION_COLUMNS = "block_number, transaction_index, log_index"
 _SETUP_LOCK_ID = int.from_bytes(b"chainfil")
 _TRANSACTION_SETTINGS = """
 SET LOCAL TimeZone = 'UTC';
@@ -85,6 +86,26 @@ def _create_schema(connection: Connection, name: str) -> None:
     """`IF NOT EXISTS` needs the privilege to create schemas even if this one exists."""
     if not connection.execute("SELECT 1 FROM pg_namespace WHERE nspname = %s", [name]).fetchone():
         connection.execute(SQL("CREATE SCHEMA {}").format(Identifier(name)))
+
+
+def extend_primary_key(connection: Connection, error: psycopg.errors.UniqueViolation) -> bool:
+    """Add `address` to the key if two logs have one position. Return False for any other violation."""
+    schema, table, name = error.diag.schema_name, error.diag.table_name, error.diag.constraint_name
+    query = (
+        "SELECT 1 FROM pg_constraint, chainfill.tables"
+        " WHERE (chain, table_name, conname::text) = (%s, %s, %s)"
+        " AND conrelid = to_regclass(format('%%I.%%I', chain, table_name))"
+        " AND pg_get_constraintdef(oid) = %s"
+    )
+    with _begin_transaction(connection):
+        values = [schema, table, name, f"PRIMARY KEY ({_POSITION_COLUMNS})"]
+        if not (schema and table and name and connection.execute(query, values).fetchone()):
+            return False
+        statement = SQL("ALTER TABLE {0} DROP CONSTRAINT {1}, ADD CONSTRAINT {1} PRIMARY KEY ({2}, address)")
+        connection.execute(
+            statement.format(Identifier(schema, table), Identifier(name), SQL(_POSITION_COLUMNS))
+        )
+    return True
 
 
 def _define_column(column: TableColumn) -> Composed:
@@ -225,9 +246,9 @@ class ChainSchema:
         return Identifier(self._chain, convert_name(table.name))
 
     def _create_table(self, table: TableUpdate) -> None:
-        statement = SQL("CREATE TABLE {} ({}, PRIMARY KEY (block_number, transaction_index, log_index))")
+        statement = SQL("CREATE TABLE {} ({}, PRIMARY KEY ({}))")
         columns = SQL(", ").join(map(_define_column, table.columns))
-        self._connection.execute(statement.format(self._identify(table), columns))
+        self._connection.execute(statement.format(self._identify(table), columns, SQL(_POSITION_COLUMNS)))
 
     def _alter_table(self, table: TableUpdate, stored_columns: list[TableColumn]) -> None:
         self._connection.execute(SQL("DELETE FROM {}").format(self._identify(table)))
