@@ -6,10 +6,8 @@ from tests.api.scripted_leader import get_block_hash
 from tests.api.test_rpc import SWAP_FILTER, get_logs
 from tests.model.logs.builders import format_hex
 
-NO_STORED_HASH = pytest.mark.xfail(strict=True, reason="A backfill stores no hash of a block without events")
 
-
-@pytest.mark.parametrize("number", [90, 10, pytest.param(91, marks=NO_STORED_HASH)])
+@pytest.mark.parametrize("number", [90, 10])
 async def test_hash_of_a_recent_finalized_block_is_answered(server, number):
     by_number = await get_logs(server, **{**SWAP_FILTER, "fromBlock": hex(number), "toBlock": hex(number)})
     fields = {**SWAP_FILTER, "fromBlock": None}

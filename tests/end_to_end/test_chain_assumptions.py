@@ -7,6 +7,7 @@ from tests.end_to_end.test_timestamps import (
     AVALANCHE_CHAIN_ID,
     BASE_CHAIN_ID,
     START_TIME,
+    start_listed_chain,
     start_untimed_chain,
 )
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
@@ -38,26 +39,25 @@ def test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag(te
     check_answer(sorted(finalized_keys - set(chain.list_event_keys())), [])
 
 
-@pytest.mark.xfail(
-    reason="Only samples check the timestamps that a chain id's rule derives",
-    raises=WrongAnswerError,
-    strict=False,
-)
-def test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact(testbed):
+def parametrize_genesis(reason):
+    """A network that only reuses a chain id, and a fork that also has the public network's block 0."""
+    mark = pytest.mark.xfail(reason=reason, raises=WrongAnswerError, strict=False)
+    cases = [pytest.param(False, id="private_network"), pytest.param(True, id="fork", marks=mark)]
+    return pytest.mark.parametrize("has_genesis", cases)
+
+
+@parametrize_genesis("Only samples check that a fork of a known network keeps its block time")
+def test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact(testbed, has_genesis):
     chain, indexer = start_untimed_chain(
-        testbed, lambda number: START_TIME + 2 * number + (number == 1_230), BASE_CHAIN_ID
+        testbed, lambda number: START_TIME + 2 * number + (number == 1_230), BASE_CHAIN_ID, has_genesis
     )
     [event] = indexer.api.list_events(from_block=1_230, to_block=1_230, timeout=20)
     check_answer(event["block_timestamp"], chain.get_timestamp(1_230))
 
 
-@pytest.mark.xfail(
-    reason="Until a decrease is seen, time filters assume ordered timestamps on a listed chain id",
-    raises=WrongAnswerError,
-    strict=False,
-)
-def test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_timestamp(testbed):
-    chain = testbed.start_scripted_chain(head_block=30_000, finality_depth=10, chain_id=AVALANCHE_CHAIN_ID)
+@parametrize_genesis("Until a decrease is seen, a fork of a known network is assumed to keep its time order")
+def test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_timestamp(testbed, has_genesis):
+    chain = start_listed_chain(testbed, 30_000, AVALANCHE_CHAIN_ID, has_genesis)
     chain.get_timestamp = lambda number: START_TIME + (1_005 if number == 25_010 else number)
     for block_number in range(10, 30_000, 10):
         del add_ping(chain, block_number)["blockTimestamp"]

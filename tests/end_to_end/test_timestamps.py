@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 import pytest
 
 from chainfill import api_requests
+from chainfill.metastore.known_networks import GENESIS_HASHES
 from chainfill.testbed.http import HttpError, request_json
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_consumers import FIRST, Consumer, add_ping, format_source
@@ -119,8 +120,16 @@ def test_protocol_rule_saves_headers_or_is_dropped(testbed, profile, chain_id, m
     assert_matches_ground_truth(indexer, simulator.chain)
 
 
-def start_untimed_chain(testbed, get_timestamp, chain_id=424242):
-    chain = testbed.start_scripted_chain(head_block=3000, finality_depth=10, chain_id=chain_id)
+def start_listed_chain(testbed, head_block, chain_id, has_genesis):
+    """With `has_genesis`, block 0 is that of the public network with `chain_id`."""
+    chain = testbed.start_scripted_chain(head_block=head_block, finality_depth=10, chain_id=chain_id)
+    if has_genesis and chain_id in GENESIS_HASHES:
+        chain._recorded_hashes[0] = f"0x{GENESIS_HASHES[chain_id]}"
+    return chain
+
+
+def start_untimed_chain(testbed, get_timestamp, chain_id=424242, has_genesis=True):
+    chain = start_listed_chain(testbed, 3000, chain_id, has_genesis)
     chain.get_timestamp = get_timestamp
     for block_number in range(10, 3000, 10):
         del add_ping(chain, block_number)["blockTimestamp"]

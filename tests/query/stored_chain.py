@@ -5,6 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.known_networks import GENESIS_HASHES
 from chainfill.metastore.manifest import (
     AddRecord,
     BlockId,
@@ -14,6 +15,7 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RowCount,
     SetBase,
+    SetGenesisHash,
 )
 from chainfill.model.config import parse_config
 from chainfill.model.logs import LogBatch
@@ -61,6 +63,7 @@ class StoredChain:
         self.scanner = Scanner(self.blobs)
         self.state = ChainState()
         self.commit(ProposeDefinition(definition), SetBase(BlockId(last_block, bytes(32))))
+        self.commit(SetGenesisHash(bytes.fromhex(GENESIS_HASHES.get(definition.chain_id, ""))))
 
     @property
     def snapshot(self):

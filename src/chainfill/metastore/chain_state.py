@@ -44,6 +44,7 @@ from chainfill.metastore.manifest import (
     ManifestEntry,
     MarkRestored,
     Mutation,
+    PrependBlocks,
     ProposeDefinition,
     PublishChanges,
     RaiseObjectGeneration,
@@ -59,6 +60,7 @@ from chainfill.metastore.manifest import (
     SetChildDigests,
     SetEndBlock,
     SetFinalized,
+    SetGenesisHash,
     SetObjectNamespace,
     SetPlacements,
     SetReplication,
@@ -330,6 +332,8 @@ class ChainState:
                 self._raise_branch_epoch(mutation)
             case AppendBlocks(hashes):
                 self.header_chain.append_hashes(hashes)
+            case PrependBlocks(child, hashes, may_start_with_skip):
+                self.header_chain.prepend_hashes(child, hashes, may_start_with_skip)
             case SetBase(block, is_skipped):
                 self.backfill_end_block = block.number
                 self.finalized_block = self.finalized_block or 0  # No reorg replaces the genesis block.
@@ -344,7 +348,13 @@ class ChainState:
                 self.end_block = block
             case SetFinalized(block_number, mode):
                 self.finalized_block, self.finality_mode = block_number, max(mode, self.finality_mode)
-            case RequireTimestamps() | AddTimestamps() | SaveTimestampPage() | DiscardTimestamps():
+            case (
+                RequireTimestamps()
+                | AddTimestamps()
+                | SaveTimestampPage()
+                | DiscardTimestamps()
+                | SetGenesisHash()
+            ):
                 self._set_timestamps(self.timestamps.apply_mutation(mutation))
             case PublishChanges(changes):
                 self.feed = self.feed.append_changes(changes, self.finalized_block)

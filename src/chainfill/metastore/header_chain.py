@@ -45,6 +45,11 @@ class HeaderChain(Struct):
     def append_hashes(self, hashes: tuple[bytes, ...]) -> None:
         self.blocks += [BlockId(*entry) for entry in enumerate(hashes, self.blocks[-1].number + 1)]
 
+    def prepend_hashes(self, child: BlockId, hashes: tuple[bytes, ...], may_start_with_skip: bool) -> None:
+        if self.blocks[:1] == [child]:
+            self.blocks[:0] = [BlockId(*entry) for entry in enumerate(hashes, child.number - len(hashes))]
+            self.may_start_with_skip = may_start_with_skip
+
     def add_checkpoint(self, block: BlockId, lowest_ancestor: int) -> None:
         self.checkpoints = [entry for entry in (*self.checkpoints, block) if entry.number >= lowest_ancestor]
 

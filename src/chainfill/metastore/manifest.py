@@ -156,6 +156,14 @@ class AppendBlocks(Struct, frozen=True, array_like=True, tag=2):
     hashes: tuple[bytes, ...]
 
 
+class PrependBlocks(Struct, frozen=True, array_like=True, tag=45):
+    """Add ancestors of `child` to the run of hashes, if that still starts at `child`."""
+
+    child: BlockId
+    hashes: tuple[bytes, ...]
+    may_start_with_skip: bool
+
+
 class SetBase(Struct, frozen=True, array_like=True, tag=3):
     """Move the boundary between the workers' blocks (at or below it) and the follower's."""
 
@@ -409,7 +417,11 @@ class DiscardTimestamps(Struct, frozen=True, array_like=True, tag=43):
     drops_rule: bool
 
 
-TimestampMutation = RequireTimestamps | AddTimestamps | SaveTimestampPage | DiscardTimestamps
+class SetGenesisHash(Struct, frozen=True, array_like=True, tag=44):
+    block_hash: bytes
+
+
+TimestampMutation = RequireTimestamps | AddTimestamps | SaveTimestampPage | DiscardTimestamps | SetGenesisHash
 
 Mutation = (
     AddRecord
@@ -419,6 +431,7 @@ Mutation = (
     | RemoveRecords
     | SetChildDigests
     | AppendBlocks
+    | PrependBlocks
     | SetBase
     | AddCheckpoint
     | DiscardFetches

@@ -29,6 +29,7 @@ from chainfill.metastore.manifest import (
     FinalityMode,
     ManifestEntry,
     Mutation,
+    PrependBlocks,
     ProposeDefinition,
     PublishChanges,
     RaiseObjectGeneration,
@@ -44,6 +45,7 @@ from chainfill.metastore.manifest import (
     SetChildDigests,
     SetEndBlock,
     SetFinalized,
+    SetGenesisHash,
     SetObjectNamespace,
     SetPlacements,
     SetReplication,
@@ -229,7 +231,9 @@ TimestampOperation = AppendTimestamps | CompactTimestamps | InvalidateTimestamps
 
 Bookkeeping = (
     AppendBlocks
+    | PrependBlocks
     | SetBase
+    | SetGenesisHash
     | SetChildDigests
     | AddCheckpoint
     | DiscardFetches

@@ -13,11 +13,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.known_networks import GENESIS_HASHES, ORDERED_CHAIN_IDS
 from chainfill.metastore.manifest import (
     AddTimestamps,
     DiscardTimestamps,
     RequireTimestamps,
     SaveTimestampPage,
+    SetGenesisHash,
     TimestampMutation,
     TimestampPage,
 )
@@ -25,16 +27,6 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 
 PAGE_BLOCK_COUNT = 32_768
-ORDERED_CHAIN_IDS = frozenset().union(
-    (1, 17000, 560048, 11155111),  # Ethereum, Holesky, Hoodi, Sepolia
-    (100, 10200),  # Gnosis, Chiado
-    (137, 80002),  # Polygon, Amoy
-    (56,),  # BNB Smart Chain
-    (43114, 43113),  # Avalanche, Fuji
-    (42161, 42170, 421614),  # Arbitrum One, Nova, Sepolia
-    (8453, 84532, 130, 480, 1868, 34443, 57073, 7777777, 11155420),  # The OP Stack, with Bedrock from genesis
-)
-"""These chains reject a block whose timestamp precedes its parent's."""
 
 
 class TimestampTimeline(Struct, frozen=True):
@@ -48,14 +40,19 @@ class TimestampTimeline(Struct, frozen=True):
     first_derived_block: int = MAX_BLOCK
     """The lowest block whose timestamp comes from the chain's rule instead of its header."""
     is_rule_dropped: bool = False
+    genesis_hash: bytes = b""
+    """Empty until it is fetched, which only a known chain id with rows that lack timestamps needs."""
 
     @property
     def recent(self) -> BlockTimestamps:
         return BlockTimestamps(*np.frombuffer(self.recent_data, "<i8").reshape(2, -1))
 
+    def is_known_network(self, chain_id: int) -> bool:
+        return self.genesis_hash.hex() == GENESIS_HASHES.get(chain_id)
+
     def can_assume_order(self, chain_id: int) -> bool:
         """Return whether a known timestamp bounds those that are not fetched. Samples cannot prove that."""
-        return self.is_ordered and chain_id in ORDERED_CHAIN_IDS
+        return self.is_ordered and chain_id in ORDERED_CHAIN_IDS and self.is_known_network(chain_id)
 
     def get_frontier(self, watermark: int | None) -> int | None:
         """Return the block at or below `watermark` through which every row has its timestamp."""
@@ -84,12 +81,16 @@ class TimestampTimeline(Struct, frozen=True):
         timeline = self.slice_blocks(0, last_block)
         clipped = (replace(page, last_block=min(page.last_block, last_block)) for page in timeline.pages[-1:])
         timeline = replace(timeline, pages=(*timeline.pages[:-1], *clipped))
+        if last_block <= 0:  # An accepted reorg may replace block 0 too.
+            timeline = replace(timeline, genesis_hash=b"")
         return timeline._remove_pending(last_block + 1, MAX_BLOCK)
 
     def apply_mutation(self, mutation: TimestampMutation) -> "TimestampTimeline":
         match mutation:
             case RequireTimestamps(ranges):
                 return replace(self, pending_ranges=tuple(BlockSet([*self.pending_ranges, *ranges])))
+            case SetGenesisHash(block_hash):
+                return replace(self, genesis_hash=block_hash)
             case AddTimestamps(data, first_derived_block):
                 recent = self.recent.merge(BlockTimestamps.from_bytes(data))
                 return replace(

@@ -33,6 +33,13 @@ from chainfill.simulator.settings import SimulatedChainSettings
 from chainfill.simulator.timeline import Ancestry
 from chainfill.simulator.timestamps import build_schedule, compute_timestamp
 
+GENESIS_HASHES = {
+    1: "0xd4e56740f876aef8c010b86a40d5f56745a118d0906a34e69aec8c0db1cb8fa3",
+    8453: "0xf712aa9241cc24369b143cf6dce85f0902a9731e70d66818a3a5845b296c73dd",
+    43114: "0x31ced5b9beb7f8782b014660da0cb18cc409f121f408186886e1ca3e8eeca96b",
+}
+"""With the chain id of Ethereum, Base or Avalanche, block 0 has that network's hash."""
+
 
 @dataclass(frozen=True)
 class Selection:
@@ -110,6 +117,8 @@ class BranchView:
         return compute_timestamp(self.chain.schedule, self.get_branch(block), block)
 
     def format_block_hash(self, block: int) -> str:
+        if block == 0 and self.chain.chain_id in GENESIS_HASHES:
+            return GENESIS_HASHES[self.chain.chain_id]
         return self.chain.format_hash(self.get_branch(block), block)
 
     def format_parent_hash(self, block: int) -> str:

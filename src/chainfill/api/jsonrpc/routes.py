@@ -15,6 +15,7 @@ from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain, Context
 from chainfill.api.jsonrpc.coverage import RpcFilter, check_coverage
 from chainfill.api.jsonrpc.objects import decode_alternatives, decode_filter_object, format_logs
 from chainfill.api.responses import RateLimitedError, create_json_response, encode_in_slices
+from chainfill.metastore.ancestor_requests import FINALIZED_HASH_COUNT, request_ancestors
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.children import load_children
@@ -26,7 +27,6 @@ from chainfill.query.snapshots import PinnedRange, RangeRequest
 
 MAX_RESULTS = 10_000
 MAX_BATCH_SIZE = 100
-FINALIZED_HASH_COUNT = 256
 MAX_CONTAINERS = 20 * MAX_BATCH_SIZE
 """Bounds the nesting, and so the depth of the JSON parser's stack."""
 MAX_BATCH_RESULTS = 5 * MAX_RESULTS
@@ -182,6 +182,9 @@ class _Batch:
             if fields.from_block or fields.to_block:
                 raise InvalidRequestError("blockHash excludes fromBlock and toBlock.")
             stored_block = await self._search_stored_logs(block_hash)
+            header_chain = reader.replica.state.header_chain
+            if stored_block is None and header_chain.find_number(bytes.fromhex(block_hash[2:])) is None:
+                await request_ancestors(reader.replica)
             number = await reader.wait_until_accepted(
                 lambda: self._find_block(block_hash, stored_block), request.deadline
             )

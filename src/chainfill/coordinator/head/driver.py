@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.head.ancestor_fetcher import AncestorFetcher
 from chainfill.coordinator.head.commands import (
     CheckChainId,
     Command,
@@ -156,6 +157,7 @@ class HeadDriver:
                 group.create_task(self.network_guard.run())
                 group.create_task(self.record_verifier.run())
                 group.create_task(self._preload_children())
+                group.create_task(AncestorFetcher(self._replica, self._committer, self._client).run())
 
     def _has_backlog(self) -> bool:
         """Nobody can read the head while lower blocks are missing, so it gets only unused calls."""

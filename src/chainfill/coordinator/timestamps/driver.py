@@ -11,6 +11,7 @@ import numpy as np
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.timestamps.fetcher import TimestampFetcher
+from chainfill.coordinator.timestamps.genesis_check import GenesisCheck
 from chainfill.coordinator.timestamps.rules import choose_search_headers, get_slot_ms
 from chainfill.metastore.manifest import Blob, InlineBlob, ManifestEntry, ObjectBlob, TimestampPage
 from chainfill.metastore.object_keys import build_object_key
@@ -65,6 +66,7 @@ class TimestampDriver:
         self._fetcher = TimestampFetcher(
             replica.state, committer, client, self._reader, blobs, call_when_verified
         )
+        self._genesis_check = GenesisCheck(replica.state, committer, client)
         self._untimed_blocks: dict[str, Integers] = {}
         """By record id, for the records of the current pages."""
         self._read_lock = asyncio.Lock()
@@ -79,6 +81,7 @@ class TimestampDriver:
         async with self._tasks:
             self._is_running = True
             self._tasks.create_task(self._fetcher.run())
+            self._tasks.create_task(self._genesis_check.run())
             self._tasks.create_task(self._complete_pages())
             self._tasks.create_task(self._limit_recent_timestamps())
             async for request in receive_timestamp_requests(self._replica.store, self._replica.chain_key):
@@ -199,6 +202,7 @@ class TimestampDriver:
         while self._client.chain.definition.block_timestamps:
             if self._state.timestamps.pending_ranges:
                 await self._wait_for_backfill()
+                await self._genesis_check.wait_for_result()
             page_count = CONCURRENT_DERIVED_PAGES if self._fetcher.eras else 1
             if not (page_starts := list(islice(self._iterate_pending_pages(), page_count))):
                 self._untimed_blocks.clear()

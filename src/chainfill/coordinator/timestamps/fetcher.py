@@ -83,8 +83,9 @@ class TimestampFetcher:
 
     @property
     def eras(self) -> Sequence[Era]:
-        chain_id = self._client.chain.definition.chain_id
-        return () if self._state.timestamps.is_rule_dropped else ERAS_BY_CHAIN_ID.get(chain_id, ())
+        chain_id, timeline = self._client.chain.definition.chain_id, self._state.timestamps
+        has_rule = timeline.is_known_network(chain_id) and not timeline.is_rule_dropped
+        return ERAS_BY_CHAIN_ID.get(chain_id, ()) if has_rule else ()
 
     async def run(self) -> None:
         """Commit what has been fetched, once its endpoints are known to have served the stored branch."""
@@ -198,8 +199,12 @@ class TimestampFetcher:
     async def drop_rule(self, reason: str) -> None:
         """Discard what may have been derived, and fetch every header from now on."""
         invalidation = InvalidateTimestamps(0, MAX_BLOCK, drops_rule=True)
-        if await self._committer.commit(lambda: [invalidation] if self.eras else []):
+        if await self._committer.commit(lambda: [invalidation] if self._may_have_derived() else []):
             logger.error("Chain %s breaks its timestamp rule: %s", self._client.chain.definition.name, reason)
+
+    def _may_have_derived(self) -> bool:
+        """Earlier releases derived timestamps by the chain id alone."""
+        return bool(self.eras) or self._state.timestamps.first_derived_block < MAX_BLOCK
 
     async def _derive_blocks(self, requested: Integers, is_urgent: bool) -> None:
         eras, epochs = self.eras, (self._state.branch_epoch, self._state.fetch_epoch)

@@ -1,0 +1,21 @@
+# Without the `finalized` tag, blocks 256 below the head are labeled finalized
+
+**Found by** a review of the documented limits. **Open.** A reorg of 300 blocks abandons events that were labeled finalized.
+
+**No depth is safe.** Take a chain without the tag, and any rule that finalizes a block after finitely many answers. A second chain gives the same answers up to that moment, and
+then replaces the block. Headers, receipts and further endpoints are the same on both, so the rule labels an abandoned block. Only finalizing nothing is always right.
+A larger depth, or one that is learned from earlier reorgs, moves the limit and is still a guess.
+
+**Attempt: finalize nothing**, as is already done when the tag fails in another way. The test then passes, and the chain is indexed. But with 3,000 blocks and 428 events:
+
+| | Depth of 256 | Nothing finalized |
+|---|---|---|
+| Events of `to_block=finalized` | 392 | 0, for good |
+| Events that `chainfill verify` compares, with exit code 0 | 392 | 0 |
+
+Streams with `finalized` and `sink postgres --finalized` read the same range. The manual has promised the depth of 256, so programs that rely on it would silently get nothing.
+The attempt was not kept.
+
+**What holds.** Such a reorg is followed up to 512 blocks below the label, and consumers get a rollback. `finality_depth` sets the operator's own bound.
+
+**Test.** `test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag`, an expected failure.
