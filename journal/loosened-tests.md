@@ -26,7 +26,7 @@ responses of real providers are missing. Those responses are third-party data, a
 | `event_count` may be null for good after one config change | For at most 60 s in a row on one server |
 | `/rpc` error -32602 always passes | Only if some branch, or the config that may be active, lacks the event that the request was made from. Likewise -32005 needs over 10,000 results |
 | A `repair` rollback needs no cause | It needs an earlier repair, restore, prune or disk fault, or a provider that gave a wrong response in the run |
-| No process fails during a restore, a disk replacement, garbage collection or a reroute; no `drain` | Single processes are killed and paused during each. The new `drain` operation erases the drained disks and one more while the provider is down |
+| No process fails during a restore, a disk replacement, garbage collection or a reroute; no `drain` | Single processes are killed and paused during each. The new `drain` operation erases all disks but one while the provider is down. (Erasing the drained disks and only one more passed even with the `drain` command left out) |
 | The rows of a log fault, and aggregates over them, are unchecked until `repair` returns | Stays. The fault is planted through `repair`, which believes the provider, so those rows have no single right value meanwhile. Copies get no allowance, and everything is checked once `repair` has returned |
 | False children are learned from the indexer's answers | Stays. Only the simulator's false logs have such a log index |
 

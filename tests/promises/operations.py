@@ -36,6 +36,7 @@ class Operator:
         self._indexes = scenario.deployment.indexes
         self._nodes = scenario.deployment.nodes
         self._generator = random.Random(scenario.generator.getrandbits(32))
+        self._role_fault_lock = asyncio.Lock()
         self._variant = "initial" if self.recorder.client.initial_config.is_reduced else "full"
 
     def _require(self, promise, failure):
@@ -99,10 +100,12 @@ class Operator:
             indexes = [index for index in self._indexes if self._nodes[index].list_processes(role)]
             if not indexes:
                 continue
-            index, seconds, start = generator.choice(indexes), generator.choice(FAULT_SECONDS), time.time()
-            print(f"{start:.3f} {kind} {role} on [{index}] for {seconds} s", flush=True)
-            if await asyncio.to_thread(self._nodes[index].inject_fault, kind, role, seconds, 0):
-                self.recorder.history.append(Fault(f"{kind} {role}", [index], start, time.time()))
+            index, seconds = generator.choice(indexes), generator.choice(FAULT_SECONDS)
+            async with self._role_fault_lock:
+                start = time.time()
+                print(f"{start:.3f} {kind} {role} on [{index}] for {seconds} s", flush=True)
+                if await asyncio.to_thread(self._nodes[index].inject_fault, kind, role, seconds, 0):
+                    self.recorder.history.append(Fault(f"{kind} {role}", [index], start, time.time()))
 
     async def run_with_faults(self, run_faults, operation):
         """Await the coroutine `operation` while the method `run_faults` injects its faults."""
@@ -337,17 +340,19 @@ class Operator:
         await self._audit_copies("disk replacement")
 
     async def drain_nodes(self):
-        """Drain the nodes without etcd. Then erase their disks and one more, while the provider is down."""
+        """Drain the nodes without etcd. The other three then have every segment, so any one must suffice."""
         drained_nodes = self._nodes[METADATA_NODE_COUNT:]
         async with self._chain.action_lock, self._record_operation("drain"):
             await self.wait_for_replicas()
             for node in drained_nodes:
                 await self._run_command("drain", node.name, "--wait")
-            await self.wait_for_replicas()
-            saved_block = self._scenario.get_finalized_block()
-            async with self._chain.hold_outage("http"):
+            # During a fault, a segment may be committed with two copies.
+            async with self._role_fault_lock, self._chain.hold_outage("http"):
+                await self.recorder.wait_for_status(lambda status: status["state"] == "stalled")
+                await self.wait_for_replicas()
+                saved_block = self._scenario.get_finalized_block()
                 self._kill_nodes()
-                for node in [*drained_nodes, self._generator.choice(self._nodes[:METADATA_NODE_COUNT])]:
+                for node in [*drained_nodes, *self._generator.sample(self._nodes[:METADATA_NODE_COUNT], 2)]:
                     node.delete_directory("storage")
                 for node in self._nodes:
                     node.delete_directory("cache")
