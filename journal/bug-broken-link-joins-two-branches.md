@@ -7,4 +7,6 @@ A load balancer that sends both to a stopped backend passes that.
 
 **Fix.** Both blocks are also read in one batch with the head. That costs one more request for each step with a broken link.
 
-**Test.** `test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_parent`.
+A gateway that splits batches passed that too. So the reads by hash now include both blocks: a backend that has the parent and lacks the child proves nothing.
+
+**Tests.** `test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_parent`, `test_broken_link_is_not_accepted_if_reads_by_hash_reach_the_stopped_backend`.

@@ -328,6 +328,27 @@ def test_tip_is_finalized_only_if_it_links_past_the_head_of_any_stopped_backend(
     assert poller.is_on(new)
 
 
+def test_broken_link_is_not_accepted_if_reads_by_hash_reach_the_stopped_backend(poller):
+    """The gateway splits batches, so the read beside the head finds the old tip too."""
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 2, 3)
+    for block in new[-3:]:
+        poller.world.chain.by_hash.pop(block.header.hash)
+    for _ in range(30):
+        assert not poller.poll(0, [*old, new[-1]], seconds=1)
+    assert poller.is_on(old)
+
+
+@pytest.mark.xfail(strict=True, reason="Behind split batches, a catch-up confirms blocks before they link")
+def test_catch_up_confirms_no_block_of_a_stopped_backend(poller):
+    poller.world.commit(
+        [ProposeDefinition(replace(DEFINITION, version="deep", finality_depth=1_000)), ActivateDefinition()]
+    )
+    old = poller.world.chain.blocks
+    stopped, new = poller.fork(old, 0, 50), poller.fork(old, 2, 100)
+    assert not poller.poll(0, [*stopped, *new[len(stopped) :]])
+
+
 def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):
     blocks = poller.fork(poller.world.chain.blocks, 30, 31)
     finalized_block = poller.state.finalized_block

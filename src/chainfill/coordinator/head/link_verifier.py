@@ -4,7 +4,7 @@ Some chains put another kind of hash into `parentHash`, at an upgrade or in ever
 a backend on an abandoned branch shows the same, but only for a moment. So a broken link is accepted only if
 
 - both blocks keep their hashes when they are read by number again and again, also from the head's backend,
-- the endpoint knows no other block with that parent hash, and
+- the endpoint knows no other block with that parent hash, although it finds the child by hash, and
 - it has lasted for `FIRST_BREAK_SECONDS`, unless the chain has had such a link before.
 
 A hash above a broken link does not confirm the blocks below it, so each poll reads the last of those too.
@@ -66,7 +66,12 @@ class LinkVerifier:
         for _ in range(max(1, MAX_ROUNDS // (1 + self._accepted_count))):
             if [header.hash for header in (yield from fetch_headers(list(hashes)))] != [*hashes.values()]:
                 raise error
-            found: list[BlockHeader | None] = yield FetchHeadersByHash(list(parent_hashes))
+            found: list[BlockHeader | None] = yield FetchHeadersByHash(
+                [parent.hash, child.hash, *parent_hashes]
+            )
+            found_parent, found_child, *found = found
+            if found_parent is not None and found_child is None:
+                raise error
             pairs = zip(found, parent_hashes.values(), strict=True)
             if any(header is not None and header.hash != expected for header, expected in pairs):
                 raise error
