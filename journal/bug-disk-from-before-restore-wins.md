@@ -10,6 +10,6 @@ advanced.
 id, counts as empty if the latest id is on a majority. Otherwise the members wait: the majority alone would let two old disks win, and
 the time alone trusts a clock.
 
-**Limit.** Two clusters that were both founded before store format 3 can't be told apart.
+Two clusters that were both founded before store format 3 needed [another fix](bug-disk-from-before-earlier-restore.md).
 
 **Test.** `test_disk_from_before_a_restore_does_not_win`.

@@ -54,10 +54,10 @@ async def test_killed_etcd_rejoins_promptly_after_a_machine_was_lost_during_its_
     )
 
 
-@pytest.mark.xfail(raises=WaitTimeoutError, reason="stalls if the write leaves the restored logs unequal")
 @pytest.mark.parametrize("is_replaced", [False, True])
 async def test_restored_members_start_after_a_power_loss_beside_a_paused_member(testbed, is_replaced):
-    *restored, paused = NodeCluster(testbed).start().peers
+    cluster = NodeCluster(testbed).start()
+    *restored, paused = cluster.peers
     pids = [psutil.Process(paused.get_pid("metadata")).ppid(), paused.get_pid("metadata")]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
@@ -82,12 +82,10 @@ async def test_restored_members_start_after_a_power_loss_beside_a_paused_member(
         paused.kill()
         paused.replace_disk("metadata", None)
         paused.start()
-    offset = len(leader.read_log())
     for node in restored:
         node.start()
-    await asyncio.to_thread(
-        wait_until, lambda: "is a voting member" in leader.read_log()[offset:], "a quorum", 15
-    )
+    await asyncio.to_thread(wait_until, lambda: "is a voting member" in leader.read_log(), "a quorum", 15)
+    await wait_for_voters(cluster)
 
 
 @pytest.mark.xfail(strict=True, raises=WaitTimeoutError, reason="one of the two remaining voters is lost")

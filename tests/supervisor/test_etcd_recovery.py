@@ -3,6 +3,7 @@
 from itertools import combinations, product
 
 import pytest
+from msgspec.structs import replace
 
 from chainfill.supervisor.etcd_recovery import (
     MemberReport,
@@ -10,6 +11,7 @@ from chainfill.supervisor.etcd_recovery import (
     StartMode,
     choose_founding_token,
     choose_start_mode,
+    has_losing_token,
     is_outdated_disk_needed,
     may_start_lagging_member,
 )
@@ -68,14 +70,32 @@ def test_a_removed_member_leaves_the_vote_to_a_voter():
     assert not may_start_lagging_member("c", reports, ["a", "b"], has_timed_out=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a founder that has chosen its token still reports WAITING")
-def test_founder_that_arrives_late_chooses_the_token_of_the_others():
-    reports = {
-        f"node{index}": MemberReport(MemberState.WAITING, EMPTY_POSITION, founding_token=f"token{index}")
-        for index in range(4)
-    }
-    first_token = choose_founding_token({name: reports[name] for name in ("node1", "node2", "node3")})
-    for name in ("node1", "node2"):
-        reports[name] = MemberReport(MemberState.WAITING, EMPTY_POSITION, founding_token=first_token)
+@pytest.mark.parametrize("member_count", [2, 3, 4, 5])
+def test_founders_with_any_tokens_end_with_one(member_count):
+    for tokens in product(("", "1", "2"), repeat=member_count):
+        reports = {
+            f"node{index}": MemberReport(MemberState.RUNNING, LogPosition(1, 3), founding_token=token)
+            for index, token in enumerate(tokens)
+        }
+        for name, report in reports.items():
+            if has_losing_token(name, reports):
+                reports[name] = replace(report, state=MemberState.WAITING)
+                reports[name] = replace(report, founding_token=choose_founding_token(reports))
+        assert {report.founding_token for report in reports.values()} == {min(tokens)}
 
-    assert choose_founding_token(reports) == first_token
+
+def test_founder_yields_to_an_elected_cluster_whatever_its_token():
+    reports = {
+        "founder": MemberReport(MemberState.RUNNING, LogPosition(1, 3), founding_token="1"),
+        "elected": MemberReport(MemberState.RUNNING, LogPosition(2, 4), founding_token="2"),
+        "follower": MemberReport(MemberState.RUNNING, LogPosition(1, 3), founding_token="2"),
+    }
+    assert [name for name in reports if has_losing_token(name, reports)] == ["founder"]
+
+
+def test_founders_use_no_token_beside_an_earlier_release():
+    reports = {
+        "a": MemberReport(MemberState.WAITING, EMPTY_POSITION, founding_token="1"),
+        "earlier": MemberReport(MemberState.WAITING, EMPTY_POSITION),
+    }
+    assert choose_founding_token(reports) == ""

@@ -55,6 +55,13 @@ class ModelledMember(etcd_member.EtcdMember):
         await self.cluster.delay()
         return self.position
 
+    async def _read_committed_position(self):
+        return EMPTY_POSITION
+
+    async def _has_cluster_version(self, peer):
+        await self.cluster.delay()
+        return self.cluster.has_version
+
     def _discard_disk(self):
         self.position = EMPTY_POSITION
 
@@ -66,6 +73,8 @@ class ModelledMember(etcd_member.EtcdMember):
 
 
 class ModelledCluster:
+    has_version = True
+
     def __init__(self, directory, monkeypatch, positions, seed):
         self.directory = directory
         self.reporters = {}
@@ -108,6 +117,16 @@ async def test_concurrent_lagging_members_form_a_quorum(tmp_path, monkeypatch, m
         serving = await ModelledCluster(tmp_path, monkeypatch, positions, seed).start_members()
         lagging_count = len(serving) - serving.count(RECENT_POSITION)
         assert lagging_count < get_quorum(member_count) <= len(serving), f"seed {seed}"
+
+
+@pytest.mark.parametrize("member_count", [3, 5, 7])
+async def test_members_with_disks_start_while_the_cluster_has_no_version(tmp_path, monkeypatch, member_count):
+    outdated_count = get_quorum(member_count) - 1
+    positions = [EMPTY_POSITION] * outdated_count + [OUTDATED_POSITION] * outdated_count + [RECENT_POSITION]
+    monkeypatch.setattr(ModelledCluster, "has_version", False)
+    for seed in range(30):
+        serving = await ModelledCluster(tmp_path, monkeypatch, positions, seed).start_members()
+        assert serving == positions[outdated_count:], f"seed {seed}"
 
 
 async def test_learner_starts_as_a_voter_if_its_removal_is_not_applied(tmp_path, monkeypatch):

@@ -9,13 +9,6 @@ from chainfill.metastore.store import get_prefix_range
 from chainfill.metastore.stored_config import CONFIG_KEY, build_config_value, decode_config
 from chainfill.model.config.loader import parse_config
 from chainfill.settings import SqliteLocation
-from chainfill.supervisor.etcd_recovery import (
-    MemberReport,
-    MemberState,
-    exclude_earlier_clusters,
-    find_most_advanced,
-)
-from chainfill.supervisor.etcd_wal import LogPosition
 from chainfill.supervisor.joining import FILE_REVISION_PREFIX, publish_file
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.supervisor.test_config_edits import assert_stored_config
@@ -30,16 +23,6 @@ def mark_known_limit(reason):
 async def store(tmp_path):
     async with create_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
         yield store
-
-
-@mark_known_limit("clusters that an earlier release founded have no founding id")
-def test_disk_from_before_a_restore_by_an_earlier_release_does_not_win():
-    positions = {"restored0": LogPosition(2, 9), "restored1": LogPosition(2, 9), "old": LogPosition(5, 90)}
-    reports = {
-        name: MemberReport(MemberState.WAITING, position, True) for name, position in positions.items()
-    }
-    comparable = exclude_earlier_clusters(reports, 3)
-    assert comparable is None or "old" not in find_most_advanced(comparable)
 
 
 @mark_known_limit("store format 2 has no record of applied URLs")

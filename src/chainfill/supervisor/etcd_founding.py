@@ -1,7 +1,7 @@
 """The id of the Raft cluster to which a member's disk belongs.
 
 A restore founds a new cluster, whose terms start at 1 again. So the log of a disk from before the restore
-can look more advanced. A cluster that was founded before store format 3 has no id.
+can look more advanced. A cluster that was founded before store format 3 gets its id at the upgrade.
 """
 
 import secrets
@@ -17,7 +17,7 @@ from chainfill.metastore.backends.etcd.messages import (
     TransactionRequest,
 )
 from chainfill.runtime.files import write_file
-from chainfill.supervisor.etcd_recovery import PENDING_FOUNDING_ID
+from chainfill.supervisor.etcd_recovery import PENDING_FOUNDING_ID, UPGRADE_ID_PREFIX
 from chainfill.supervisor.etcd_server import CALL_TIMEOUT_SECONDS
 
 _KEY = b"founding_id"
@@ -40,10 +40,11 @@ class FoundingFile:
         else:
             write_file(self._path, founding_id.encode())
 
-    async def update_id(self, client: EtcdClient, url: str) -> None:
-        """Copy the id from the running member at `url`. The first founder that gets here chooses it."""
-        if self.read_id() == PENDING_FOUNDING_ID:
-            put = Put(_KEY, f"{time.time_ns():020d}-{secrets.token_hex(4)}".encode())
+    async def update_id(self, client: EtcdClient, url: str, is_upgrade: bool = False) -> None:
+        """Copy the id from the running member at `url`. The first founder or upgraded member chooses it."""
+        if is_upgrade or self.read_id() == PENDING_FOUNDING_ID:
+            prefix = UPGRADE_ID_PREFIX if is_upgrade else ""
+            put = Put(_KEY, f"{prefix}{time.time_ns():020d}-{secrets.token_hex(4)}".encode())
             request = TransactionRequest([Comparison(_KEY, version=0)], [Operation(put=put)])
             await client.call(url, request, CALL_TIMEOUT_SECONDS)
         reply = await client.call(url, RangeRequest(_KEY, is_serializable=True), CALL_TIMEOUT_SECONDS)

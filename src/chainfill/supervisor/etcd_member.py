@@ -20,7 +20,7 @@ import tempfile
 import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -45,6 +45,7 @@ from chainfill.supervisor.data_directory import METADATA_MARKER_FILE, describe_l
 from chainfill.supervisor.etcd_disk import EtcdDisk
 from chainfill.supervisor.etcd_founding import FoundingFile
 from chainfill.supervisor.etcd_recovery import (
+    BOOTSTRAP_TERM,
     PENDING_FOUNDING_ID,
     MemberReport,
     MemberState,
@@ -53,12 +54,20 @@ from chainfill.supervisor.etcd_recovery import (
     choose_start_mode,
     exclude_earlier_clusters,
     find_most_advanced,
+    has_legacy_id,
+    has_losing_token,
     is_outdated_disk_needed,
     may_start_lagging_member,
 )
 from chainfill.supervisor.etcd_server import CALL_TIMEOUT_SECONDS, get_peer_url, reclaim_space, start_etcd
 from chainfill.supervisor.etcd_verification import Verification, verify_members
-from chainfill.supervisor.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
+from chainfill.supervisor.etcd_wal import (
+    EMPTY_POSITION,
+    LogPosition,
+    read_committed_position,
+    read_log_position,
+    read_member_id,
+)
 from chainfill.supervisor.peer_reports import PeerReports, describe_failures
 from chainfill.supervisor.processes import Process, ProcessSpec, rotate_log
 from chainfill.supervisor.topology import DISK_REPORT, NodePlan, Peer, Role, Service, get_quorum
@@ -82,6 +91,8 @@ DAMAGE_REPORT = "damage"
 STOP_TIMEOUT_SECONDS = 1.0
 """Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
 
+Reply = TypeVar("Reply")
+
 
 class StartPreconditionError(ChainfillError):
     """The member cannot start now. The message says what it waits for."""
@@ -89,6 +100,11 @@ class StartPreconditionError(ChainfillError):
 
 def _get_client_url(peer: Peer) -> str:
     return f"https://{peer.get_address(Service.ETCD_CLIENT)}"
+
+
+def _are_disjoint(members: Sequence[Member], others: Sequence[Member]) -> bool:
+    member_ids, other_ids = ({member.member_id for member in items} for items in (members, others))
+    return bool(member_ids and other_ids) and member_ids.isdisjoint(other_ids)
 
 
 class EtcdMember:
@@ -122,7 +138,7 @@ class EtcdMember:
         self._local_url = f"https://{plan.get_local_address(Service.ETCD_CLIENT)}"
         self._state = MemberState.WAITING
         self._allow_missing_peers = plan.allow_missing_peers
-        self._has_tried_disk = False
+        self._has_tried_disk = self._is_founder = False
         self.is_ready = asyncio.Event()
         """Set once the member has been a voter in a quorum."""
         self.spec = ProcessSpec(
@@ -134,13 +150,17 @@ class EtcdMember:
         reports.reporters[DAMAGE_REPORT] = self._request_verification
 
     async def _get_report(self) -> MemberReport:
-        position = await self._read_position()
+        position, committed = await self._read_position(), EMPTY_POSITION
+        founding_id = self._founding_file.read_id()
+        if has_legacy_id(founding_id):
+            committed = min(position, await self._read_committed_position())
         return MemberReport(
             self._state,
             position,
             self._metadata_marker.exists(),
-            self._founding_file.read_id(),
+            founding_id,
             self._founding_token,
+            committed,
         )
 
     async def _request_verification(self) -> None:
@@ -160,10 +180,13 @@ class EtcdMember:
             return EMPTY_POSITION
         return await asyncio.to_thread(read_log_position, self._directory)
 
+    async def _read_committed_position(self) -> LogPosition:
+        return await asyncio.to_thread(read_committed_position, self._directory)
+
     async def _start(self) -> Process:
         waiter = Waiter()
         while True:
-            self._state = MemberState.WAITING
+            self._state, self._is_founder = MemberState.WAITING, False
             try:
                 if (url := await self._find_quorum()) is not None:
                     await self._ensure_intact_leader()
@@ -308,6 +331,8 @@ class EtcdMember:
             self._founding_token = choose_founding_token(reports)
             self._discard_disk()
             self._founding_file.write_id(PENDING_FOUNDING_ID)
+            # From here on, a founder that arrives later takes this token.
+            self._state, self._is_founder = MemberState.RUNNING, True
             await self._wait_for_previous_founder()
         process = await self._launch(None)
         self._state = MemberState.RUNNING
@@ -337,12 +362,14 @@ class EtcdMember:
                 "If they are lost, start the remaining majority with --allow-missing-peers."
             )
         if (comparable := exclude_earlier_clusters(reports, len(self._plan.metadata_peers))) is None:
-            ids = ", ".join(
-                f"{name} has {report.founding_id or 'none'}" for name, report in sorted(reports.items())
+            ids = "; ".join(
+                f"{name} has founding id {report.founding_id or 'none'}, term {report.position.term} "
+                f"and index {report.position.entry_index}"
+                for name, report in sorted(reports.items())
             )
             raise StartPreconditionError(
-                f"the disks belong to clusters from before and after a restore (founding ids: {ids}). "
-                "Stop the nodes whose disk is from before it, and move their metadata directories away."
+                f"the disks may be from before and after a restore ({ids}). Stop the nodes whose disk "
+                "is from before it or is an old copy, and move their metadata directories away."
             )
         return comparable
 
@@ -352,10 +379,9 @@ class EtcdMember:
         await self._check_start_rules(reports, has_timed_out)
         self._state = MemberState.JOINING
         reports = await self._collect_reports(has_timed_out)
-        members = await self._check_start_rules(reports, has_timed_out)
-        # etcd exits if the disk is damaged or belongs to a removed member. A learner's has another member id.
-        is_disk_usable = not self._has_tried_disk and reports[self._plan.name].position != EMPTY_POSITION
-        if not is_disk_usable or not is_outdated_disk_needed(self._get_voters(members)):
+        members, accepts_empty_disks = await self._check_start_rules(reports, has_timed_out)
+        is_disk_needed = not accepts_empty_disks or is_outdated_disk_needed(self._get_voters(members))
+        if not (is_disk_needed and await self._is_disk_usable(reports[self._plan.name].position, members)):
             logger.info(
                 "etcd on %s discards its outdated log and copies the most recent one", self._plan.name
             )
@@ -364,20 +390,38 @@ class EtcdMember:
         self._has_tried_disk = True
         return await self._launch(members)
 
-    async def _check_start_rules(self, reports: dict[str, MemberReport], has_timed_out: bool) -> list[Member]:
-        """Return the members to join, or raise `StartPreconditionError`."""
-        members = await self._get_configuration(reports)
+    async def _is_disk_usable(self, position: LogPosition, members: Sequence[Member]) -> bool:
+        # etcd exits if the disk is damaged or belongs to a removed member. A learner's has another member id.
+        if self._has_tried_disk or position == EMPTY_POSITION:
+            return False
+        if position.term > BOOTSTRAP_TERM:
+            return True
+        # A founder with another token has another member id.
+        member_id = await asyncio.to_thread(read_member_id, self._directory)
+        return any(member.member_id == member_id for member in members)
+
+    async def _check_start_rules(
+        self, reports: dict[str, MemberReport], has_timed_out: bool
+    ) -> tuple[list[Member], bool]:
+        """Return the members to join and whether an empty disk can, or raise `StartPreconditionError`."""
+        peer, members = await self._get_configuration(reports)
         voters, most_advanced = self._get_voters(members), find_most_advanced(reports)
         if most_advanced.isdisjoint(voters):
             raise StartPreconditionError(
                 f"etcd on {', '.join(sorted(most_advanced))} has the most recent log and is no voter. "
                 "If this persists and no other disk is old, stop that node and delete its metadata directory."
             )
-        if not may_start_lagging_member(self._plan.name, reports, voters, has_timed_out):
+        accepts_empty_disks = await self._has_cluster_version(peer)
+        if not may_start_lagging_member(self._plan.name, reports, voters, has_timed_out, accepts_empty_disks):
             raise StartPreconditionError(
                 "other members have more recent logs and have to elect a leader first"
             )
-        return members
+        if not accepts_empty_disks and reports[self._plan.name].position == EMPTY_POSITION:
+            raise StartPreconditionError(
+                f"etcd on {peer.name} stopped right after the founding, and accepts no empty disk. If this "
+                "persists, move all metadata directories away, and repeat the first start or the restore."
+            )
+        return members, accepts_empty_disks
 
     def _get_voters(self, members: Sequence[Member]) -> list[str]:
         return [self._get_name(member) for member in members if not member.is_learner]
@@ -386,23 +430,38 @@ class EtcdMember:
         clear_directory(self._directory / "member")
         self._learner_marker.unlink(missing_ok=True)
 
-    async def _get_configuration(self, reports: dict[str, MemberReport]) -> list[Member]:
-        """Return the members according to a most advanced one. Their peer port answers without a quorum."""
+    async def _get_configuration(self, reports: dict[str, MemberReport]) -> tuple[Peer, list[Member]]:
+        """Return a most advanced peer and its list of members. Its peer port answers without a quorum."""
         running = [
             peer for peer in self._others
             if peer.name in reports and reports[peer.name].state != MemberState.WAITING
         ]  # fmt: skip
         # All must answer: a paused one may hold unprocessed votes, and a starting one causes a deadlock.
-        configurations = {peer.name: await self._fetch_members(peer) for peer in running}
+        configurations = {peer: await self._fetch_members(peer) for peer in running}
         most_advanced = sorted(find_most_advanced(reports))
-        for name in most_advanced:
-            if name in configurations:
-                return configurations[name]
+        for peer in sorted(running, key=lambda peer: peer.name):
+            if peer.name in most_advanced:
+                # An empty member takes the cluster id of the first peer that answers.
+                for other, members in configurations.items():
+                    if _are_disjoint(members, configurations[peer]):
+                        raise StartPreconditionError(f"etcd on {other.name} belongs to another cluster")
+                return peer, configurations[peer]
         raise StartPreconditionError(
             f"etcd on {', '.join(most_advanced)} has the most recent log and is not running"
         )
 
     async def _fetch_members(self, peer: Peer) -> list[Member]:
+        return [
+            Member(item["id"], item.get("name", ""), item["peerURLs"], item.get("isLearner", False))
+            for item in await self._fetch_from_peer_port(peer, "members", list[dict[str, Any]])
+        ]
+
+    async def _has_cluster_version(self, peer: Peer) -> bool:
+        """The first leader commits it, up to 10 s after its election if a peer hangs."""
+        versions = await self._fetch_from_peer_port(peer, "version", dict[str, Any])
+        return bool(versions["etcdcluster"] != "not_decided")
+
+    async def _fetch_from_peer_port(self, peer: Peer, path: str, reply_type: type[Reply]) -> Reply:
         url = get_peer_url(self._plan, peer)
         connector: aiohttp.BaseConnector
         with tempfile.TemporaryDirectory() as link_directory:
@@ -417,17 +476,13 @@ class EtcdMember:
             try:
                 async with (
                     aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
-                    session.get(f"{url}/members") as response,
+                    session.get(f"{url}/{path}") as response,
                 ):
-                    items = msgspec.json.decode(await response.read(), type=list[dict[str, Any]])
+                    return msgspec.json.decode(await response.read(), type=reply_type)
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
                 raise StartPreconditionError(
                     f"etcd on {peer.name} does not answer: {str(error) or 'timeout'}"
                 ) from error
-        return [
-            Member(item["id"], item.get("name", ""), item["peerURLs"], item.get("isLearner", False))
-            for item in items
-        ]
 
     def _get_name(self, member: Member) -> str:
         names = (
@@ -466,20 +521,24 @@ class EtcdMember:
     async def _watch_cluster(self) -> None:
         while True:
             await asyncio.sleep(CLUSTER_CHECK_INTERVAL_SECONDS)
-            with contextlib.suppress(StartPreconditionError, EtcdCallError):
+            with contextlib.suppress(StartPreconditionError, EtcdCallError, OSError):
                 if await self._is_in_another_cluster():
                     self._kill_process("the other peers have founded another cluster, as for a restore")
 
     async def _is_in_another_cluster(self) -> bool:
-        """Tell whether this member has no leader, and shares no member id with a quorum of the others."""
+        """Tell whether this member has no leader, and the other peers belong to another cluster."""
         with contextlib.suppress(EtcdCallError):
             if (await self._client.call(self._local_url, StatusRequest(), CALL_TIMEOUT_SECONDS)).leader_id:
                 return False
-        if (url := await self._find_quorum()) is None:
+        if (url := await self._find_quorum()) is not None:
+            members = (await self._client.call(url, MemberListRequest(), CALL_TIMEOUT_SECONDS)).members
+            return _are_disjoint(members, await self._fetch_members(self._plan.peer))
+        name = self._plan.name
+        reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
+        reports[name] = await self._get_report()
+        if (comparable := exclude_earlier_clusters(reports, len(self._plan.metadata_peers))) is None:
             return False
-        members = (await self._client.call(url, MemberListRequest(), CALL_TIMEOUT_SECONDS)).members
-        own_ids = {member.member_id for member in await self._fetch_members(self._plan.peer)}
-        return bool(own_ids) and own_ids.isdisjoint(member.member_id for member in members)
+        return comparable[name] != reports[name] or (self._is_founder and has_losing_token(name, reports))
 
     async def _watch_database(self) -> None:
         while True:
@@ -518,16 +577,15 @@ class EtcdMember:
                     rotate_log(self._log_path)
                     await waiter.sleep(f"etcd on {self._plan.name} is not part of a quorum yet: {error}")
             self._state = MemberState.RUNNING
-            self._allow_missing_peers = self._has_tried_disk = False
+            self._allow_missing_peers = self._has_tried_disk = self._is_founder = False
             self._founding_token = secrets.token_hex(8)
             self.is_ready.set()
             logger.info("etcd on %s is a voting member", self._plan.name)
             while True:
+                with contextlib.suppress(EtcdCallError, OSError):
+                    await self._ensure_founding_id()
                 await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
                 rotate_log(self._log_path)
-                # A learner can join before a founder has chosen the id.
-                with contextlib.suppress(EtcdCallError, OSError):
-                    await self._founding_file.update_id(self._client, self._local_url)
                 # Defragmentation blocks a member, so the members take turns.
                 turn = int(time.time() / MAINTENANCE_INTERVAL_SECONDS) % len(self._plan.metadata_peers)
                 if self._plan.metadata_peers[turn] == self._plan.peer:
@@ -535,6 +593,17 @@ class EtcdMember:
                         await reclaim_space(self._client, self._local_url)
         finally:
             self._state = MemberState.WAITING
+
+    async def _ensure_founding_id(self) -> None:
+        """A learner can join before a founder has chosen the id, and an earlier release has chosen none."""
+        await self._founding_file.update_id(self._client, self._local_url)
+        if self._founding_file.read_id() is None:
+            reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
+            # An earlier release would not copy the id, and its disk would then count as empty.
+            if all(
+                item.founding_token and item.founding_id != PENDING_FOUNDING_ID for item in reports.values()
+            ):
+                await self._founding_file.update_id(self._client, self._local_url, is_upgrade=True)
 
     async def _become_voter(self) -> None:
         # A member opens its client port only after it has applied an entry that it proposed itself.

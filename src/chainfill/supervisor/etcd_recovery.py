@@ -8,7 +8,8 @@ them. So a member starts only after it has heard from all others, and by these r
    advanced member, which Raft gives only to a log as advanced as its own.
 3. If lagging members are needed for a quorum, the least advanced ones start, with an empty disk. The logs of
    the others remain, so an entry that was on a majority stays on one. With an even number of voters that does
-   not hold, so they first try their own disks, which rule 2 makes safe.
+   not hold, so they first try their own disks, which rule 2 makes safe. They also do so while the cluster
+   has no version, since etcd then refuses to start with an empty disk.
 
 The remaining lagging members then find a quorum and join as learners.
 """
@@ -26,6 +27,8 @@ BOOTSTRAP_TERM = 1
 """The term of the entries that etcd writes by itself before the first election."""
 PENDING_FOUNDING_ID = ""
 """Of a member that has founded a cluster, and has not read its id yet."""
+UPGRADE_ID_PREFIX = "-"
+"""Of the id that a cluster gets at its upgrade. It sorts before the id of any founding."""
 
 
 class MemberState(StrEnum):
@@ -43,7 +46,14 @@ class MemberReport(Struct, frozen=True):
     founding_id: str | None = None
     """Ordered by the time of the founding. See `etcd_founding`."""
     founding_token: str = ""
-    """With which the member has founded a cluster, or else a random proposal."""
+    """With which the member has founded a cluster, or else a random proposal. Empty in an earlier release."""
+    committed_position: LogPosition = EMPTY_POSITION
+    """Set only if `has_legacy_id`."""
+
+
+def has_legacy_id(founding_id: str | None) -> bool:
+    """Tell whether the disk's cluster was founded by an earlier release."""
+    return founding_id is None or founding_id.startswith(UPGRADE_ID_PREFIX)
 
 
 class StartMode(Enum):
@@ -57,16 +67,25 @@ def exclude_earlier_clusters(
 ) -> dict[str, MemberReport] | None:
     """Count the disks from before a restore as empty, since positions compare only within one cluster.
 
-    Return None if the latest cluster is not on a majority: a clock alone must not decide.
+    Return None if the latest cluster is not on a majority: a clock alone must not decide. Without ids,
+    return None if the logs may be of different clusters.
     """
     ids = {
         name: report.founding_id or ""
         for name, report in reports.items()
         if report.position != EMPTY_POSITION and report.founding_id != PENDING_FOUNDING_ID
     }
-    earlier = {name for name, founding_id in ids.items() if founding_id != max(ids.values())}
-    if earlier and len(ids) - len(earlier) < get_quorum(peer_count):
-        return None
+    latest_id, quorum = max(ids.values(), default=""), get_quorum(peer_count)
+    earlier = {name for name, founding_id in ids.items() if founding_id != latest_id}
+    if not latest_id or len(ids) - len(earlier) < quorum:
+        # The members of an upgraded cluster copy its id one after another.
+        if earlier and (not has_legacy_id(latest_id) or any(ids[name] for name in earlier)):
+            return None
+        # In one cluster without old disks, no majority lacks a committed entry.
+        committed = max(report.committed_position for report in reports.values())
+        if sum(EMPTY_POSITION < report.position < committed for report in reports.values()) >= quorum:
+            return None
+        earlier = set()
     return {
         name: replace(report, position=EMPTY_POSITION) if name in earlier else report
         for name, report in reports.items()
@@ -86,13 +105,35 @@ def choose_start_mode(name: str, reports: Mapping[str, MemberReport]) -> StartMo
 
 
 def choose_founding_token(reports: Mapping[str, MemberReport]) -> str:
-    """Return the token of a founder that runs, or else the proposal of the first member."""
-    name = min(reports, key=lambda name: (reports[name].state == MemberState.WAITING, name))
-    return reports[name].founding_token
+    """Return the lowest token of a founder that runs, or else the proposal of the first member.
+
+    An earlier release knows no token, so the others found the cluster without one too.
+    """
+    tokens = [
+        report.founding_token
+        for report in reports.values()
+        if report.state != MemberState.WAITING or not report.founding_token
+    ]
+    return min(tokens, default=reports[min(reports)].founding_token)
+
+
+def has_losing_token(name: str, reports: Mapping[str, MemberReport]) -> bool:
+    """Tell whether the running founder `name` has to start again, since others found another cluster."""
+    own = reports[name]
+    if own.position.term > BOOTSTRAP_TERM:
+        return False
+    elected_tokens = {
+        report.founding_token for report in reports.values() if report.position.term > BOOTSTRAP_TERM
+    }
+    return own.founding_token not in (elected_tokens or {choose_founding_token(reports)})
 
 
 def may_start_lagging_member(
-    name: str, reports: Mapping[str, MemberReport], voters: Collection[str], has_timed_out: bool
+    name: str,
+    reports: Mapping[str, MemberReport],
+    voters: Collection[str],
+    has_timed_out: bool,
+    accepts_empty_disks: bool = True,
 ) -> bool:
     """Tell whether the lagging member `name` may start, under its member id in the configuration `voters`.
 
@@ -104,7 +145,12 @@ def may_start_lagging_member(
         return False
     lagging = [voter for voter in voters if voter in reports and voter not in most_advanced]
     lagging.sort(
-        key=lambda voter: (reports[voter].state == MemberState.WAITING, reports[voter].position, voter)
+        key=lambda voter: (
+            reports[voter].state == MemberState.WAITING,
+            not accepts_empty_disks and reports[voter].position == EMPTY_POSITION,
+            reports[voter].position,
+            voter,
+        )
     )
     return name in lagging[: quorum - 1]
 

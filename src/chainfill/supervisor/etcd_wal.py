@@ -12,7 +12,9 @@ from typing import NamedTuple
 
 import google_crc32c
 
+METADATA_RECORD = 1
 ENTRY_RECORD = 2
+STATE_RECORD = 3
 SNAPSHOT_RECORD = 5
 VERIFIED_ENTRY_COUNT = 256
 """Only the last, unsynced write can be torn, and it holds far fewer entries."""
@@ -34,16 +36,48 @@ class _Frame(NamedTuple):
     size: int
 
 
+class _Record(NamedTuple):
+    record_type: int
+    fields: dict[int, int]
+
+
 def read_log_position(data_directory: Path) -> LogPosition:
+    entry = snapshot = EMPTY_POSITION
+    for record_type, fields in _read_last_records(data_directory):
+        if record_type == ENTRY_RECORD:
+            entry = LogPosition(fields.get(2, 0), fields.get(3, 0))
+        elif record_type == SNAPSHOT_RECORD:
+            snapshot = LogPosition(fields.get(2, 0), fields.get(1, 0))
+    return max(entry, snapshot)
+
+
+def read_committed_position(data_directory: Path) -> LogPosition:
+    """Return the position of a recent committed entry, which need not be the last, or `EMPTY_POSITION`."""
+    terms, commit_index = {}, 0
+    for record_type, fields in _read_last_records(data_directory):
+        if record_type == ENTRY_RECORD:
+            terms[fields.get(3, 0)] = fields.get(2, 0)
+        elif record_type == STATE_RECORD:
+            commit_index = fields.get(3, 0)
+    return LogPosition(terms[commit_index], commit_index) if commit_index in terms else EMPTY_POSITION
+
+
+def read_member_id(data_directory: Path) -> int | None:
+    """Return None if the log has no such record among its last ones."""
+    records = _read_last_records(data_directory)
+    return next((fields.get(1) for record_type, fields in records if record_type == METADATA_RECORD), None)
+
+
+def _read_last_records(data_directory: Path) -> Iterator[_Record]:
     frames: list[_Frame] = []
     entry_count = 0
     for path in sorted((data_directory / "member" / "wal").glob("*.wal"), reverse=True):
         for offset, size, record_type in reversed(list(_scan_frames(path))):
             frames.append(_Frame(path, offset, size))
             if entry_count == VERIFIED_ENTRY_COUNT:
-                return _find_last_position(frames[::-1])
+                return _decode_records(frames[::-1])
             entry_count += record_type == ENTRY_RECORD
-    return _find_last_position(frames[::-1])
+    return _decode_records(frames[::-1])
 
 
 def _scan_frames(path: Path) -> Iterator[tuple[int, int, int]]:
@@ -60,9 +94,8 @@ def _scan_frames(path: Path) -> Iterator[tuple[int, int, int]]:
             file.seek(offset)
 
 
-def _find_last_position(frames: list[_Frame]) -> LogPosition:
-    """Return the position after the last intact record. The first frame only seeds the checksum."""
-    entry = snapshot = EMPTY_POSITION
+def _decode_records(frames: list[_Frame]) -> Iterator[_Record]:
+    """Stop at the first record that is not intact. The first frame only seeds the checksum."""
     checksum = None
     for frame in frames:
         with frame.path.open("rb") as file:
@@ -75,13 +108,7 @@ def _find_last_position(frames: list[_Frame]) -> LogPosition:
         if checksum is not None and google_crc32c.extend(checksum, data) != numbers.get(2, 0):
             break
         checksum = numbers.get(2, 0)
-        if numbers.get(1) == ENTRY_RECORD:
-            fields, _ = _decode_message(data)
-            entry = LogPosition(fields.get(2, 0), fields.get(3, 0))
-        elif numbers.get(1) == SNAPSHOT_RECORD:
-            fields, _ = _decode_message(data)
-            snapshot = LogPosition(fields.get(2, 0), fields.get(1, 0))
-    return max(entry, snapshot)
+        yield _Record(numbers.get(1, 0), _decode_message(data)[0])
 
 
 def _decode_message(content: bytes) -> tuple[dict[int, int], bytes]:
