@@ -187,3 +187,16 @@ def test_omitted_creation_is_indexed_with_its_child(testbed):
     indexer.start()
     wait_until(lambda: get_checked_block(indexer) >= finalized_block, "the block check", timeout=120)
     assert_matches_ground_truth(indexer, chain)
+
+
+def test_log_with_another_transaction_hash_in_its_receipt_is_not_missing(testbed, chain):
+    def get_receipts(reference):
+        return [
+            receipt | {"logs": [log | {"transactionHash": "0x" + "ab" * 32} for log in receipt["logs"]]}
+            for receipt in OmittingChain._eth_getblockreceipts(chain, reference)
+        ]
+
+    indexer, _ = save_without_check(testbed, chain)
+    chain._eth_getblockreceipts = get_receipts
+    assert list_checked_events(indexer.start()) == LOG_BLOCKS
+    assert_no_findings(indexer)

@@ -136,3 +136,15 @@ async def test_node_that_keeps_only_recent_blocks_passes_its_next_audit():
             report = await run_audit(client)
             client.report(0, audit=report)
     assert report.omission is None and HEAD_BLOCK - 150 <= report.history.history_start < HEAD_BLOCK
+
+
+async def test_node_without_old_headers_is_cured_after_an_empty_response_at_random():
+    node = FaultyNode(7)
+    node.edit_header = lambda header: header if int(header["number"], 16) >= FIRST_BLOCK else None
+    node.corrupt = lambda logs, first_block, _: logs if first_block >= FIRST_BLOCK else []
+    async with open_nodes(node) as (client, _):
+        client.report(0, audit=(report := await run_audit(client)))
+        assert report.history.history_start == FIRST_BLOCK
+        node.corrupt = lambda logs, *_: logs
+        report = await run_audit(client)
+    assert report.history.is_cured and report.history.history_start == 0 and report.omission is None

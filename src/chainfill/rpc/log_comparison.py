@@ -51,10 +51,10 @@ def merge_responses(preferred: LogBatch, other: LogBatch) -> LogBatch:
     has two hashes, or if each response lacks logs of a block and their numberings contradict each other.
     """
     _check_block_hashes(preferred, other)
-    extended_blocks = other.block_number[_match_any_hash(other, preferred) < 0]
+    extended_blocks = other.block_number[match_any_hash(other, preferred) < 0]
     if not len(extended_blocks):
         return preferred
-    matches = _match_any_hash(preferred, other)
+    matches = match_any_hash(preferred, other)
     mixed_blocks = np.intersect1d(preferred.block_number[matches < 0], extended_blocks)
     renumbered_blocks = preferred.block_number[find_renumbered(preferred, other, matches)]
     if len(conflicts := np.intersect1d(mixed_blocks, renumbered_blocks)):
@@ -67,7 +67,7 @@ def merge_responses(preferred: LogBatch, other: LogBatch) -> LogBatch:
     )
 
 
-def _match_any_hash(logs: LogBatch, other: LogBatch) -> NDArray[np.int64]:
+def match_any_hash(logs: LogBatch, other: LogBatch) -> NDArray[np.int64]:
     """Like `match_logs`, but then pair the rest by content, since routes may differ in transaction hashes."""
     matches = match_logs(logs, other)
     rows = np.flatnonzero(matches < 0)

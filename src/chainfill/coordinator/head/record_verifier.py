@@ -10,6 +10,7 @@ import contextlib
 import logging
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -134,26 +135,31 @@ class RecordVerifier:
                 missing = [number for number, block_hash in hashes.items() if block_hash is None]
                 if not ((pending or missing) and guard.is_endpoint_verified(endpoint_index)):
                     continue
+                due = pending
                 if (anchor := guard.get_anchor(endpoint_index, last_block)) is None:
-                    continue
+                    # An endpoint that has stopped may be the only one with the record's lower blocks.
+                    if (anchor := guard.get_anchor(endpoint_index, 0)) is None:
+                        continue
+                    missing, due = [], [item for item in pending if item.block_number <= anchor.number]
+                    if not due:
+                        continue
                 verification = _Verification(anchor.number, self._state.branch_epoch)
                 with contextlib.suppress(RpcError):
-                    numbers = sorted({*missing, *(block.block_number for block in pending)})
+                    numbers = sorted({*missing, *(block.block_number for block in due)})
                     served = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index, 0)
                     if served is None:
                         continue
                     hashes.update({number: served.get(number) for number in missing})
                     verdicts = await gather_or_cancel(
                         self._verify_block(endpoint_index, block, served.get(block.block_number), anchor)
-                        for block in pending
+                        for block in due
                     )
                     if False in verdicts:
-                        number = pending[verdicts.index(False)].block_number
+                        number = due[verdicts.index(False)].block_number
                         return f"a response had block {number} of another network or branch"
-                    pairs = list(zip(pending, verdicts, strict=True))
-                    verified = (block.block_hash for block, verdict in pairs if verdict)
-                    self._verified_hashes.update(dict.fromkeys(verified, verification))
-                    pending = [block for block, verdict in pairs if not verdict]
+                    verified = set(compress(due, verdicts))
+                    self._verified_hashes.update((block.block_hash, verification) for block in verified)
+                    pending = [block for block in pending if block not in verified]
             if not pending:
                 return None
             await asyncio.sleep(RETRY_SECONDS)

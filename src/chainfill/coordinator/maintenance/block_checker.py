@@ -36,6 +36,8 @@ POLL_SECONDS = 0.5
 RETRY_SECONDS = 10.0
 PRIORITY = MAX_BLOCK
 MAX_REPAIR_COUNT = 3
+MAX_UNREPAIRED_BLOCK_COUNT = 3
+"""The routes then differ throughout, and further repairs would only keep the watermark down."""
 MAX_ABSENT_HEADER_COUNT = 64
 """After this many blocks in a row without a header, the endpoint's first header is found by bisection."""
 
@@ -70,10 +72,10 @@ class BlockChecker:
         self._rate = CheckRate(client.chain.endpoints[endpoint_index].block_check_calls_per_second)
         self._repair_counts: Counter[int] = Counter()
         """By block number."""
-        self._absent_header_count = 0
+        self._absent_header_count = self._unrepaired_count = 0
 
     async def run(self) -> None:
-        while not self._rate.is_disabled:
+        while not self._rate.is_disabled and self._unrepaired_count < MAX_UNREPAIRED_BLOCK_COUNT:
             if (definition := self._state.definition) and (blocks := self._list_due_blocks(definition)):
                 await self._run_step(definition, blocks)
             else:
@@ -219,6 +221,7 @@ class BlockChecker:
         """Have the block repaired, if the finding repeats. Return whether to check the block again."""
         number, label = finding.block_number, reader.client.endpoint.label
         if self._repair_counts[number] >= MAX_REPAIR_COUNT:
+            self._unrepaired_count += 1
             logger.error(
                 "No repair of chain %s adds the logs that %s has in block %d", self._name, label, number
             )

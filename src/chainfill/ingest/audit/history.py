@@ -12,6 +12,7 @@ from chainfill.ingest.audit.comparison import (
     Sample,
     read_sample,
 )
+from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT
 from chainfill.ingest.audit.first_header import FirstHeader, find_first_header, resolve_header_below
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.pruning import find_history_start, find_pruning
@@ -204,6 +205,8 @@ class _HistoryAudit:
             return False
         if header is not None and header.is_skipped:
             return True
+        if omission.lacks_header and not headers and omission.block_number >= self._blocks.start:
+            return await self._has_logs_from_start(omission.block_number + 1)
         verdicts = [await self.reader.judge_repeatedly(sampled, LogBatch.empty()) for sampled in headers]
         return Verdict.COMPLETE in verdicts or Verdict.UNKNOWN in verdicts
 
@@ -248,27 +251,32 @@ class _HistoryAudit:
             omission_count += logs is not None
         return False
 
-    async def _check_first_header(self, width: int) -> Omission | None:
+    async def _has_logs_from_start(self, stop: int) -> bool:
         """Without headers, only logs that are as dense at the start as after it show that none is pruned."""
-        if (number := self._first_header.number) <= self._blocks.start:
-            return None
-        blocks = range(self._blocks.start, number)
-        sample = await read_sample(
-            self.reader, self._window_filter, blocks[:width], self._log_density, blocks
-        )
-        log_blocks = np.unique(sample.logs.block_number)
-        if (
-            len(log_blocks) > EDGE_SPACINGS
-            and log_blocks[0] - blocks.start <= EDGE_SPACINGS * np.diff(log_blocks).mean()
-        ):
+        blocks = range(self._blocks.start, stop)
+        density = self._log_density or self._previous.audit.log_density
+        window = blocks[: max(1, int(min(self.reader.get_window_width(density), len(blocks))))]
+        for _ in range(TRIAL_ATTEMPT_COUNT):  # A response may be empty at random.
+            sample = await read_sample(self.reader, self._window_filter, window, density, blocks)
+            log_blocks = np.unique(sample.logs.block_number)
+            if (
+                len(log_blocks) > EDGE_SPACINGS
+                and log_blocks[0] - blocks.start <= EDGE_SPACINGS * np.diff(log_blocks).mean()
+            ):
+                return True
+        return False
+
+    async def _check_first_header(self) -> Omission | None:
+        number = self._first_header.number
+        if number <= self._blocks.start or await self._has_logs_from_start(number):
             return None
         self._history.history_start = number
-        return Omission(number - 1, f"it has no header for block {number - 1}")
+        return Omission(number - 1, f"it has no header for block {number - 1}", lacks_header=True)
 
     async def _check_samples(self, recent: Sample) -> Omission | None:
         reader, blocks, checks = self.reader, self._blocks, self._checks
         width = max(1, int(min(reader.get_window_width(self._log_density), len(blocks))))
-        if omission := await self._check_first_header(width):
+        if omission := await self._check_first_header():
             return omission
         windows = choose_history_windows(blocks, width)
         if (

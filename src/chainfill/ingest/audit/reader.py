@@ -14,6 +14,7 @@ from chainfill.ingest.audit.verdicts import (
     MIN_INCOMPLETE_COUNT,
     BlockReading,
     Verdict,
+    find_missing_logs,
     find_pruned_block,
     judge_block,
 )
@@ -23,7 +24,6 @@ from chainfill.rpc.endpoints.audit_findings import Omission
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
-from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
@@ -353,7 +353,7 @@ def build_bloom_omission(number: int) -> Omission:
 
 def unite_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
     """The result is only for comparisons by content, since its positions come from two responses."""
-    return LogBatch.concatenate([logs, subtract_logs(other, logs)])
+    return LogBatch.concatenate([logs, find_missing_logs(other, logs)])
 
 
 def _add_logs(reading: BlockReading, logs: LogBatch | None) -> BlockReading:

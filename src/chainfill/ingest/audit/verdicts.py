@@ -5,15 +5,13 @@ transactions to it, and some send the bloom of another block.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from enum import Enum
 from functools import cached_property
 
-import numpy as np
-
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_comparison import subtract_logs
+from chainfill.rpc.log_comparison import match_any_hash
 from chainfill.rpc.log_filter import LogFilter, compute_logs_bloom
 
 MIN_INCOMPLETE_COUNT = 3
@@ -101,11 +99,4 @@ def find_missing_logs(reference: LogBatch, served: LogBatch) -> LogBatch:
     Clients derive the transaction hash of a system log in different ways, so a log that differs only in
     that hash is not missing.
     """
-    if not len(missing := subtract_logs(reference, served)):
-        return missing
-    extra = subtract_logs(served, reference)
-    return subtract_logs(*map(_clear_transaction_hashes, (missing, extra))) if len(extra) else missing
-
-
-def _clear_transaction_hashes(logs: LogBatch) -> LogBatch:
-    return replace(logs, transaction_hash=np.zeros_like(logs.transaction_hash))
+    return reference.take(match_any_hash(reference, served) < 0)

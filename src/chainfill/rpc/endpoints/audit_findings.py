@@ -75,6 +75,8 @@ class Omission(Struct, frozen=True, omit_defaults=True):
     log: ReferenceLog | None = None
     workaround: Workaround | None = None
     """Without one, the endpoint serves only higher blocks."""
+    lacks_header: bool = False
+    """No log is known to be omitted, but neither headers nor logs have shown that none is."""
 
 
 class HistoryReport(Struct, omit_defaults=True):
