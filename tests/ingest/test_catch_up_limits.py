@@ -35,10 +35,31 @@ async def test_transaction_receipts_show_an_unindexed_block_on_a_chain_without_b
     assert await find_unindexed_block(node) == (late_block, True)
 
 
-async def test_logs_that_are_indexed_between_their_query_and_the_check_are_found():
-    node, late_block = FaultyNode(10, head_block=HEAD_BLOCK), HEAD_BLOCK - 100
-    node.blocks, node.other_blocks = [late_block], [HEAD_BLOCK - 10]
-    assert await find_unindexed_block(node) == (late_block, True)
+async def fetch_after_lag(node, client, permits, first_block):
+    """The node's index catches up as soon as the task has stalled."""
+    task = asyncio.create_task(fetch_logs(client, first_block, HEAD_BLOCK))
+    while not (task.done() or "log index lacks" in (permits.get_stall_reason("test") or "")):
+        await asyncio.sleep(0.1)
+    node.omits = lambda log, query: False
+    return list_batch_keys(await task)
+
+
+async def test_index_that_trails_at_the_first_start_is_awaited_on_a_chain_without_blooms():
+    node = FaultyNode(10, head_block=HEAD_BLOCK)
+    node.edit_header = remove_blooms
+    node.omits = lambda log, query: query is not None and get_block(log) > HEAD_BLOCK - 100
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        assert await fetch_after_lag(node, client, permits, 0) == node.list_keys(0, HEAD_BLOCK)
+
+
+async def test_no_range_of_a_task_is_saved_before_the_index_has_reached_its_end():
+    node = FaultyNode(100, head_block=HEAD_BLOCK)
+    node.max_range = 2
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        node.omits = lambda log, query: query is not None and get_block(log) > AUDITED_BLOCK
+        keys = await fetch_after_lag(node, client, permits, AUDITED_BLOCK + 1)
+    assert keys == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
 
 
 async def test_block_without_a_bloom_logs_or_receipts_is_awaited():
@@ -47,11 +68,8 @@ async def test_block_without_a_bloom_logs_or_receipts_is_awaited():
     node.edit_header, node.omits = remove_blooms, lambda log, _: get_block(log) == late_block
     async with open_nodes(node) as (client, permits), asyncio.timeout(60):
         await index_history(node, client, permits)
-        task = asyncio.create_task(fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK))
-        while not (task.done() or f"block {late_block}" in (permits.get_stall_reason("test") or "")):
-            await asyncio.sleep(0.1)
-        node.omits = lambda log, query: False
-        assert list_batch_keys(await task) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+        keys = await fetch_after_lag(node, client, permits, AUDITED_BLOCK + 1)
+    assert keys == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
 
 
 async def test_bloom_without_logs_is_not_awaited_if_a_later_transaction_has_a_receipt():

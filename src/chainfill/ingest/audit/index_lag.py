@@ -27,7 +27,9 @@ MAX_LAG_SECONDS = 60.0
 """A block that lacks known logs for longer is left to the audit, which looks for a persistent cause."""
 STEP_BLOCK_COUNT = 32
 MAX_RECENT_BLOCKS = 2_048
-"""Within this distance of the head, the search goes on through empty blocks unless a later one has logs."""
+"""The search goes on through empty blocks for this distance from the end of a task."""
+MAX_UNSERVED_BLOCKS = 8_192
+"""The same through blocks with unserved logs of other contracts. Some endpoints serve no unfiltered log."""
 
 
 class UnindexedBlock(NamedTuple):
@@ -43,24 +45,29 @@ class _BlockCheck(NamedTuple):
     """The header shows a log or a transaction that none of them has."""
 
 
-async def find_unindexed_block(client: EndpointClient, query: Query, logs: LogBatch) -> UnindexedBlock | None:
-    """Return one of the last blocks of `query` for which there is more than the sorted `logs`."""
+async def check_log_index(client: EndpointClient, query: Query) -> UnindexedBlock | None:
+    """Return None if the index has reached the end of `query`, so that later responses are complete."""
     reader = AuditReader(client, query.log_filter)
+    if await _has_later_logs(reader, query, query.blocks[-1]):
+        return None
+    query = Query(query.log_filter, query.blocks[-MAX_UNSERVED_BLOCKS:])
+    return await _search_blocks(reader, query, None, reads_quiet_blocks=True)
+
+
+async def find_unindexed_block(
+    client: EndpointClient, query: Query, logs: LogBatch, reads_quiet_blocks: bool = True
+) -> UnindexedBlock | None:
+    """Return one of the last blocks of `query` whose receipts or bloom show more than the sorted `logs`."""
     blocks = range(int(logs.block_number.max(initial=query.blocks.start)), query.blocks.stop)
-    if found := await _search_blocks(reader, query, logs, blocks):
-        return found
-    # The index is complete now, but may have caught up only after `logs` were served.
-    log_filter = query.log_filter.apply_workaround(client.limits.audit.workaround)
-    repeated = (await reader.read_window(log_filter, blocks, keeps_end=True)).logs or LogBatch.empty()
-    missing = find_missing_logs(query.select_logs(repeated), logs.slice_blocks(blocks[0], blocks[-1]))
-    return UnindexedBlock(int(missing.block_number[0]), has_known_logs=True) if missing else None
+    reader = AuditReader(client, query.log_filter)
+    return await _search_blocks(reader, Query(query.log_filter, blocks), logs, reads_quiet_blocks)
 
 
 async def _search_blocks(
-    reader: AuditReader, query: Query, logs: LogBatch, blocks: range
+    reader: AuditReader, query: Query, logs: LogBatch | None, reads_quiet_blocks: bool
 ) -> UnindexedBlock | None:
-    """Read `blocks` from the end down to the highest log that the index has."""
-    client, has_later_logs = reader.client, None
+    """Read from the end down to the highest log that the index has. Without `logs`, they are requested."""
+    client, blocks = reader.client, query.blocks
     width = min(STEP_BLOCK_COUNT, math.ceil(reader.get_window_width(client.limits.audit.log_density)))
     while blocks:
         window = await reader.read_window(UNFILTERED, blocks[-width:], keeps_end=True)
@@ -69,33 +76,48 @@ async def _search_blocks(
         first_block = int(known.block_number.max(initial=blocks[-STEP_BLOCK_COUNT:].start))
         headers = await reader.read_headers(range(first_block, blocks.stop))
         blocks_with_logs = {sampled.header.number for sampled in headers if sampled.header.logs_bloom}
+        highest_block = max(blocks_with_logs, default=blocks.stop) if reader.has_blooms else blocks.stop
+        if window.logs is not None and not known and highest_block < window.blocks.start:
+            blocks = range(blocks.start, highest_block + 1)  # The window was too narrow to reach it.
+            continue
         candidates = [sampled for sampled in headers if _may_match(reader, query, sampled.header)]
         if candidates and not reader.has_blooms:
             await _find_known_transaction(reader, known or logs)
         checks = await asyncio.gather(*(_check_block(reader, sampled, known) for sampled in candidates))
+        has_served_logs = bool(known)
         for sampled, check in zip(candidates, checks, strict=True):
             number = sampled.header.number
-            if find_missing_logs(query.select_logs(check.logs), logs.slice_blocks(number, number)):
+            expected = query.select_logs(check.logs)
+            served = (known if logs is None else logs).slice_blocks(number, number)
+            if find_missing_logs(expected, served) and (
+                logs is not None or await _lacks_logs(reader, query, number, expected)
+            ):
                 return UnindexedBlock(number, has_known_logs=True)
             # Some chains have transactions without receipts, and bloom bits without logs.
             if check.is_suspect and not (
-                await _has_later_logs(reader, number) or await _has_later_receipts(reader, number)
+                await _has_later_logs(reader, query, number) or await _has_later_receipts(reader, number)
             ):
                 return UnindexedBlock(number, has_known_logs=False)
+            has_served_logs |= bool(expected)
             if check.logs:
                 blocks_with_logs.add(number)
-        if known or (window.logs is None and blocks_with_logs):
+        if has_served_logs or (
+            window.logs is None and (blocks_with_logs or not client.limits.requires_address)
+        ):
             break
         # Logs that the window lacks show that the index may end further down.
-        if not any(number in window.blocks for number in blocks_with_logs):
-            if first_block <= client.limits.lowest_head - MAX_RECENT_BLOCKS:
-                break
-            if has_later_logs is None:
-                has_later_logs = await _has_later_logs(reader, query.blocks[-1])
-            if has_later_logs:
-                break
+        has_unserved_logs = any(number in window.blocks for number in blocks_with_logs)
+        is_recent = first_block > query.blocks.stop - MAX_RECENT_BLOCKS
+        if not (has_unserved_logs or (reads_quiet_blocks and is_recent)):
+            break
         blocks = range(blocks.start, first_block)
     return None
+
+
+async def _lacks_logs(reader: AuditReader, query: Query, number: int, expected: LogBatch) -> bool:
+    log_filter = query.log_filter.apply_workaround(reader.workaround)
+    served = (await reader.read_window(log_filter, range(number, number + 1))).logs
+    return served is not None and bool(find_missing_logs(expected, served))
 
 
 def _may_match(reader: AuditReader, query: Query, header: BlockHeader) -> bool:
@@ -104,7 +126,7 @@ def _may_match(reader: AuditReader, query: Query, header: BlockHeader) -> bool:
     return query.log_filter.may_match_bloom(header.logs_bloom)
 
 
-async def _find_known_transaction(reader: AuditReader, logs: LogBatch) -> None:
+async def _find_known_transaction(reader: AuditReader, logs: LogBatch | None) -> None:
     """Its receipt tells receipts that trail their block from a gateway that always answers `null`."""
     client, reference = reader.client, reader.client.limits.highest_reference_log
     if not (logs or client.has_served_receipts) and reference is not None and reference.block_hash:
@@ -127,13 +149,17 @@ async def _check_block(reader: AuditReader, sampled: SampledHeader, known: LogBa
     return _BlockCheck(logs or LogBatch.empty(), is_suspect=False)
 
 
-async def _has_later_logs(reader: AuditReader, number: int) -> bool:
+async def _has_later_logs(reader: AuditReader, query: Query, number: int) -> bool:
     limits = reader.client.limits
+    log_filter = query.log_filter if limits.requires_address else UNFILTERED
     blocks = range(number + 1, limits.lowest_head + 1)
-    width = max(STEP_BLOCK_COUNT, int(min(reader.get_window_width(limits.audit.log_density), len(blocks))))
-    for window, keeps_end in ((blocks[:width], False), (blocks[-width:], True)) if blocks else ():
-        if (await reader.read_window(UNFILTERED, window, keeps_end)).logs:
-            return True
+    min_width = math.ceil(min(reader.get_window_width(limits.audit.log_density), len(blocks)))
+    width = max(STEP_BLOCK_COUNT, min_width)
+    keeps_ends = {blocks[-width:]: True, blocks[:width]: False, blocks[:min_width]: False}
+    for window in reversed(keeps_ends) if blocks else ():
+        logs = (await reader.read_window(log_filter, window, keeps_ends[window])).logs
+        if logs is None or logs:
+            return bool(logs)
     return False
 
 

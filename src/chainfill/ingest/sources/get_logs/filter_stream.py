@@ -93,8 +93,10 @@ class FilterStream:
         """A response is no progress for it."""
         self._lag_time: float | None = None
         """When the end of the task first lacked logs."""
-        self._was_lagging = False
-        """At the last check. Responses from before the check that passes may still lack logs."""
+        self._has_lag_expired = False
+        """The index may still lack logs, so every range is checked."""
+        self._indexed_blocks: dict[int, int] = {}
+        """By endpoint index, a block that its log index has reached."""
         self._retries = RetryState()
         self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
         self._hedge_count = 0
@@ -159,23 +161,53 @@ class FilterStream:
         """Return False if `served` has to be fetched again."""
         client, blocks = self._select_endpoint(self._endpoint_index), served.blocks
         is_new = blocks[-1] > client.limits.audit.audited_through
-        if is_new and served.queries and blocks[-1] >= self._bounds.get_last_block():
+        is_last = blocks[-1] >= self._bounds.get_last_block()
+        if served.queries and (self._has_lag_expired or (is_new and is_last)):
             query = Query(self.log_filter, blocks)
-            found = await index_lag.find_unindexed_block(client, query, served.logs)
-            was_lagging, self._was_lagging = self._was_lagging, found is not None
-            if found:
-                self._lag_time = self._lag_time or time.monotonic()
-                # The audit would take a bloom without logs for pruning of all blocks below it.
-                if not found.has_known_logs or time.monotonic() - self._lag_time < index_lag.MAX_LAG_SECONDS:
-                    cause = f"its log index lacks block {found.number}"
-                    self._lag_stall.record_failure(client.endpoint, blocks[0], blocks[-1], cause)
-                    self._failed_endpoints = 1 << self._endpoint_index
-                    await asyncio.sleep(LAG_RETRY_SECONDS)
+            if found := await index_lag.find_unindexed_block(
+                client, query, served.logs, self._has_lag_expired
+            ):
+                if await self._wait_for_index(self._endpoint_index, blocks, found):
                     return False
                 served = served._replace(unindexed_block=found.number)
-            elif client.has_skipped_calls or was_lagging:
+            elif client.has_skipped_calls:
                 return False
         return await audit_range(self._client, served)
+
+    def _needs_index_check(self, endpoint_index: int, limits: EndpointLimits) -> bool:
+        last_block = self._bounds.get_last_block()
+        is_recent = last_block > limits.audit.audited_through - index_lag.MAX_RECENT_BLOCKS
+        return is_recent and last_block > self._indexed_blocks.get(endpoint_index, -1)
+
+    async def _check_index(self, endpoint_index: int) -> None:
+        """This precedes the queries, since an index that catches up during them hides what they lack."""
+        client = self._select_endpoint(endpoint_index)
+        blocks = range(self.next_block, self._bounds.get_last_block() + 1)
+        found = await index_lag.check_log_index(client, Query(self.log_filter, blocks))
+        if not (
+            client.has_skipped_calls or (found and await self._wait_for_index(endpoint_index, blocks, found))
+        ):
+            self._indexed_blocks[endpoint_index] = blocks[-1]
+
+    async def _wait_for_index(
+        self, endpoint_index: int, blocks: range, found: index_lag.UnindexedBlock
+    ) -> bool:
+        """Wait before the next check. Return False at once if the block is left to the audit."""
+        self._lag_time = self._lag_time or time.monotonic()
+        self._indexed_blocks.pop(endpoint_index, None)
+        other_block = max(self._indexed_blocks.values(), default=-1)
+        has_alternative = other_block >= blocks[-1] and not self._has_lag_expired
+        has_expired = time.monotonic() - self._lag_time >= index_lag.MAX_LAG_SECONDS
+        # The audit would take a bloom without logs for pruning of all blocks below it.
+        if found.has_known_logs and has_expired and not has_alternative:
+            self._has_lag_expired, self._indexed_blocks[endpoint_index] = True, self._bounds.get_last_block()
+            return False
+        endpoint = self._client.chain.endpoints[endpoint_index]
+        cause = f"its log index lacks block {found.number}"
+        self._lag_stall.record_failure(endpoint, blocks[0], blocks[-1], cause)
+        self._failed_endpoints = 1 << endpoint_index
+        await asyncio.sleep(LAG_RETRY_SECONDS)
+        return True
 
     def _has_new_blocks(self) -> bool:
         return self._cursor.proof.next_block > self.next_block
@@ -229,7 +261,9 @@ class FilterStream:
             if self._cursor.proof.next_block < (first_block := limits.audit.workaround.first_block):
                 self._cursor.record_blocks(first_block - 1, LogBatch.empty())
                 return
-            if not self._needs_receipts(limits):
+            endpoint_index, needs_receipts = context.permit.endpoint_index, self._needs_receipts(limits)
+            needs_index_check = not needs_receipts and self._needs_index_check(endpoint_index, limits)
+            if not (needs_receipts or needs_index_check):
                 batch = self._cursor.plan_batch(limits, context.permit.call_count)
             if batch is not None and len(batch.queries) > 1:
                 # The limit on addresses may stand for one on the size of a request.
@@ -246,7 +280,9 @@ class FilterStream:
         if self._in_flight is not None and self._in_flight[0] is context:
             self._in_flight = None
             self._attempts.set_hedge_delay(None)
-        if batch is None:
+        if needs_index_check:
+            await self._check_index(endpoint_index)
+        elif batch is None:
             await self._read_blocks(context)
         elif should_wait:
             failure_count = max(self.sizer.failure_count, self._retries.backoff_count)
