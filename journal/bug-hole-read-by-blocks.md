@@ -12,3 +12,7 @@ since system logs are in no bloom and no receipt.
 are sound, and they miss most small holes, so that would trade a slow backfill for missing events.
 
 **Test.** `test_blocks_outside_a_hole_in_the_log_index_are_fetched_by_range` in `tests/ingest/test_slow_progress.py`, an expected failure.
+
+**The test's bound can't be met safely.** It allows 2,000 calls for 2,001 blocks. A provider with one more omitted block answers like this one except for that block, so
+an exact result takes at least a header for each block. The [block check](bug-faults-between-samples.md) would find that block later, but the
+store would answer from the data of an endpoint that is known to omit logs until then. We keep the refusal.

@@ -1,4 +1,7 @@
-"""Provider faults that neither the range proofs nor the audit notice. A backfill must be exact, or stall."""
+"""Provider faults that neither the range proofs nor the audit notice. A backfill must be exact, or stall.
+
+The block check finds them after the watermark has passed them: see tests/end_to_end/test_block_check.py.
+"""
 
 import contextlib
 
