@@ -12,6 +12,7 @@ from math import comb
 import aiohttp
 import pytest
 
+from chainfill.cli.backup import _restore_segments
 from chainfill.coordinator.maintenance import scrubbing
 from chainfill.coordinator.maintenance.replication import driver
 from chainfill.metastore.backup import Backup, create_backup
@@ -195,6 +196,21 @@ async def test_object_is_not_lost_while_its_nodes_have_not_started_after_a_resto
     assert await list_repair_requests(cluster.store) == []
     await cluster.start_node("c")
     assert await cluster.objects.read_whole_blob(blob) == cluster.contents[blob.key]
+
+
+async def test_restore_with_an_incomplete_segment_directory_lists_the_absent_nodes(cluster, tmp_path):
+    await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    await cluster.start_nodes("def")
+    backup = await create_backup(cluster.store)
+    for name in "abc":
+        await cluster.stop_node(name)
+        await cluster.store.transact({}, {}, [get_prefix_range(NODE_PREFIX + name)])
+
+    assert len(await _restore_segments(backup, tmp_path / "segments", cluster.location)) == 1
+
+    await cluster.driver.run_round()
+    assert await list_repair_requests(cluster.store) == []
 
 
 async def test_paused_readers_neither_exceed_the_send_budget_nor_block_others(cluster, monkeypatch):

@@ -121,7 +121,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
     """Serve until cancelled."""
     warm_up()
     async with contextlib.AsyncExitStack() as stack:
-        store = await open_metadata_store(settings.metadata)
+        store = await open_metadata_store(settings.metadata, must_exist=True)
         stack.push_async_callback(store.close)
         objects = ObjectStore.open(settings.objects)
         stack.push_async_callback(objects.aclose)

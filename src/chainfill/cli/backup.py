@@ -38,7 +38,7 @@ def back_up_metadata(
         _check_replaceable(path)
         # A prune or the garbage collection can delete a segment of the snapshot before it is copied.
         for _ in range(MAX_SNAPSHOT_COUNT):
-            backup = run_on_store(data_directory, create_backup, must_exist=True)
+            backup = run_on_store(data_directory, create_backup)
             if segment_directory is not None:
                 create_directory(segment_directory)
                 objects = read_store_locations(data_directory).objects
@@ -49,7 +49,7 @@ def back_up_metadata(
             print(f"{path} is unchanged, because this backup is incomplete.")
             path = path.with_name(f"{path.name}.incomplete")
         _check_replaceable(path)
-        write_file(path, backup.encode())
+        write_file(path, backup.encode(), has_concurrent_writers=True)
     except OSError as error:
         raise ChainfillError(f"Cannot write {path}: {error}") from error
     print(f"Saved {len(backup.items):,} metadata items to {path}.")
@@ -71,14 +71,13 @@ async def _restore_segments(
 ) -> list[str]:
     from chainfill.storage.segment_backup import register_absent_nodes
 
-    if directory is not None:
-        return await _copy_segments(backup, DirectoryLocation(directory), target)
+    errors = [] if directory is None else await _copy_segments(backup, DirectoryLocation(directory), target)
     if names := await register_absent_nodes(backup, target):
         print(
             f"Some segments are on no running storage node. Start {', '.join(names)}, "
             "or `chainfill drain` each one that is lost, to fetch those blocks again."
         )
-    return []
+    return errors
 
 
 def _report_damaged_segments(errors: list[str]) -> None:

@@ -64,7 +64,7 @@ def drain_node(
             await _wait_until_empty(store, location, nodes[name])
             print(f"{name} holds no segment that is needed, and can be removed.")
 
-    run_on_store(data_directory, change_node, must_exist=True)
+    run_on_store(data_directory, change_node)
 
 
 def _may_need_disk(catalog: "ObjectCatalog", key: str, disk_id: int) -> bool:

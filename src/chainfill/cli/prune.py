@@ -31,7 +31,6 @@ def prune_events(
     run_on_store(
         data_directory,
         lambda store: _prune_events(store, is_confirmed, waits, deletes_inherited),
-        must_exist=True,
     )
 
 

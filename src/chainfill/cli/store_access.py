@@ -10,27 +10,37 @@ if TYPE_CHECKING:
     from chainfill.metastore.chain_state import ChainState
     from chainfill.metastore.replica import ChainReplica
     from chainfill.metastore.store import MetadataStore
+    from chainfill.settings import MetadataLocation
 
 ResultT = TypeVar("ResultT")
 
 LEADER_TIMEOUT_SECONDS = 30.0
+FIRST_START_TIMEOUT_SECONDS = 20.0
 
 
-def run_on_store(
-    data_directory: Path, action: Callable[["MetadataStore"], Awaitable[ResultT]], must_exist: bool = False
-) -> ResultT:
+def run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Awaitable[ResultT]]) -> ResultT:
     import asyncio
+    import contextlib
 
     from chainfill.metastore.connect import open_metadata_store
     from chainfill.metastore.store import MetadataUnavailableError
     from chainfill.settings import SqliteLocation
-    from chainfill.supervisor.data_directory import check_embedded_metadata, read_store_locations
+    from chainfill.supervisor.data_directory import (
+        NEW_DIRECTORY_FILE,
+        check_embedded_metadata,
+        read_store_locations,
+    )
 
     async def run_action() -> ResultT:
         location = read_store_locations(data_directory).metadata
-        if isinstance(location, SqliteLocation) and not must_exist:
+        # A script may run the command while the node's first start has not created the store yet.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(FIRST_START_TIMEOUT_SECONDS):
+                while (data_directory / NEW_DIRECTORY_FILE).exists() and await _is_empty(location):
+                    await asyncio.sleep(0.1)
+        if isinstance(location, SqliteLocation):
             await check_embedded_metadata(data_directory, location)
-        async with await open_metadata_store(location, must_exist) as store:
+        async with await open_metadata_store(location, must_exist=True) as store:
             return await action(store)
 
     try:
@@ -39,6 +49,14 @@ def run_on_store(
         raise ChainfillError(
             f"Cannot reach the metadata store of {data_directory}. Is the deployment running? {error}"
         ) from error
+
+
+async def _is_empty(location: "MetadataLocation") -> bool:
+    from chainfill.metastore.connect import create_metadata_store
+    from chainfill.metastore.store import FORMAT_VERSION_KEY
+
+    async with create_metadata_store(location) as store:
+        return await store.get(FORMAT_VERSION_KEY) is None
 
 
 async def open_replica(store: "MetadataStore", chain_name: str) -> "ChainReplica":

@@ -154,7 +154,7 @@ class Coordinator:
 async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
     gc.set_threshold(GC_THRESHOLD)
     async with (
-        await open_metadata_store(settings.metadata) as store,
+        await open_metadata_store(settings.metadata, must_exist=True) as store,
         start_election_thread(settings.metadata) as election,
         contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
     ):

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import secrets
 import shutil
 from pathlib import Path
 
@@ -44,7 +45,9 @@ def clear_directory(path: Path) -> None:
             entry.unlink()
 
 
-def write_file(path: Path, content: bytes, is_durable: bool = True) -> None:
+def write_file(
+    path: Path, content: bytes, is_durable: bool = True, has_concurrent_writers: bool = False
+) -> None:
     """Replace `path` atomically with a file that only its owner can read.
 
     Unchanged content is not written again, so a restart needs no free disk space.
@@ -52,11 +55,17 @@ def write_file(path: Path, content: bytes, is_durable: bool = True) -> None:
     if path.is_file() and path.read_bytes() == content:
         return
     create_directory(path.parent)
-    temporary_path = path.with_name(path.name + ".tmp")
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        file.write(content)
-    if is_durable:
-        sync_path(temporary_path)
-    temporary_path.replace(path)
+    writer_suffix = f".{secrets.token_hex(4)}" if has_concurrent_writers else ""
+    temporary_path = path.with_name(f"{path.name}{writer_suffix}.tmp")
+    try:
+        with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+            file.write(content)
+        if is_durable:
+            sync_path(temporary_path)
+        temporary_path.replace(path)
+    except OSError:
+        with contextlib.suppress(OSError):
+            temporary_path.unlink()
+        raise
     if is_durable:
         sync_path(path.parent)

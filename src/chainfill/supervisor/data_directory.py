@@ -99,8 +99,9 @@ def record_metadata(directory: Path) -> None:
 
 def describe_lost_metadata(disk_description: str, marker_path: Path) -> str:
     return (
-        f"This deployment had metadata, but there is none in {disk_description}. Put it back, run "
-        f"`chainfill restore`, or delete {marker_path} (on every node) to index everything again."
+        f"This deployment had metadata, but the metadata store is empty in {disk_description}. Put it back, "
+        f"run `chainfill restore`, or delete {marker_path} (on every node) and restart "
+        "to index everything again."
     )
 
 

@@ -6,6 +6,7 @@ import logging
 
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.config_merge import merge_file, summarize_file
+from chainfill.metastore.connect import RESTORING
 from chainfill.metastore.election import (
     ELECTION_PREFIX,
     LEADER_KEY,
@@ -51,6 +52,15 @@ FILE_REVISION_PREFIX = "config_revisions/"
 """By node, the `ProviderConfig.revision` after its last start."""
 PERSISTENT_NODE_PREFIX = "config_persistent/"
 """By node, b"1" if its file last changed on an existing data directory, and absent if it never changed."""
+
+
+async def wait_for_initialization(store: MetadataStore, reason: str) -> None:
+    """Wait while `store` is empty, and then for its restore, which needs this node's stores to run."""
+    waiter = Waiter()
+    versions: list[bytes | None] = [None]
+    while await store.get(FORMAT_VERSION_KEY) in versions:
+        versions = [None, RESTORING]
+        await waiter.sleep(reason)
 
 
 async def wait_for_compatible_leader(store: MetadataStore, secret: str) -> None:

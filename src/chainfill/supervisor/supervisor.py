@@ -9,7 +9,7 @@ import os
 import signal
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -20,10 +20,12 @@ from chainfill.runtime.files import raise_open_file_limit, sync_path, write_file
 from chainfill.settings import ProcessSettings, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
+    METADATA_MARKER_FILE,
     NEW_DIRECTORY_FILE,
     DataDirectoryError,
     check_embedded_metadata,
     check_identity,
+    describe_lost_metadata,
     hash_config_file,
     lock_data_directory,
     record_metadata,
@@ -97,6 +99,9 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     metadata = plans[0].stores.metadata
     if isinstance(metadata, SqliteLocation):
         await check_embedded_metadata(directory, metadata)
+    new_marker = directory / NEW_DIRECTORY_FILE
+    # Before etcd starts, since its member writes `METADATA_MARKER_FILE`.
+    empty_store_reason = _explain_empty_store(plans, new_marker)
     registry = ProcessRegistry(directory)
     roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
     requires_endpoint = deployment.is_self_contained and not is_resumed
@@ -116,8 +121,11 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         from chainfill.supervisor.certificates import write_certificates
 
         with _explain_os_errors(directory):
-            if not is_resumed and not options.stores_only:
-                write_file(directory / NEW_DIRECTORY_FILE, b"")
+            if options.stores_only:
+                new_marker.unlink(missing_ok=True)
+                record_metadata(plans[0].directory)
+            elif not is_resumed:
+                write_file(new_marker, b"")
             write_identity(directory, deployment.identity)
             write_store_access(directory, plans[0])
             for plan in plans:
@@ -145,13 +153,12 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
             checks = await cleanup.enter_async_context(asyncio.TaskGroup())
             checks.create_task(check_replication_factor(plans[0]))
-        await _join_cluster(deployment, forks.config, file_digest, directory / NEW_DIRECTORY_FILE)
+        await _join_cluster(deployment, forks.config, file_digest, new_marker, empty_store_reason)
+        record_metadata(plans[0].directory)
         if file_digest is not None:
             from chainfill.supervisor.file_observer import run_file_observer
 
             await cleanup.enter_async_context(run_file_observer(plans, options.config_path, file_digest))
-        if isinstance(metadata, SqliteLocation):
-            record_metadata(directory)
         local_api = create_local_api(directory, plans)
         specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks, local_api.key)]
         specs.sort(key=lambda spec: spec.role not in (Role.COORDINATOR, Role.WORKER))
@@ -242,8 +249,24 @@ async def _check_ports(plan: NodePlan, cleanup: contextlib.AsyncExitStack) -> No
                 await asyncio.sleep(0.05)
 
 
+def _explain_empty_store(plans: Sequence[NodePlan], new_marker: Path) -> str | None:
+    """Return why this node has to wait if the metadata store is empty, or None if it may initialize it."""
+    if plans[0].metadata_peers and Role.METADATA not in plans[0].roles:
+        return (
+            "The metadata store is empty. This node waits for the peers' start, or for `chainfill restore`."
+        )
+    for marker in (plan.directory / METADATA_MARKER_FILE for plan in plans):
+        if marker.exists() and not new_marker.exists():
+            return describe_lost_metadata("etcd", marker)
+    return None
+
+
 async def _join_cluster(
-    deployment: Deployment, config: "Config", file_digest: bytes | None, new_marker: Path
+    deployment: Deployment,
+    config: "Config",
+    file_digest: bytes | None,
+    new_marker: Path,
+    empty_store_reason: str | None,
 ) -> None:
     """Wait until the store answers, refuse another format version, and publish the edits in `config`."""
     from chainfill.metastore.connect import create_metadata_store, ensure_store_id, open_metadata_store
@@ -251,19 +274,23 @@ async def _join_cluster(
         publish_file,
         wait_for_compatible_leader,
         wait_for_config_migration,
+        wait_for_initialization,
     )
 
     location, secret = deployment.nodes[0].stores.metadata, deployment.nodes[0].secret
     waiter = Waiter()
     while True:
         try:
+            if empty_store_reason is not None:
+                async with create_metadata_store(location) as store:
+                    await wait_for_initialization(store, empty_store_reason)
             if not deployment.is_self_contained:
                 # Opening the store may upgrade its format, which must not happen under an older leader.
                 async with create_metadata_store(location) as store:
                     await wait_for_compatible_leader(store, secret)
                     if Role.COORDINATOR not in deployment.nodes[0].roles:
                         await wait_for_config_migration(store)
-            async with await open_metadata_store(location) as store:
+            async with await open_metadata_store(location, empty_store_reason is not None) as store:
                 for plan in deployment.nodes:
                     await publish_file(
                         store, secret, plan.name, config.chains, new_marker.exists(), file_digest

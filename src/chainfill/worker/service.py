@@ -293,7 +293,7 @@ class Worker:
 
 async def run_worker(settings: ProcessSettings, config: Config) -> None:
     async with (
-        await open_metadata_store(settings.metadata) as store,
+        await open_metadata_store(settings.metadata, must_exist=True) as store,
         RpcTransport() as transport,
         contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
     ):

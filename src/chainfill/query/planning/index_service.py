@@ -37,7 +37,7 @@ async def run_index_service(settings: ProcessSettings, config: Config) -> None:
     """Run until cancelled. The runs of a chain that the config no longer has are deleted."""
     os.nice(NICENESS)
     async with (
-        await open_metadata_store(settings.metadata) as store,
+        await open_metadata_store(settings.metadata, must_exist=True) as store,
         contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
         asyncio.TaskGroup() as tasks,
     ):
