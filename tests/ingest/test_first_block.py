@@ -148,3 +148,11 @@ async def test_node_without_old_headers_is_cured_after_an_empty_response_at_rand
         node.corrupt = lambda logs, *_: logs
         report = await run_audit(client)
     assert report.history.is_cured and report.history.history_start == 0 and report.omission is None
+
+
+async def test_log_of_block_1_shows_that_a_node_without_old_headers_has_its_old_logs():
+    node = FaultyNode(7, first_block=FIRST_BLOCK)
+    node.blocks.insert(0, 1)
+    node.edit_header = lambda header: header if int(header["number"], 16) >= FIRST_BLOCK else None
+    async with open_nodes(node) as (client, _):
+        assert (await run_audit(client)).omission is None

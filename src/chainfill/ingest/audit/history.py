@@ -259,7 +259,8 @@ class _HistoryAudit:
         for _ in range(TRIAL_ATTEMPT_COUNT):  # A response may be empty at random.
             sample = await read_sample(self.reader, self._window_filter, window, density, blocks)
             log_blocks = np.unique(sample.logs.block_number)
-            if (
+            # A pruned node may add the logs of a range's first block, but not those of its second.
+            if blocks.start + 1 in log_blocks or (
                 len(log_blocks) > EDGE_SPACINGS
                 and log_blocks[0] - blocks.start <= EDGE_SPACINGS * np.diff(log_blocks).mean()
             ):
