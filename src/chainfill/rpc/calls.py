@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.failures import Failure
+from chainfill.rpc.parser.irregular import InvalidLog
 
 
 class Call(NamedTuple):
@@ -21,8 +22,12 @@ class CallResult:
     failure: Failure | None = None
     is_empty_array: bool = False
     receipt_count: int = 0
-    invalid_log_count: int = 0
-    """`logs` lacks malformed logs that no source needs, so they may not explain a block's bloom."""
+    invalid_logs: Sequence[InvalidLog] = ()
+    """`logs` lacks these malformed logs that no source needs, so they may not explain a block's bloom."""
+
+    @property
+    def invalid_log_count(self) -> int:
+        return len(self.invalid_logs)
 
     @property
     def raw_log_count(self) -> int:

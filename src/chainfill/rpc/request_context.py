@@ -297,5 +297,5 @@ def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequ
         reply.logs,
         is_empty_array=reply.is_empty_array,
         receipt_count=reply.receipt_count,
-        invalid_log_count=len(reply.invalid_logs),
+        invalid_logs=tuple(reply.invalid_logs),
     )

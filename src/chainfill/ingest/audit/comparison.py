@@ -144,7 +144,7 @@ async def check_query_shape(
     served, empty_count = await fetch_nonempty_logs(reader, query)
     if served is None:
         return False
-    if not (missing := find_missing_logs(reference, served)):
+    if not (missing := reader.drop_malformed_logs(find_missing_logs(reference, served))):
         reader.client.report(reference_log_count=int(not empty_count))
         return True
     if inner := drop_unrequested_logs(served, query.log_filter, query.blocks[0] + 1, query.blocks[-1] - 1):

@@ -125,6 +125,8 @@ class _Diagnosis:
                 return False  # Another audit has found the cause meanwhile.
             if (logs := await self._fetch_logs(self._query)) is None:
                 continue
+            if not self._reader.drop_malformed_logs(self._log):
+                return False
             if not find_missing_logs(self._expected, logs):
                 if not is_proven:
                     return False

@@ -187,7 +187,7 @@ class _RangeAudit:
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
         if reference:
             compared = served.logs.slice_blocks(reference.block_number.min(), reference.block_number.max())
-            if missing := find_missing_logs(reference, compared):
+            if missing := await self._drop_malformed_logs(find_missing_logs(reference, compared)):
                 self.has_missing_logs = True
                 query = self._find_query(missing.block_number.item(len(missing) // 2))
                 omission = await diagnose_omission(reader, query, reference, missing, is_proven=True)
@@ -206,6 +206,11 @@ class _RangeAudit:
         elif is_sampled and not reference:
             result = await check_query_shape(reader, self._query, self._query.shape, sample.logs)
         return result if isinstance(result, Omission) else None
+
+    async def _drop_malformed_logs(self, missing: LogBatch) -> LogBatch:
+        if missing:
+            await self.reader.send_query(self._find_query(missing.block_number.item(0)))
+        return self.reader.drop_malformed_logs(missing)
 
     def _find_query(self, block_number: int) -> Query:
         """Return a query for the block. An earlier audit may have taken the one that was sent."""

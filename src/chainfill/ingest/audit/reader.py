@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from itertools import compress
+from itertools import compress, product
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 
 from chainfill.ingest.audit.sampling import Query, find_gapped_blocks
 from chainfill.ingest.audit.verdicts import (
@@ -77,6 +78,8 @@ class AuditReader:
         self.has_blooms = self.has_exact_blooms
         self._state_roots: set[str] = set()
         self._transactions: dict[bytes, dict[str, Any]] = {}
+        self._malformed_logs: set[tuple[object, ...]] = set()
+        """The block number, the address and the first topic, each None if it is unreadable."""
         self._searched_regions: list[range] = []
         self._batch_size = REGION_BATCH_SIZE
         self._max_log_count = 0
@@ -108,10 +111,23 @@ class AuditReader:
         [result] = await self.client.call([query.log_filter.build_range_call(*blocks)], is_conclusive)
         if result.logs is None:
             return result
+        self._malformed_logs.update(log[1:4] for log in result.invalid_logs if not log.is_assumed_empty)
         self._max_log_count = max(self._max_log_count, len(result.logs))
         requested = drop_unrequested_logs(result.logs, query.log_filter, *blocks)
         self._is_sequential &= is_sequential(result.logs, requested, self.client.limits)
         return replace(result, logs=merge_copies(requested))
+
+    def drop_malformed_logs(self, missing: LogBatch) -> LogBatch:
+        """Return those of `missing` that no response to `send_query` had in a malformed form.
+
+        The parser leaves such a log out if no source needs it, but may read its copy in another response.
+        """
+        rows = []
+        for row in range(len(missing)) if self._malformed_logs else ():
+            values = missing.block_number.item(row), bytes(missing.address[row]), *missing.get_topics(row)[:1]
+            if self._malformed_logs.isdisjoint(product(*((value, None) for value in (*values, b"")[:3]))):
+                rows.append(row)
+        return missing.take(np.array(rows, np.int64)) if self._malformed_logs else missing
 
     async def read_window(self, log_filter: LogFilter, blocks: range, keeps_end: bool = False) -> Window:
         """Read as many of the first or, with `keeps_end`, the last of `blocks` as the endpoint allows."""
