@@ -166,6 +166,32 @@ def test_supervisor_stops_while_its_fork_server_is_paused(testbed, simulator):
     wait_until(lambda: not any(map(is_running, processes)), "the exit of all children")
 
 
+def test_supervisor_stops_if_its_children_die_with_the_signal(testbed, simulator):
+    indexer = testbed.start_indexer(simulator.config_path)
+    supervisor = psutil.Process(indexer.process.pid)
+    fork_server = psutil.Process(min(list_pids(indexer))).parent()
+    supervisor.suspend()
+    fork_server.kill()
+    wait_until(lambda: not is_running(fork_server), "the exit of the fork server")
+    supervisor.terminate()
+    supervisor.resume()
+    assert indexer.process.wait(30) == 0
+
+
+def test_fork_server_that_is_killed_during_the_start_is_restarted(testbed, simulator):
+    indexer = testbed.create_indexer(simulator.config_path).start(wait=False)
+    [fork_server] = wait_until(
+        psutil.Process(indexer.process.pid).children, "the fork server", interval=0.001
+    )
+    fork_server.kill()
+
+    def has_started():
+        indexer.process.check_running()
+        return "Data directory: " in indexer.process.read_log()
+
+    wait_until(has_started, "the start", 120)
+
+
 def test_no_paused_sql_process_outlives_the_supervisor(testbed, simulator):
     indexer = testbed.start_indexer(simulator.config_path)
     indexer.wait_for_head()

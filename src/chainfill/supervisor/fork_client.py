@@ -32,6 +32,13 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
+START_ATTEMPT_COUNT = 3
+
+
+class ForkServerExitedError(ChainfillError):
+    def __init__(self) -> None:
+        super().__init__("The fork server exited")
+
 
 class ForkedProcess:
     def __init__(self, pid: int) -> None:
@@ -78,12 +85,18 @@ class ForkClient:
 
     async def connect(self) -> Connection:
         """Return once the fork server has accepted the config. Raises `ChainfillError` if it has not."""
+        for _ in range(START_ATTEMPT_COUNT - 1):
+            with contextlib.suppress(ForkServerExitedError):
+                return await self._connect_once()
+        return await self._connect_once()
+
+    async def _connect_once(self) -> Connection:
         async with self._lock:
             if self._connection is None:
                 await self._start_server()
                 await self._initialization
             if self._connection is None:
-                raise ChainfillError("The fork server exited")
+                raise ForkServerExitedError
             return self._connection
 
     async def start_process(self, role: ProcessRole, settings: ProcessSettings) -> ForkedProcess:
@@ -111,8 +124,9 @@ class ForkClient:
             self._relay = asyncio.create_task(_relay_lines(reader))
         self._connection = connection = Connection(socket.detach())
         self._initialization = loop.create_future()
-        connection.send((self._options, dict(os.environ)))
         loop.add_reader(connection.fileno(), self._receive_message, connection)
+        with contextlib.suppress(OSError):  # The reader notices a server that has exited.
+            connection.send((self._options, dict(os.environ)))
 
     def _receive_message(self, connection: Connection) -> None:
         try:
@@ -126,7 +140,7 @@ class ForkClient:
                 if not self._initialization.done():
                     self._initialization.set_result(None)
             case ConfigRejected(text):
-                self._disconnect(text)
+                self._disconnect(ChainfillError(text))
             case ProcessStarted(name, pid):
                 self._processes[pid] = ForkedProcess(pid)
                 if not (request := self._requests.pop(name)).done():
@@ -137,7 +151,7 @@ class ForkClient:
             case ProcessExited(pid, exit_code):
                 self._processes.pop(pid).exit_code.set_result(exit_code)
 
-    def _disconnect(self, reason: str = "The fork server exited") -> None:
+    def _disconnect(self, error: ChainfillError | None = None) -> None:
         if self._connection is None:
             return
         asyncio.get_running_loop().remove_reader(self._connection.fileno())
@@ -146,7 +160,7 @@ class ForkClient:
         futures: list[asyncio.Future[Any]] = [self._initialization, *self._requests.values()]
         for future in futures:
             if not future.done():
-                future.set_exception(ChainfillError(reason))
+                future.set_exception(error or ForkServerExitedError())
         for process in self._processes.values():
             with contextlib.suppress(ProcessLookupError):
                 process.send_signal(signal.SIGKILL)

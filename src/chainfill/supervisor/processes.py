@@ -159,12 +159,15 @@ async def stop_process(process: Process, timeout: float) -> None:
         process.send_signal(signal.SIGTERM)
         process.send_signal(signal.SIGCONT)
     try:
-        await asyncio.wait_for(process.wait(), timeout)
+        # In Python 3.11, `wait_for` loses a cancellation if the process has just exited.
+        async with asyncio.timeout(timeout):
+            await process.wait()
     except TimeoutError:
         with contextlib.suppress(ProcessLookupError):
             process.send_signal(signal.SIGKILL)
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(process.wait(), KILL_TIMEOUT_SECONDS)
+            async with asyncio.timeout(KILL_TIMEOUT_SECONDS):
+                await process.wait()
 
 
 def _describe_exit(exit_code: int, log_path: Path | None) -> str:

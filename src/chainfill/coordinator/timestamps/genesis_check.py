@@ -50,7 +50,8 @@ class GenesisCheck:
         """Wait briefly for an endpoint's answer, since a rule saves nearly all headers."""
         if self._is_due():
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._has_tried.wait(), MAX_WAIT_SECONDS)
+                async with asyncio.timeout(MAX_WAIT_SECONDS):
+                    await self._has_tried.wait()
             self._has_tried.set()
 
     def _is_due(self) -> bool:
