@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import errno
 import shutil
 import socket
@@ -22,9 +23,11 @@ from chainfill.metastore.preconditions.placement import check_majority
 from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.metastore.storage_nodes import NODE_PREFIX, StorageNode, set_draining
 from chainfill.metastore.store import get_prefix_range
+from chainfill.settings import EtcdLocation
 from chainfill.storage import MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store import local
+from chainfill.storage.object_store.replicated.client import StorageClient
 from chainfill.storage.object_store.replicated.messages import Deletion, NodeStatus
 from chainfill.storage.object_store.replicated.placement import build_copysets, choose_targets
 from chainfill.storage.segment_backup import register_absent_nodes
@@ -211,6 +214,18 @@ async def test_restore_with_an_incomplete_segment_directory_lists_the_absent_nod
 
     await cluster.driver.run_round()
     assert await list_repair_requests(cluster.store) == []
+
+
+async def test_leader_of_another_etcd_prefix_deletes_no_copy(cluster):
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    node = await cluster.get_node("a")
+    metadata = EtcdLocation(("http://unused.invalid",), key_prefix="before-the-restore/")
+    client = StorageClient(dataclasses.replace(cluster.location, metadata=metadata))
+    with pytest.raises(ObjectStoreError, match="--etcd-prefix"):
+        await client.delete_copies(node, Deletion([blob.key]))
+    await client.close()
+    assert await cluster.objects.client.read_copy(node, blob.key, 0, blob.size) == cluster.contents[blob.key]
 
 
 async def test_paused_readers_neither_exceed_the_send_budget_nor_block_others(cluster, monkeypatch):

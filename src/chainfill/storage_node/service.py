@@ -22,7 +22,7 @@ from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings, ReplicatedLocation
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.replicated.client import get_transfer_timeout, open_socket_address
-from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion
+from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion, get_key_prefix
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
 from chainfill.storage_node.copy_sender import CopySender
 from chainfill.storage_node.disk import Disk
@@ -51,7 +51,8 @@ async def _read_blob(request: web.Request) -> ObjectBlob:
 
 
 class StorageService:
-    def __init__(self, disk: Disk, peers: ReplicatedStore) -> None:
+    def __init__(self, disk: Disk, peers: ReplicatedStore, key_prefix: str) -> None:
+        self._key_prefix = key_prefix
         self._disk = disk
         self._peers = peers
         self._sender = CopySender(disk.files)
@@ -139,6 +140,10 @@ class StorageService:
 
     async def _delete_copies(self, request: web.Request) -> web.Response:
         deletion = msgspec.msgpack.decode(await request.read(), type=Deletion)
+        if deletion.key_prefix not in (None, self._key_prefix):
+            raise web.HTTPServiceUnavailable(
+                text=f"it has --etcd-prefix {self._key_prefix}, not {deletion.key_prefix}"
+            )
         await self._disk.delete_copies(Deletion(list(map(_check_key, deletion.keys)), deletion.version))
         return web.Response()
 
@@ -150,7 +155,7 @@ async def run_storage_node(settings: ProcessSettings, config: Config | None = No
     disk = Disk(location.local_directory, settings.node)
     async with (
         contextlib.aclosing(ReplicatedStore(location)) as peers,
-        StorageService(disk, peers).serve(settings, location) as port,
+        StorageService(disk, peers, get_key_prefix(location.metadata)).serve(settings, location) as port,
     ):
         node = StorageNode(
             settings.node,

@@ -20,6 +20,7 @@ from chainfill.storage.object_store.replicated.messages import (
     Deletion,
     Inventory,
     NodeStatus,
+    get_key_prefix,
 )
 
 STATUS_TIMEOUT_SECONDS = 3.0
@@ -83,6 +84,7 @@ class StorageClient:
     """Raises `MissingObjectError` if the node has no intact copy, and `ObjectStoreError` otherwise."""
 
     def __init__(self, location: ReplicatedLocation) -> None:
+        self._key_prefix = get_key_prefix(location.metadata)
         context = location.tls.create_client_context()
         self._session = _create_session(_ShieldedConnector(ssl=context, limit=0, keepalive_timeout=60))
         self._descriptors = contextlib.ExitStack()
@@ -137,7 +139,7 @@ class StorageClient:
         await self._request(node, "POST", "fetch", blob.key, timeout, data=msgspec.msgpack.encode(blob))
 
     async def delete_copies(self, node: StorageNode, deletion: Deletion) -> None:
-        body = msgspec.msgpack.encode(deletion)
+        body = msgspec.msgpack.encode(msgspec.structs.replace(deletion, key_prefix=self._key_prefix))
         await self._request(node, "POST", "delete", deletion.keys[0], INVENTORY_TIMEOUT_SECONDS, data=body)
 
     async def _request(

@@ -15,6 +15,8 @@ A node refuses requests for another disk id. `MISSING_STATUS` means that no inta
 
 from msgspec import Struct
 
+from chainfill.settings import EtcdLocation, MetadataLocation
+
 MISSING_STATUS = 410
 """Not 404, which a node of another version would also send for an unknown route."""
 MAX_OBJECT_BYTES = 1 << 40
@@ -46,3 +48,9 @@ class Deletion(Struct, frozen=True):
     keys: list[str]
     version: InventoryVersion | None = None
     """Copies that the node has confirmed to anyone since this inventory are kept. None for garbage."""
+    key_prefix: str | None = None
+    """Of the sender's metadata store. The one from before a restore may still have a leader."""
+
+
+def get_key_prefix(location: MetadataLocation) -> str:
+    return location.key_prefix if isinstance(location, EtcdLocation) else ""
