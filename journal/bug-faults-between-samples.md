@@ -33,6 +33,9 @@ It compares with the store, not with a second query, so it also finds faults tha
 - The position is in the endpoint's ledger. It passes to the next leader, and is rolled back with the other findings if the endpoint was on another network.
 - A node may prune after the backfill, and then a bloom that matches by chance would stall a right store. So the bloom must have few bits, and
   the endpoint must still serve the source's oldest stored event with its receipt.
+- The first version took any such block for pruning. An independent tester (a model) stalled an honest chain with one failed transaction that had bloom
+  bits and no receipt. Now only blocks below the source's first event count, and three of them if other contracts have older logs. That loses
+  the pruning of some of a source's contracts. An honest chain still stalls if such a transaction precedes all its logs, which no call tells from pruning.
 - A first version counted a log twice if its receipt had another transaction hash, and repaired the chain again for each such block. See
   [bug-false-omissions-of-irregular-logs.md](bug-false-omissions-of-irregular-logs.md). The check now also stops after three blocks that no repair changes.
 - Repairing only the block that lacks a log was considered. An endpoint with one hole probably has others, so all that it served is fetched again, as before.

@@ -200,3 +200,25 @@ def test_log_with_another_transaction_hash_in_its_receipt_is_not_missing(testbed
     chain._eth_getblockreceipts = get_receipts
     assert list_checked_events(indexer.start()) == LOG_BLOCKS
     assert_no_findings(indexer)
+
+
+@pytest.mark.parametrize(
+    ("hidden_blocks", "is_pruning"), [((300, 800, 900, 1_100), False), ((200, 300, 400), True)]
+)
+def test_blooms_without_receipts_show_pruning_only_below_the_first_event(
+    testbed, chain, hidden_blocks, is_pruning
+):
+    """On some chains a failed transaction has bloom bits and no receipt, like a pruned one."""
+    chain.add_log(5, build_log(OTHER_CONTRACT, "Other()"))
+    indexer, _ = save_without_check(testbed, chain)
+    chain.omits = lambda number, route: number in hidden_blocks and route != "header"
+    for number in hidden_blocks:
+        chain.add_log(number, build_log(CONTRACT, "Ping()"))
+    indexer.start()
+    if is_pruning:
+        indexer.wait_for_status(
+            lambda status: "bloom of block 400" in str(status["stall_reason"]), "the stall"
+        )
+    else:
+        assert list_checked_events(indexer) == LOG_BLOCKS
+        assert_no_findings(indexer)

@@ -7,7 +7,7 @@ See journal/bug-faults-between-samples.md.
 import asyncio
 import logging
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 from contextlib import aclosing
 from typing import NamedTuple
@@ -16,8 +16,8 @@ import numpy as np
 
 from chainfill.coordinator.maintenance.check_rate import CheckRate
 from chainfill.ingest.audit.block_check import BlockReader, CheckedBlock, has_source_bloom
-from chainfill.ingest.audit.reader import build_bloom_omission
-from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
+from chainfill.ingest.audit.reader import SampledHeader, build_bloom_omission
+from chainfill.ingest.audit.verdicts import MIN_INCOMPLETE_COUNT, Verdict, find_missing_logs
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
@@ -72,6 +72,9 @@ class BlockChecker:
         self._rate = CheckRate(client.chain.endpoints[endpoint_index].block_check_calls_per_second)
         self._repair_counts: Counter[int] = Counter()
         """By block number."""
+        self._first_event_blocks: dict[str, int] = {}
+        self._pruned_blocks: defaultdict[str, set[int]] = defaultdict(set)
+        """Both are by source fingerprint."""
         self._absent_header_count = self._unrepaired_count = 0
 
     async def run(self) -> None:
@@ -179,7 +182,8 @@ class BlockChecker:
             )
             expected = logs.take((logs.source_mask & np.uint64(mask)) != 0)
             if expected := expected.slice_blocks(record.first_block, record.last_block):
-                stored = await self._read_rows(record, definition.sources, blocks)
+                stored = await read_block_rows(self._blobs, record, blocks)
+                stored = stored.take((stored.source_mask & _get_record_mask(record, definition.sources)) != 0)
                 if missing := find_missing_logs(expected, stored):
                     number = int(missing.block_number.min())
                     findings.append(_Finding(number, missing.take(missing.block_number == number)))
@@ -189,21 +193,29 @@ class BlockChecker:
                 if (
                     source.start_block <= number <= source.end_block
                     and has_source_bloom(reading, source, matcher.child_sets.get(source.fingerprint))
-                    and not await self._has_rows(source, number)
-                    and await reader.is_pruned(sampled, await self._read_lowest_row(source))
+                    and await self._is_source_pruned(reader, sampled, source)
                 ):
                     return min([*findings, _Finding(number, LogBatch.empty())], key=_get_block_number)
         return min(findings, key=_get_block_number, default=None)
 
-    async def _read_rows(self, record: ManifestEntry, sources: Collection[Source], blocks: range) -> LogBatch:
-        rows = await read_block_rows(self._blobs, record, blocks)
-        return rows.take((rows.source_mask & _get_record_mask(record, sources)) != 0)
+    async def _is_source_pruned(self, reader: BlockReader, sampled: SampledHeader, source: Source) -> bool:
+        """On some chains a failed transaction has bloom bits and no receipt, as if it were pruned.
 
-    async def _has_rows(self, source: Source, number: int) -> bool:
-        for record in self._state.get_records(RecordKind.EVENTS, number, number):
-            if await self._read_rows(record, [source], range(number, number + 1)):
-                return True
-        return False
+        Pruning differs in that it leaves no older log of the source. If it leaves some of other contracts,
+        one block is no evidence.
+        """
+        number = sampled.header.number
+        if self._first_event_blocks.get(source.fingerprint, MAX_BLOCK) <= number:
+            return False
+        if lowest_row := await self._read_lowest_row(source):
+            self._first_event_blocks[source.fingerprint] = first_block = lowest_row.block_number.item(0)
+            if first_block <= number:
+                return False
+        if not await reader.is_pruned(sampled, lowest_row):
+            return False
+        (numbers := self._pruned_blocks[source.fingerprint]).add(number)
+        known = reader.client.limits.lowest_reference_log
+        return known is None or known.block_number > number or len(numbers) >= MIN_INCOMPLETE_COUNT
 
     async def _read_lowest_row(self, source: Source) -> LogBatch:
         records = self._state.get_records(RecordKind.EVENTS)
