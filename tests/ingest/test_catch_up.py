@@ -84,7 +84,8 @@ async def find_unindexed_block(node):
     async with open_nodes(node) as (client, _):
         await client.get_header("latest", 0)
         query = Query(build_head_filter(DEFINITION.sources), range(1, HEAD_BLOCK - 7))
-        return await index_lag.find_unindexed_block(client.select_endpoint(0, 0), query, LogBatch.empty())
+        found = await index_lag.find_unindexed_block(client.select_endpoint(0, 0), query, LogBatch.empty())
+    return found and (found.number, bool(found.known_logs))
 
 
 @pytest.mark.parametrize("trait", ["later_false_match", "later_empty_blocks", "no_blooms"])

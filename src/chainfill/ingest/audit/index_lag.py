@@ -8,34 +8,35 @@ import contextlib
 import math
 from typing import NamedTuple
 
-from chainfill.ingest.audit.reader import AuditReader, SampledHeader
+from chainfill.ingest.audit.reader import AuditReader, SampledHeader, unite_logs
 from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_query import (
-    MissingLogsError,
-    fetch_block_receipts,
-    fetch_receipt_logs,
-    fetch_transaction_logs,
-)
-from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.block_query import fetch_block_receipts, fetch_receipt_logs, fetch_transaction_logs
+from chainfill.rpc.calls import Call
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_filter import UNFILTERED
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 
 MAX_LAG_SECONDS = 60.0
 """A block that lacks known logs for longer is left to the audit, which looks for a persistent cause."""
 STEP_BLOCK_COUNT = 32
 MAX_RECENT_BLOCKS = 2_048
-"""The search goes on through empty blocks for this distance from the end of a task."""
-MAX_UNSERVED_BLOCKS = 8_192
-"""The same through blocks with unserved logs of other contracts. Some endpoints serve no unfiltered log."""
+"""The search goes on for this distance below the end of a task, or below a log that the index lacks."""
 
 
 class UnindexedBlock(NamedTuple):
     number: int
-    has_known_logs: bool
-    """Another route has served logs that the range lacks. Otherwise only the header suggests some."""
+    known_logs: LogBatch | None = None
+    """From another route. Without them, only the header suggests some, or it can't be read."""
+
+
+IndexResult = UnindexedBlock | ReferenceLog | None
+"""A backend that serves the `ReferenceLog` has all logs of the query. None if no block has shown a log."""
 
 
 class _BlockCheck(NamedTuple):
@@ -45,13 +46,10 @@ class _BlockCheck(NamedTuple):
     """The header shows a log or a transaction that none of them has."""
 
 
-async def check_log_index(client: EndpointClient, query: Query) -> UnindexedBlock | None:
-    """Return None if the index has reached the end of `query`, so that later responses are complete."""
-    reader = AuditReader(client, query.log_filter)
-    if await _has_later_logs(reader, query, query.blocks[-1]):
-        return None
-    query = Query(query.log_filter, query.blocks[-MAX_UNSERVED_BLOCKS:])
-    return await _search_blocks(reader, query, None, reads_quiet_blocks=True)
+async def check_log_index(client: EndpointClient, query: Query, reads_quiet_blocks: bool) -> IndexResult:
+    """Find out whether the index has reached the end of `query`, so that later responses are complete."""
+    search = _IndexSearch(client, query, None)
+    return await search.find_later_log(query.blocks[-1]) or await search.search_blocks(reads_quiet_blocks)
 
 
 async def find_unindexed_block(
@@ -59,121 +57,172 @@ async def find_unindexed_block(
 ) -> UnindexedBlock | None:
     """Return one of the last blocks of `query` whose receipts or bloom show more than the sorted `logs`."""
     blocks = range(int(logs.block_number.max(initial=query.blocks.start)), query.blocks.stop)
-    reader = AuditReader(client, query.log_filter)
-    return await _search_blocks(reader, Query(query.log_filter, blocks), logs, reads_quiet_blocks)
+    search = _IndexSearch(client, Query(query.log_filter, blocks), logs)
+    result = await search.search_blocks(reads_quiet_blocks)
+    return result if isinstance(result, UnindexedBlock) else None
 
 
-async def _search_blocks(
-    reader: AuditReader, query: Query, logs: LogBatch | None, reads_quiet_blocks: bool
-) -> UnindexedBlock | None:
-    """Read from the end down to the highest log that the index has. Without `logs`, they are requested."""
-    client, blocks = reader.client, query.blocks
-    width = min(STEP_BLOCK_COUNT, math.ceil(reader.get_window_width(client.limits.audit.log_density)))
-    while blocks:
-        window = await reader.read_window(UNFILTERED, blocks[-width:], keeps_end=True)
-        known = window.logs or LogBatch.empty()
-        # An index grows in block order, so the blocks below its highest log are complete.
-        first_block = int(known.block_number.max(initial=blocks[-STEP_BLOCK_COUNT:].start))
-        headers = await reader.read_headers(range(first_block, blocks.stop))
-        blocks_with_logs = {sampled.header.number for sampled in headers if sampled.header.logs_bloom}
-        highest_block = max(blocks_with_logs, default=blocks.stop) if reader.has_blooms else blocks.stop
-        if window.logs is not None and not known and highest_block < window.blocks.start:
-            blocks = range(blocks.start, highest_block + 1)  # The window was too narrow to reach it.
-            continue
-        candidates = [sampled for sampled in headers if _may_match(reader, query, sampled.header)]
-        if candidates and not reader.has_blooms:
-            await _find_known_transaction(reader, known or logs)
-        checks = await asyncio.gather(*(_check_block(reader, sampled, known) for sampled in candidates))
-        has_served_logs = bool(known)
+class _IndexSearch:
+    def __init__(self, client: EndpointClient, query: Query, logs: LogBatch | None) -> None:
+        """`logs` are those that the task has fetched. Without them, they are requested."""
+        self._client = client
+        self._reader = AuditReader(client, query.log_filter)
+        self._query = query
+        self._log_filter = query.log_filter.apply_workaround(self._reader.workaround)
+        self._logs = logs
+        self._has_tested_receipts = False
+
+    async def search_blocks(self, reads_quiet_blocks: bool) -> IndexResult:
+        """Read from the end down to the highest log that the index has."""
+        client, reader, blocks = self._client, self._reader, self._query.blocks
+        width = min(STEP_BLOCK_COUNT, math.ceil(reader.get_window_width(client.limits.audit.log_density)))
+        lowest_block = blocks.stop - (MAX_RECENT_BLOCKS if reads_quiet_blocks else STEP_BLOCK_COUNT)
+        while blocks and blocks.stop > lowest_block:
+            known = await self._read_window(blocks[-width:], keeps_end=True)
+            # An index grows in block order, so the blocks below its highest log are complete.
+            first_block = int(known.block_number.max(initial=blocks[-STEP_BLOCK_COUNT:].start))
+            headers = await self._read_headers(range(first_block, blocks.stop))
+            if isinstance(headers, UnindexedBlock):
+                return headers
+            if not (headers or known):
+                break  # The endpoint has no lower header either.
+            if result := await self._check_headers(headers, known):
+                return result
+            # The window may be too narrow, refused or always empty, so a log is also requested by address.
+            active = [sampled for sampled in headers if sampled.header.has_transactions]
+            for sampled in ([item for item in active if item.header.logs_bloom] or active)[-1:]:
+                logs = (await self._check_block(sampled, known)).logs
+                if logs and not await self._find_unserved_logs(logs.slice(0, 1)):
+                    return build_reference_log(logs, 0)
+                if logs or (sampled.header.logs_bloom and await self._has_receipts()):
+                    lowest_block = min(lowest_block, sampled.header.number - MAX_RECENT_BLOCKS)
+            blocks = range(blocks.start, first_block)
+        return None
+
+    async def find_later_log(self, number: int) -> ReferenceLog | None:
+        limits = self._client.limits
+        blocks = range(number + 1, limits.lowest_head + 1)
+        min_width = math.ceil(min(self._reader.get_window_width(limits.audit.log_density), len(blocks)))
+        width = max(STEP_BLOCK_COUNT, min_width)
+        keeps_ends = {blocks[-width:]: True, blocks[:width]: False, blocks[:min_width]: False}
+        for window in reversed(keeps_ends) if blocks else ():
+            if logs := await self._read_window(window, keeps_ends[window]):
+                return build_reference_log(logs, 0)
+        return None
+
+    async def _read_window(self, blocks: range, keeps_end: bool) -> LogBatch:
+        for log_filter in UNFILTERED, self._log_filter:
+            if (logs := (await self._reader.read_window(log_filter, blocks, keeps_end)).logs) is not None:
+                return logs
+        return LogBatch.empty()
+
+    async def _read_headers(self, blocks: range) -> list[SampledHeader] | UnindexedBlock:
+        """A block without a header may have logs, unless the chain skips it or the headers start above it."""
+        headers = {sampled.header.number: sampled for sampled in await self._reader.read_headers(blocks)}
+        if absent := [number for number in blocks if number not in headers]:
+            try:
+                resolved = await self._client.get_headers(absent, raises_if_pruned=False)
+            except RpcError:
+                return UnindexedBlock(absent[-1])
+            headers |= {header.number: SampledHeader(header, []) for header in resolved if header}
+            first_block = min(headers, default=self._client.limits.audit.audited_through)
+            if absent := [number for number in absent if number not in headers and number > first_block]:
+                return UnindexedBlock(absent[-1])
+        return [headers[number] for number in sorted(headers)]
+
+    async def _check_headers(self, headers: list[SampledHeader], known: LogBatch) -> IndexResult:
+        """Compare the blocks that may have events with the index, which has served the sorted `known`."""
+        candidates = [sampled for sampled in headers if self._may_match(sampled.header)]
+        if any(sampled.header.logs_bloom is None for sampled in candidates):
+            await self._has_receipts(known or self._logs)
+        checks = await asyncio.gather(*(self._check_block(sampled, known) for sampled in candidates))
+        indexed_logs = known
         for sampled, check in zip(candidates, checks, strict=True):
             number = sampled.header.number
-            expected = query.select_logs(check.logs)
-            served = (known if logs is None else logs).slice_blocks(number, number)
-            if find_missing_logs(expected, served) and (
-                logs is not None or await _lacks_logs(reader, query, number, expected)
-            ):
-                return UnindexedBlock(number, has_known_logs=True)
             # Some chains have transactions without receipts, and bloom bits without logs.
-            if check.is_suspect and not (
-                await _has_later_logs(reader, query, number) or await _has_later_receipts(reader, number)
-            ):
-                return UnindexedBlock(number, has_known_logs=False)
-            has_served_logs |= bool(expected)
-            if check.logs:
-                blocks_with_logs.add(number)
-        if has_served_logs or (
-            window.logs is None and (blocks_with_logs or not client.limits.requires_address)
-        ):
-            break
-        # Logs that the window lacks show that the index may end further down.
-        has_unserved_logs = any(number in window.blocks for number in blocks_with_logs)
-        is_recent = first_block > query.blocks.stop - MAX_RECENT_BLOCKS
-        if not (has_unserved_logs or (reads_quiet_blocks and is_recent)):
-            break
-        blocks = range(blocks.start, first_block)
-    return None
+            later_log = await self.find_later_log(number) if check.is_suspect else None
+            if later_log and self._logs is None:
+                return later_log
+            if check.is_suspect and (later_log or await self._has_later_receipts(number)):
+                # The receipts may have caught up since the block was read.
+                logs = (await self._check_block(sampled, known)).logs
+                check = _BlockCheck(unite_logs(check.logs, logs), is_suspect=False)
+            expected = self._query.select_logs(check.logs)
+            served = (known if self._logs is None else self._logs).slice_blocks(number, number)
+            missing = find_missing_logs(expected, served)
+            if missing and self._logs is None:
+                missing = await self._find_unserved_logs(expected, self._log_filter)
+            if missing:
+                return UnindexedBlock(number, expected)
+            if check.is_suspect:
+                return UnindexedBlock(number)
+            indexed_logs = expected or indexed_logs
+        return build_reference_log(indexed_logs, len(indexed_logs) - 1) if indexed_logs else None
 
+    async def _find_unserved_logs(self, logs: LogBatch, *log_filters: LogFilter) -> LogBatch:
+        """Request `logs`, which are of one block, by `log_filters` or else by the address of the last."""
+        log = build_reference_log(logs, len(logs) - 1)
+        for log_filter in (*log_filters, build_reference_filter(log)):
+            log_filter = log_filter.apply_workaround(self._reader.workaround)
+            query = Query(log_filter, range(log.block_number, log.block_number + 1))
+            result = await self._reader.send_query(query)
+            if result.logs is not None:
+                missing = find_missing_logs(query.select_logs(logs), result.logs)
+                return self._reader.drop_malformed_logs(missing)
+            if result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
+                return LogBatch.empty()  # The index has logs of the block, which the task reads whole.
+        return logs
 
-async def _lacks_logs(reader: AuditReader, query: Query, number: int, expected: LogBatch) -> bool:
-    log_filter = query.log_filter.apply_workaround(reader.workaround)
-    served = (await reader.read_window(log_filter, range(number, number + 1))).logs
-    return served is not None and bool(find_missing_logs(expected, served))
+    def _may_match(self, header: BlockHeader) -> bool:
+        """A node that derives the bloom from its receipts sends a zero one until it has indexed them."""
+        if header.logs_bloom is None:
+            return header.has_transactions
+        return self._query.log_filter.may_match_bloom(header.logs_bloom)
 
+    async def _has_receipts(self, logs: LogBatch | None = None) -> bool:
+        """The receipt of a served log tells receipts that trail their block from a gateway that has none."""
+        client, limits = self._client, self._client.limits
+        if client.has_served_receipts or self._has_tested_receipts:
+            return client.has_served_receipts
+        for log in filter(None, (limits.highest_reference_log, limits.lowest_reference_log)):
+            blocks = range(log.block_number, log.block_number + 1)
+            logs = logs or (await self._reader.read_window(build_reference_filter(log), blocks)).logs
+        if logs:
+            call = Call("eth_getTransactionReceipt", (f"0x{logs.transaction_hash[0].tobytes().hex()}",))
+            [result] = await client.call([call], is_conclusive)
+            client.has_served_receipts |= bool(result.value)
+        self._has_tested_receipts = True
+        return client.has_served_receipts
 
-def _may_match(reader: AuditReader, query: Query, header: BlockHeader) -> bool:
-    if header.logs_bloom is None:
-        return header.has_transactions and not reader.has_blooms
-    return query.log_filter.may_match_bloom(header.logs_bloom)
+    async def _check_block(self, sampled: SampledHeader, known: LogBatch) -> _BlockCheck:
+        client, reader, header = self._client, self._reader, sampled.header
+        served, is_suspect = known.slice_blocks(header.number, header.number), False
+        if header.logs_bloom is not None:
+            reading = await reader.read_block(sampled, known)
+            served = reading.logs
+            is_suspect = reader.judge_block(reading) in (Verdict.INCOMPLETE, Verdict.PRUNED)
+            # Without `eth_getBlockReceipts`, that has read only a sample of the transactions.
+            if reading.receipt_logs or reading.has_exact_bloom or (served and not self._may_match(header)):
+                return _BlockCheck(served, is_suspect)
+        try:
+            if (logs := await fetch_receipt_logs(client, header)) is None:
+                logs = await fetch_transaction_logs(client, header)
+        except RpcError:
+            is_unread = header.number not in known.block_number and await self._has_receipts()
+            return _BlockCheck(served, is_suspect or is_unread)
+        return _BlockCheck(unite_logs(served, logs or LogBatch.empty()), is_suspect)
 
-
-async def _find_known_transaction(reader: AuditReader, logs: LogBatch | None) -> None:
-    """Its receipt tells receipts that trail their block from a gateway that always answers `null`."""
-    client, reference = reader.client, reader.client.limits.highest_reference_log
-    if not (logs or client.has_served_receipts) and reference is not None and reference.block_hash:
-        logs = await reader.read_by_hash(reference.block_number, reference.block_hash)
-    if logs:
-        client.known_transaction_hash = logs.transaction_hash[0].tobytes()
-
-
-async def _check_block(reader: AuditReader, sampled: SampledHeader, known: LogBatch) -> _BlockCheck:
-    client, header = reader.client, sampled.header
-    if header.logs_bloom is not None:
-        reading = await reader.read_block(sampled, known)
-        return _BlockCheck(reading.logs, reader.judge_block(reading) in (Verdict.INCOMPLETE, Verdict.PRUNED))
-    try:
-        if (logs := await fetch_receipt_logs(client, header)) is None:
-            logs = await fetch_transaction_logs(client, header)
-    except RpcError as error:
-        is_suspect = isinstance(error, MissingLogsError) and header.number not in known.block_number
-        return _BlockCheck(LogBatch.empty(), is_suspect)
-    return _BlockCheck(logs or LogBatch.empty(), is_suspect=False)
-
-
-async def _has_later_logs(reader: AuditReader, query: Query, number: int) -> bool:
-    limits = reader.client.limits
-    log_filter = query.log_filter if limits.requires_address else UNFILTERED
-    blocks = range(number + 1, limits.lowest_head + 1)
-    min_width = math.ceil(min(reader.get_window_width(limits.audit.log_density), len(blocks)))
-    width = max(STEP_BLOCK_COUNT, min_width)
-    keeps_ends = {blocks[-width:]: True, blocks[:width]: False, blocks[:min_width]: False}
-    for window in reversed(keeps_ends) if blocks else ():
-        logs = (await reader.read_window(log_filter, window, keeps_ends[window])).logs
-        if logs is None or logs:
-            return bool(logs)
-    return False
-
-
-async def _has_later_receipts(reader: AuditReader, number: int) -> bool:
-    """A node stores receipts in block order too, so a later one shows that it has passed `number`."""
-    client = reader.client
-    blocks = range(number + 1, client.limits.lowest_head + 1)
-    numbers = sorted({*blocks[:STEP_BLOCK_COUNT], *blocks[-STEP_BLOCK_COUNT:]})
-    sampled_headers = await reader.read_headers(numbers) if numbers else []
-    headers = [sampled.header for sampled in sampled_headers if sampled.header.has_transactions]
-    for header in headers[:1] + headers[1:][-1:]:
-        with contextlib.suppress(RpcError):
-            if (await fetch_block_receipts(client, header)).receipt_count:
-                return True
-            if await fetch_transaction_logs(client, header, header.transaction_count or 0) is not None:
-                return True
-    return False
+    async def _has_later_receipts(self, number: int) -> bool:
+        """A node stores receipts in block order too, so a later one shows that it has passed `number`."""
+        client = self._client
+        blocks = range(number + 1, client.limits.lowest_head + 1)
+        numbers = sorted({*blocks[:STEP_BLOCK_COUNT], *blocks[-STEP_BLOCK_COUNT:]})
+        sampled_headers = await self._reader.read_headers(numbers) if numbers else []
+        headers = [sampled.header for sampled in sampled_headers if sampled.header.has_transactions]
+        for header in headers[:1] + headers[1:][-1:]:
+            with contextlib.suppress(RpcError):
+                if (await fetch_block_receipts(client, header)).receipt_count:
+                    return True
+                if await fetch_transaction_logs(client, header, header.transaction_count or 0) is not None:
+                    return True
+        return False

@@ -51,8 +51,8 @@ class ServedRange(NamedTuple):
     """The sorted logs of `log_filter` in `blocks`, which a proof has accepted as complete."""
     queries: Sequence[ServedQuery]
     gaps: GapTracker
-    unindexed_block: int | None = None
-    """It has seemed to lack logs for longer than a log index lags."""
+    unindexed_logs: LogBatch | None = None
+    """Of a block that has lacked some of them for longer than a log index lags."""
 
 
 async def audit_range(client: ChainClient, served: ServedRange) -> bool:
@@ -88,9 +88,9 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
         ]
     # All range queries may share the hole, so that only the blooms show it.
     edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, header_count)]
-    if served.unindexed_block is not None:
-        edge_blocks, gap = range(served.unindexed_block, served.unindexed_block + 1), range(0)
-    if not (sample_count or new_shapes or edge_blocks or gap):
+    if served.unindexed_logs:
+        edge_blocks = gap = range(0)
+    elif not (sample_count or new_shapes or edge_blocks or gap):
         return True
 
     audit = _RangeAudit(client, served, target)
@@ -171,6 +171,8 @@ class _RangeAudit:
         sample = (
             await self._read_random_sample() if is_sampled else Sample(self._blocks, LogBatch.empty(), [])
         )
+        if served.unindexed_logs:
+            sample.logs = unite_logs(sample.logs, served.unindexed_logs)
         shape_audit = ShapeAudit(reader, self.reference_reader, self._query, served.logs)
         if is_new_shape:
             sample.logs = unite_logs(sample.logs, await shape_audit.read_windows(self._blocks))

@@ -4,6 +4,7 @@ import contextlib
 
 from chainfill.ingest.audit.ranges import audit_failed_check
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget, choose_check_blocks
+from chainfill.ingest.sources.get_logs.gap_checks import Check
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
@@ -27,7 +28,7 @@ class CheckTargets:
         passed_targets = {check.target for check in checks if check.has_passed}
         for target in {target for _, target in batch.checks} - passed_targets:
             has_log_array = any(check.has_log_array for check in checks if check.target == target)
-            if not report.refused_count and await self._is_target_void(target, has_log_array):
+            if not report.refused_count and await self._is_target_void(batch, target, has_log_array):
                 kept = [entry for entry in batch.checks if entry[1] != target]
                 if report.failed_count == len(batch.checks) - len(kept):
                     report.outcome = Outcome.SUCCESS
@@ -51,11 +52,12 @@ class CheckTargets:
         )
         return await audit_failed_check(self._client, check.target, blocks)
 
-    async def _is_target_void(self, target: CheckTarget, has_log_array: bool) -> bool:
+    async def _is_target_void(self, batch: Batch, target: CheckTarget, has_log_array: bool) -> bool:
         if isinstance(target, int):
             await self.find_skipped_blocks([target])
             return target in self._skipped_blocks
-        if target in (self._context.limits.lowest_reference_log, self._context.limits.highest_reference_log):
+        references = self._context.limits.lowest_reference_log, self._context.limits.highest_reference_log
+        if target in references or (Check.INDEX, target) in batch.checks:
             with contextlib.suppress(RpcError):
                 [header] = await self._client.get_headers([target.block_number])
                 if header is not None and header.hash != target.block_hash:

@@ -18,6 +18,7 @@ from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, read_res
 from chainfill.ingest.sources.get_logs.block_reads import is_from_other_network, read_whole_blocks
 from chainfill.ingest.sources.get_logs.check_targets import CheckTargets
 from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor
+from chainfill.ingest.sources.get_logs.gap_checks import Check
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion
 from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds, TaskBounds
@@ -29,7 +30,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.audit_findings import AuditReport, Workaround
+from chainfill.rpc.endpoints.audit_findings import AuditReport, ReferenceLog, Workaround
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, PositionConflictError, RpcError
@@ -43,6 +44,8 @@ from chainfill.runtime.hedging import HedgedAttempts
 
 REQUEST_TIMEOUT = 120.0
 LAG_RETRY_SECONDS = 0.5
+MAX_INDEX_FAILURES = 16
+"""After this many batches in a row without its known log, an endpoint's index is searched again."""
 MAX_CONCURRENT_ATTEMPTS = 3
 MAX_HEDGE_GROWTH = 8
 CONCURRENT_BLOCK_COUNT = 32
@@ -97,6 +100,9 @@ class FilterStream:
         """The index may still lack logs, so every range is checked."""
         self._indexed_blocks: dict[int, int] = {}
         """By endpoint index, a block that its log index has reached."""
+        self._indexed_logs: dict[int, ReferenceLog] = {}
+        """The logs that have shown it. Another backend of the endpoint may lack them."""
+        self._index_failure_count = 0
         self._retries = RetryState()
         self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
         self._hedge_count = 0
@@ -120,13 +126,11 @@ class FilterStream:
         client = self._client
         self._conditions = self._sentinels.query_filter, self._combine_workarounds()
         self._query_filter = self._conditions[0].apply_workaround(self._conditions[1])
+        self._query_bounds = QueryBounds(self._bounds, self._skipped_blocks)
         self._cursor = FilterCursor(
-            self.next_block,
-            QueryBounds(self._bounds, self._skipped_blocks),
-            self.sizer,
-            len(client.chain.endpoints),
-            client.limits,
+            self.next_block, self._query_bounds, self.sizer, len(client.chain.endpoints), client.limits
         )
+        self._cursor.proof.indexed_logs = self._indexed_logs
         self._queries: list[ServedQuery] = []
         """Those that no audit has seen."""
 
@@ -169,25 +173,41 @@ class FilterStream:
             ):
                 if await self._wait_for_index(self._endpoint_index, blocks, found):
                     return False
-                served = served._replace(unindexed_block=found.number)
+                served = served._replace(unindexed_logs=found.known_logs)
             elif client.has_skipped_calls:
                 return False
         return await audit_range(self._client, served)
 
     def _needs_index_check(self, endpoint_index: int, limits: EndpointLimits) -> bool:
-        last_block = self._bounds.get_last_block()
-        is_recent = last_block > limits.audit.audited_through - index_lag.MAX_RECENT_BLOCKS
-        return is_recent and last_block > self._indexed_blocks.get(endpoint_index, -1)
+        last_block, highest = self._bounds.get_last_block(), limits.highest_reference_log
+        is_due = self._is_recent(limits) or highest is None or highest.block_number <= last_block
+        return is_due and last_block > self._indexed_blocks.get(endpoint_index, -1)
+
+    def _is_recent(self, limits: EndpointLimits) -> bool:
+        return self._bounds.get_last_block() > limits.audit.audited_through - index_lag.MAX_RECENT_BLOCKS
 
     async def _check_index(self, endpoint_index: int) -> None:
         """This precedes the queries, since an index that catches up during them hides what they lack."""
         client = self._select_endpoint(endpoint_index)
         blocks = range(self.next_block, self._bounds.get_last_block() + 1)
-        found = await index_lag.check_log_index(client, Query(self.log_filter, blocks))
-        if not (
-            client.has_skipped_calls or (found and await self._wait_for_index(endpoint_index, blocks, found))
-        ):
-            self._indexed_blocks[endpoint_index] = blocks[-1]
+        query = Query(self.log_filter, blocks)
+        found = await index_lag.check_log_index(client, query, self._is_recent(client.limits))
+        if client.has_skipped_calls:
+            return
+        if isinstance(found, ReferenceLog):
+            self._indexed_logs[endpoint_index] = found
+        elif found and await self._wait_for_index(endpoint_index, blocks, found):
+            return
+        else:
+            self._indexed_logs.pop(endpoint_index, None)
+        self._indexed_blocks[endpoint_index], self._index_failure_count = blocks[-1], 0
+
+    def _record_index_checks(self, endpoint_index: int, checks: list[CheckResult]) -> None:
+        """A reorg or a head that has fallen may have taken the target from every backend."""
+        has_passed = any(check.has_passed for check in checks if check.check is Check.INDEX)
+        self._index_failure_count = 0 if has_passed else self._index_failure_count + 1
+        if self._index_failure_count >= MAX_INDEX_FAILURES:
+            self._indexed_blocks.pop(endpoint_index, None)
 
     async def _wait_for_index(
         self, endpoint_index: int, blocks: range, found: index_lag.UnindexedBlock
@@ -199,7 +219,7 @@ class FilterStream:
         has_alternative = other_block >= blocks[-1] and not self._has_lag_expired
         has_expired = time.monotonic() - self._lag_time >= index_lag.MAX_LAG_SECONDS
         # The audit would take a bloom without logs for pruning of all blocks below it.
-        if found.has_known_logs and has_expired and not has_alternative:
+        if found.known_logs and has_expired and not has_alternative:
             self._has_lag_expired, self._indexed_blocks[endpoint_index] = True, self._bounds.get_last_block()
             return False
         endpoint = self._client.chain.endpoints[endpoint_index]
@@ -264,6 +284,7 @@ class FilterStream:
             endpoint_index, needs_receipts = context.permit.endpoint_index, self._needs_receipts(limits)
             needs_index_check = not needs_receipts and self._needs_index_check(endpoint_index, limits)
             if not (needs_receipts or needs_index_check):
+                self._query_bounds.indexed_log = self._indexed_logs.get(endpoint_index)
                 batch = self._cursor.plan_batch(limits, context.permit.call_count)
             if batch is not None and len(batch.queries) > 1:
                 # The limit on addresses may stand for one on the size of a request.
@@ -331,6 +352,8 @@ class FilterStream:
         )
         results = await context.send(calls, REQUEST_TIMEOUT)
         checks = batch.evaluate_checks(results)
+        if any(check is Check.INDEX for check, _ in batch.checks):
+            self._record_index_checks(context.permit.endpoint_index, checks)
         if sum(check.has_passed for check in checks) < len(batch.checks):
             batch, checks = await self._open_targets(context).drop_void_checks(batch, checks)
         if cursor is not self._cursor:

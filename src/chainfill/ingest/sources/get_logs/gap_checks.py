@@ -25,6 +25,8 @@ class Check(Enum):
     """A known log, or else a header, above the gap, which a backend that lags does not have."""
     LOWER = 1
     """A known log below the gap, which a backend that is pruned or answers `[]` does not return."""
+    INDEX = 2
+    """The log that `index_lag` has found, which a backend whose logs trail its headers does not return."""
 
 
 class CheckOutcome(NamedTuple):

@@ -145,7 +145,7 @@ class GapPlanner:
 
         # Any response may show a log that makes further checks unnecessary.
         batch_count = max(1, confirmation_count - proof.confirmation_count)
-        max_count = max(1, (call_count - 1) // len(Check))
+        max_count = max(1, (call_count - 1) // (len(Check) - (not counts[Check.INDEX])))
         counts = {check: min(math.ceil(count / batch_count), max_count) for check, count in counts.items()}
         query_count = 1 if self._bounds.has_missed_block else call_count - sum(counts.values())
         queries = [first.query]
@@ -333,4 +333,5 @@ class GapPlanner:
             Check.LOWER: choose_target(
                 limits.history_start, self._reference_log, limits.lowest_reference_log, highest
             ),
+            Check.INDEX: choose_target(0, self._bounds.indexed_log),
         }

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.model.config.model import MAX_BLOCK
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits
 
 
@@ -27,6 +28,8 @@ class QueryBounds:
         """No range with one of these blocks gets a response that is known to be whole."""
         self.has_missed_block = False
         """A backend lacked a block of the last batch."""
+        self.indexed_log: ReferenceLog | None = None
+        """The target of `Check.INDEX` for the endpoint of the next batch."""
 
     def extend_task_end(self, limits: EndpointLimits, margin: int) -> int:
         task_end = self.task.get_last_block()

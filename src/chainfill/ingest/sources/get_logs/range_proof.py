@@ -8,7 +8,7 @@ A faulty provider returns a contiguous part of the true result: a prefix, a suff
   a hidden cap, or whose batch failed a check, counts for nothing. The others are *confirmations*.
 - A gap needs the endpoint's `required_confirmations` confirmations, and checks between them (`gap_checks`).
   A log after the gap in a confirmation replaces the upper checks, and a log before it the lower checks.
-  Any response that repeats a known log is a check too.
+  Any response that repeats a known log is a check too. A gap below one of `indexed_logs` needs checks of it.
 - A log inside a claim refutes it, and counts against the endpoint.
 
 Position 2b is the start of block b, and 2b + 1 its logs. See journal/completeness-witnesses.md.
@@ -30,6 +30,7 @@ from chainfill.ingest.sources.get_logs.gap_checks import (
 )
 from chainfill.ingest.sources.get_logs.log_buffer import LogBuffer
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
@@ -105,6 +106,8 @@ class RangeProof:
         """The caller keeps `buffer` and the `limits` of each endpoint up to date."""
         self.has_weak_gap = False
         """A gap was accepted with few confirmations. The caller resets it."""
+        self.indexed_logs: Mapping[int, ReferenceLog] = {}
+        """By endpoint, the target of `Check.INDEX`. The caller sets it."""
         self._frontier = 2 * first_block
         self._frontier_count = 0
         self._buffer = buffer
@@ -319,6 +322,10 @@ class RangeProof:
         """Whether the logs of the claim's own response show what `check` would."""
         if check is Check.UPPER:
             return not claim.is_tail
+        if check is Check.INDEX:
+            log = self.indexed_logs.get(claim.response.endpoint_index)
+            position = max(claim.start, 2 * gap_block)
+            return not claim.is_tail or log is None or position > 2 * log.block_number
         lowest, block = (
             self._limits[claim.response.endpoint_index].lowest_reference_log,
             claim.response.lowest_log_block,
