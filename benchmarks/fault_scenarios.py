@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import dataclass, field
+from typing import Literal
 
 from fault_kinds import BLOCK_COUNT, FAULT_KINDS, RARE_FAULT_KINDS, SHORT_BLOCK_COUNT
 
@@ -21,6 +22,19 @@ class Change:
 
 
 @dataclass
+class HeadStep:
+    """Once the indexer is live: change the provider, mine blocks at once, and wait."""
+
+    settings: dict = field(default_factory=dict)
+    endpoint_index: int | None = None
+    """None changes all endpoints."""
+    block_count: int = 0
+    interruption: Literal["failover", "downtime"] | None = None
+    """A failover kills the coordinator first. A downtime kills all processes, and starts them afterwards."""
+    seconds: float = 3
+
+
+@dataclass
 class Scenario:
     profile: str
     settings: dict
@@ -34,6 +48,7 @@ class Scenario:
     start_block: int = 0
     block_check_rate: float | None = None
     needs_block_check: bool = False
+    head_steps: list[HeadStep] = field(default_factory=list)
 
     @property
     def may_stall(self):
@@ -41,7 +56,7 @@ class Scenario:
 
     @property
     def is_honest(self):
-        return not (self.changes or self.initial_changes)
+        return not (self.changes or self.initial_changes or self.head_steps)
 
 
 def draw_silent_fault(generator):

@@ -33,6 +33,7 @@ from pathlib import Path
 
 from fault_kinds import FAULT_KINDS
 from fault_scenarios import draw_honest_scenario, draw_rare_scenario, draw_scenario
+from head_scenarios import draw_head_scenario
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import HttpError, request_json
@@ -136,6 +137,21 @@ class CampaignRun:
             if removed:
                 self._change_provider(change.endpoint_index, removed)
 
+    def _apply_head_steps(self):
+        for step in self._scenario.head_steps:
+            if step.interruption == "downtime":
+                self._indexer.kill()
+            elif step.interruption == "failover":
+                self._indexer.signal_processes("coordinator")
+            self._change_provider(step.endpoint_index, step.settings)
+            if step.block_count:
+                self._chain.run_action("mine", blocks=step.block_count)
+            self._chain.run_action("resume")
+            if step.interruption == "downtime":
+                self._indexer.start()
+            time.sleep(step.seconds)
+            self._poll_status()
+
     def _verify_events(self, last_block):
         block_ranges, indexes = split_blocks(0, last_block, 30), self._scenario.compares_indexes
         self.event_count = verify_ranges([self._api], [self._chain], block_ranges, 1, indexes=indexes)
@@ -195,6 +211,7 @@ class CampaignRun:
             if all(change.call_count is not None for change in self._scenario.changes):
                 self._wait_until(partial(self._is_due, None), self._scenario.may_stall)
                 time.sleep(HEAD_FAULT_SECONDS)
+            self._apply_head_steps()
             self._verify_at_head(self._scenario.may_stall)
         except StallError as stall:
             return self._classify_stall(stall, healthy_settings)
@@ -275,6 +292,7 @@ def parse_options():
     )
     add("--honest", action="store_true", help="inject no faults, and check the cost of the audit")
     add("--rare", action="store_true", help="inject faults of few blocks, and wait for the block check")
+    add("--head", action="store_true", help="inject forks and late logs across failovers and downtimes")
     add("--block-check-rate", type=float, help="start the block check at once, at this many calls a second")
     add("--sudden-share", type=float, default=0.5, help="share of the runs that also have sudden faults")
     add("--timeout", type=float, default=40, help="seconds without progress that count as a stall")
@@ -292,6 +310,8 @@ def main():
         scenarios = list(map(draw_honest_scenario, seeds))
     if options.rare:
         scenarios = list(map(draw_rare_scenario, seeds))
+    if options.head:
+        scenarios = list(map(draw_head_scenario, seeds))
     for scenario in scenarios if options.block_check_rate else ():
         scenario.block_check_rate = options.block_check_rate
     compile_kernels("run", options.executable)

@@ -102,6 +102,8 @@ class ChainRuntime:
         timeline = self.get_timeline()
         provider = self.document.providers[endpoint_index]
         branch, head, finalized_block = timeline.branch, timeline.head, timeline.finalized_block
+        if provider.stuck_fork_share < 1 and self.random.random() >= provider.stuck_fork_share:
+            provider = msgspec.structs.replace(provider, stuck_fork=False)
         if provider.stuck_fork:
             branch, head = STUCK_BRANCH, timeline.heads[STUCK_BRANCH]
             finalized_block = max(head - self.chain.settings.finality_depth, 0)

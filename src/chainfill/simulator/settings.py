@@ -280,6 +280,8 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Each batch member picks its own backend."""
     stuck_fork: bool = False
     """Serves a private branch that forked below the initial head and never advances."""
+    stuck_fork_share: Share = 1
+    """Share of the backends to which `stuck_fork` applies."""
     empty_share: Share = 0
     """Share of the log requests for finalized ranges that are answered with `[]`."""
     head_empty_share: Share = 0
