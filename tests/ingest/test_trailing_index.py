@@ -103,14 +103,16 @@ async def test_old_task_of_a_first_start_awaits_the_index(monkeypatch):
 
 async def test_block_without_a_bloom_is_read_from_receipts_after_the_timeout(monkeypatch):
     monkeypatch.setattr(index_lag, "MAX_LAG_SECONDS", 0.5)
-    await assert_exact_catch_up(TrailingNode("no_blooms"), first_block=EVENT_BLOCK - 5)
+    await assert_exact_catch_up(TrailingNode("no_blooms"), first_block=INDEXED_BLOCK + 1)
 
 
 async def test_backend_that_trails_the_one_that_was_checked_confirms_no_gap():
-    """Only unfiltered queries reach the sound backend, until a query for another contract has failed."""
+    """Only unfiltered queries show the last log, until a check of that log has failed."""
 
     def is_omitted(log, query):
-        is_late = "address" in (query or {}) and get_block(log) > INDEXED_BLOCK and not failed_checks
+        is_late = query is not None and get_block(log) > INDEXED_BLOCK and not failed_checks
+        if is_late and "address" not in query:
+            return get_block(log) == EVENT_BLOCK
         if is_late and len(get_range(query)) <= 3 and get_block(log) > EVENT_BLOCK:
             failed_checks.append(query)
         if query is None and get_block(log) == EVENT_BLOCK:

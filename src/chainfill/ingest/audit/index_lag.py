@@ -25,6 +25,8 @@ from chainfill.rpc.reference_logs import build_reference_filter, build_reference
 MAX_LAG_SECONDS = 60.0
 """A block that lacks known logs for longer is left to the audit, which looks for a persistent cause."""
 STEP_BLOCK_COUNT = 32
+OLD_TASK_BLOCK_COUNT = 8
+"""Most tasks of a quiet history have no later log, so they go on only if these blocks show an unserved one."""
 MAX_RECENT_BLOCKS = 2_048
 """The search goes on for this distance below the end of a task, or below a log that the index lacks."""
 
@@ -49,7 +51,8 @@ class _BlockCheck(NamedTuple):
 async def check_log_index(client: EndpointClient, query: Query, reads_quiet_blocks: bool) -> IndexResult:
     """Find out whether the index has reached the end of `query`, so that later responses are complete."""
     search = _IndexSearch(client, query, None)
-    return await search.find_later_log(query.blocks[-1]) or await search.search_blocks(reads_quiet_blocks)
+    block_count = MAX_RECENT_BLOCKS if reads_quiet_blocks else OLD_TASK_BLOCK_COUNT
+    return await search.find_later_log(query.blocks[-1]) or await search.search_blocks(block_count)
 
 
 async def find_unindexed_block(
@@ -58,7 +61,7 @@ async def find_unindexed_block(
     """Return one of the last blocks of `query` whose receipts or bloom show more than the sorted `logs`."""
     blocks = range(int(logs.block_number.max(initial=query.blocks.start)), query.blocks.stop)
     search = _IndexSearch(client, Query(query.log_filter, blocks), logs)
-    result = await search.search_blocks(reads_quiet_blocks)
+    result = await search.search_blocks(MAX_RECENT_BLOCKS if reads_quiet_blocks else STEP_BLOCK_COUNT)
     return result if isinstance(result, UnindexedBlock) else None
 
 
@@ -72,15 +75,17 @@ class _IndexSearch:
         self._logs = logs
         self._has_tested_receipts = False
 
-    async def search_blocks(self, reads_quiet_blocks: bool) -> IndexResult:
+    async def search_blocks(self, quiet_block_count: int) -> IndexResult:
         """Read from the end down to the highest log that the index has."""
         client, reader, blocks = self._client, self._reader, self._query.blocks
         width = min(STEP_BLOCK_COUNT, math.ceil(reader.get_window_width(client.limits.audit.log_density)))
-        lowest_block = blocks.stop - (MAX_RECENT_BLOCKS if reads_quiet_blocks else STEP_BLOCK_COUNT)
+        lowest_block = blocks.stop - quiet_block_count
         while blocks and blocks.stop > lowest_block:
             known = await self._read_window(blocks[-width:], keeps_end=True)
             # An index grows in block order, so the blocks below its highest log are complete.
-            first_block = int(known.block_number.max(initial=blocks[-STEP_BLOCK_COUNT:].start))
+            first_block = int(
+                known.block_number.max(initial=max(blocks[-STEP_BLOCK_COUNT:].start, lowest_block))
+            )
             headers = await self._read_headers(range(first_block, blocks.stop))
             if isinstance(headers, UnindexedBlock):
                 return headers

@@ -26,6 +26,7 @@ from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.ingest.sources.get_logs.retry_state import RetryState
 from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents, fetch_sample
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
@@ -103,6 +104,8 @@ class FilterStream:
         self._indexed_logs: dict[int, ReferenceLog] = {}
         """The logs that have shown it. Another backend of the endpoint may lack them."""
         self._index_failure_count = 0
+        self._header_block = -1
+        """The highest block whose header has been the check above a gap."""
         self._retries = RetryState()
         self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
         self._hedge_count = 0
@@ -178,20 +181,34 @@ class FilterStream:
                 return False
         return await audit_range(self._client, served)
 
-    def _needs_index_check(self, endpoint_index: int, limits: EndpointLimits) -> bool:
-        last_block, highest = self._bounds.get_last_block(), limits.highest_reference_log
-        is_due = self._is_recent(limits) or highest is None or highest.block_number <= last_block
-        return is_due and last_block > self._indexed_blocks.get(endpoint_index, -1)
+    def _needs_index_check(self, context: RequestContext, batch: Batch) -> bool:
+        """A header above a gap does not show that the log index has reached it, as a log does."""
+        for check, target in batch.checks:
+            if check is Check.UPPER and isinstance(target, int):
+                self._header_block = max(self._header_block, target)
+        last_block = min(self._header_block, self._get_last_servable_block(context.limits))
+        indexed_block = self._indexed_blocks.get(context.permit.endpoint_index, -1)
+        return not batch.is_forward and last_block > max(indexed_block, self.next_block - 1)
 
-    def _is_recent(self, limits: EndpointLimits) -> bool:
-        return self._bounds.get_last_block() > limits.audit.audited_through - index_lag.MAX_RECENT_BLOCKS
+    def _get_last_servable_block(self, limits: EndpointLimits) -> int:
+        return min(self._bounds.get_last_block(), limits.max_block or MAX_BLOCK)
 
-    async def _check_index(self, endpoint_index: int) -> None:
-        """This precedes the queries, since an index that catches up during them hides what they lack."""
+    async def _check_index(self, context: RequestContext) -> None:
+        """This precedes a gap's last queries, since an index that catches up later hides what they lack."""
+        endpoint_index, last_block = (
+            context.permit.endpoint_index,
+            self._get_last_servable_block(context.limits),
+        )
+        if self._lag_time is not None:  # The blocks below the lag need not wait.
+            last_block = min(last_block, self._header_block)
+        if not (blocks := range(self.next_block, last_block + 1)):
+            return
+        self._attempts.set_hedge_delay(None)
         client = self._select_endpoint(endpoint_index)
-        blocks = range(self.next_block, self._bounds.get_last_block() + 1)
-        query = Query(self.log_filter, blocks)
-        found = await index_lag.check_log_index(client, query, self._is_recent(client.limits))
+        is_recent = last_block > context.limits.audit.audited_through - index_lag.MAX_RECENT_BLOCKS
+        found = await index_lag.check_log_index(
+            client, Query(self.log_filter, blocks), is_recent or self._lag_time is not None
+        )
         if client.has_skipped_calls:
             return
         if isinstance(found, ReferenceLog):
@@ -215,6 +232,7 @@ class FilterStream:
         """Wait before the next check. Return False at once if the block is left to the audit."""
         self._lag_time = self._lag_time or time.monotonic()
         self._indexed_blocks.pop(endpoint_index, None)
+        self._cursor.proof.discard_tail_claims(endpoint_index)
         other_block = max(self._indexed_blocks.values(), default=-1)
         has_alternative = other_block >= blocks[-1] and not self._has_lag_expired
         has_expired = time.monotonic() - self._lag_time >= index_lag.MAX_LAG_SECONDS
@@ -282,10 +300,11 @@ class FilterStream:
                 self._cursor.record_blocks(first_block - 1, LogBatch.empty())
                 return
             endpoint_index, needs_receipts = context.permit.endpoint_index, self._needs_receipts(limits)
-            needs_index_check = not needs_receipts and self._needs_index_check(endpoint_index, limits)
-            if not (needs_receipts or needs_index_check):
+            if not needs_receipts:
                 self._query_bounds.indexed_log = self._indexed_logs.get(endpoint_index)
                 batch = self._cursor.plan_batch(limits, context.permit.call_count)
+            if needs_index_check := batch is not None and self._needs_index_check(context, batch):
+                batch = None
             if batch is not None and len(batch.queries) > 1:
                 # The limit on addresses may stand for one on the size of a request.
                 max_count = max(1, limits.max_addresses // (self._query_filter.address_count + 64))
@@ -302,7 +321,7 @@ class FilterStream:
             self._in_flight = None
             self._attempts.set_hedge_delay(None)
         if needs_index_check:
-            await self._check_index(endpoint_index)
+            await self._check_index(context)
         elif batch is None:
             await self._read_blocks(context)
         elif should_wait:

@@ -256,6 +256,14 @@ class RangeProof:
             if not (claim.is_confirmation and start < claim.end and claim.start < end)
         ]
 
+    def discard_tail_claims(self, endpoint_index: int) -> None:
+        """The endpoint's log index trails, so the ends of its responses so far show nothing."""
+        self._claims = [
+            claim
+            for claim in self._claims
+            if not (claim.is_tail and claim.response.endpoint_index == endpoint_index)
+        ]
+
     def _add_claims(
         self, summary: ResponseSummary, spans: list[_Span], runs: list[range]
     ) -> list[EmptyInterval]:
