@@ -6,9 +6,10 @@ Above the highest known log, a range proof checks only headers. See journal/bug-
 import asyncio
 import contextlib
 import math
+from itertools import pairwise
 from typing import NamedTuple
 
-from chainfill.ingest.audit.reader import AuditReader, SampledHeader, unite_logs
+from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader, unite_logs
 from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
 from chainfill.model.logs import LogBatch
@@ -26,7 +27,7 @@ MAX_LAG_SECONDS = 60.0
 """A block that lacks known logs for longer is left to the audit, which looks for a persistent cause."""
 STEP_BLOCK_COUNT = 32
 OLD_TASK_BLOCK_COUNT = 8
-"""Most tasks of a quiet history have no later log, so they go on only if these blocks show an unserved one."""
+"""Most tasks of a quiet history have no later log, so they go on only if these show an unserved one."""
 MAX_RECENT_BLOCKS = 2_048
 """The search goes on for this distance below the end of a task, or below a log that the index lacks."""
 
@@ -123,8 +124,13 @@ class _IndexSearch:
 
     async def _read_headers(self, blocks: range) -> list[SampledHeader] | UnindexedBlock:
         """A block without a header may have logs, unless the chain skips it or the headers start above it."""
-        headers = {sampled.header.number: sampled for sampled in await self._reader.read_headers(blocks)}
-        if absent := [number for number in blocks if number not in headers]:
+        headers: dict[int, SampledHeader] = {}
+        absent, miss_count = list(blocks), 0
+        while absent and miss_count < CONFIRMATION_COUNT:  # Some backends may lag or fail.
+            served = await self._reader.read_headers(absent)
+            headers |= {sampled.header.number: sampled for sampled in served}
+            absent, miss_count = _list_absent_blocks(blocks, headers), 0 if served else miss_count + 1
+        if absent:
             try:
                 resolved = await self._client.get_headers(absent, raises_if_pruned=False)
             except RpcError:
@@ -231,3 +237,12 @@ class _IndexSearch:
                 if await fetch_transaction_logs(client, header, header.transaction_count or 0) is not None:
                     return True
         return False
+
+
+def _list_absent_blocks(blocks: range, headers: dict[int, SampledHeader]) -> list[int]:
+    """Leave out the numbers that the chain skips between two linked `headers`."""
+    absent = set(blocks).difference(headers)
+    for lower, upper in pairwise(sorted(headers)):
+        if headers[lower].header.hash == headers[upper].header.parent_hash:
+            absent.difference_update(range(lower, upper))
+    return sorted(absent)
