@@ -1,11 +1,13 @@
 """Provider faults of so few blocks that the audit's samples miss them. The block check reads every block."""
 
+import itertools
 import re
 
 import pytest
 
 from chainfill.testbed.http import request_json
 from chainfill.testbed.waiting import wait_until
+from tests.harness.balanced_chain import copy_chain, get_header_number
 from tests.harness.ground_truth import assert_matches_ground_truth
 from tests.harness.scripted_chain import RpcError, ScriptedChain, build_address, build_log
 from tests.ingest.faulty_node import compute_bloom
@@ -124,12 +126,15 @@ def test_silent_pruning_of_one_log_stalls_until_an_archive_is_added(testbed, cha
     assert list_checked_events(indexer.start()) == LOG_BLOCKS
 
 
-def test_endpoint_that_prunes_after_the_backfill_causes_no_stall(testbed, chain):
-    """The bloom of block 300 has the contract and the event, but from two logs."""
-    chain.add_log(300, build_log(CONTRACT, "Other()"))
-    chain.add_log(300, build_log(OTHER_CONTRACT, "Ping()"))
+@pytest.mark.parametrize("first_retained_block", [500, 1_100])
+def test_endpoint_that_prunes_after_the_backfill_causes_no_stall(testbed, chain, first_retained_block):
+    """Three blooms have the contract and the event, but from two logs."""
+    chain.add_log(5, build_log(OTHER_CONTRACT, "Other()"))
+    for number in 200, 300, 400:
+        chain.add_log(number, build_log(CONTRACT, "Other()"))
+        chain.add_log(number, build_log(OTHER_CONTRACT, "Ping()"))
     indexer, _ = save_without_check(testbed, chain)
-    chain.omits = lambda number, route: number < 1_100 and route != "header"
+    chain.omits = lambda number, route: number < first_retained_block and route != "header"
     assert list_checked_events(indexer.start()) == LOG_BLOCKS
     assert_no_findings(indexer)
 
@@ -222,3 +227,67 @@ def test_blooms_without_receipts_show_pruning_only_below_the_first_event(
     else:
         assert list_checked_events(indexer) == LOG_BLOCKS
         assert_no_findings(indexer)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No call tells it from the pruning of one contract"
+)
+def test_three_failed_transactions_below_the_first_event_cause_no_stall(testbed, chain):
+    chain.add_log(5, build_log(OTHER_CONTRACT, "Other()"))
+    chain.omits = lambda number, route: number in (200, 300, 400) and route != "header"
+    for number in 200, 300, 400:
+        chain.add_log(number, build_log(CONTRACT, "Ping()"))
+    indexer = testbed.start_indexer(write_config(testbed, chain))
+    status = indexer.wait_for_status(
+        lambda status: status["stall_reason"] or get_checked_block(indexer) == HEAD_BLOCK, "the block check"
+    )
+    assert status["stall_reason"] is None
+
+
+@pytest.mark.parametrize("has_block_receipts", [False, True], ids=["transaction_receipts", "saturated_bloom"])
+def test_every_receipt_of_a_block_is_read(testbed, chain, has_block_receipts):
+    for _ in range(20):
+        chain.add_log(1_003, build_log(OTHER_CONTRACT, "Other()"))
+    chain.omits = lambda number, route: number == 1_003
+    indexer, blocks = save_without_check(testbed, chain)
+    assert 1_003 not in blocks
+    chain.omits = lambda number, route: number == 1_003 and route in ("range", "hash")
+    answer, full_bloom = chain.answer, {"logsBloom": "0x" + "ff" * 256}
+    if has_block_receipts:
+        chain.edit_header = lambda header: header | (full_bloom if header["number"] == hex(1_003) else {})
+    else:
+        chain._refuse_call = refuse_call
+        chain.answer = lambda call: answer(
+            call | {"method": "refuse_call"} if call["method"] == "eth_getBlockReceipts" else call
+        )
+        status = indexer.start().wait_for_status(lambda status: status["stall_reason"], "the stall", 60)
+        assert "in block 1003" in status["stall_reason"]
+        assert (status["watermark"] or 0) < 1_003
+        indexer.stop()
+        testbed.call_on_exit((sound_chain := OmittingChain()).close)
+        write_config(testbed, chain, sound_chain)
+    assert list_checked_events(indexer.start()) == LOG_BLOCKS
+
+
+def test_log_that_outgrows_the_decoder_buffer_is_checked(testbed, chain):
+    chain.add_log(1_450, build_log(CONTRACT, "Ping()") | {"data": "0x" + "ab" * 3_800_000})
+    indexer = testbed.start_indexer(write_config(testbed, chain))
+    assert list_checked_events(indexer) == (*LOG_BLOCKS, 1_450)
+
+
+def test_log_of_a_backend_that_stopped_on_a_fork_is_not_missing(testbed, chain):
+    stopped, counter = copy_chain(chain), itertools.count()
+    stopped.reorganize(1_000)
+    stopped.head_block = 1_002
+    fork_hash = stopped.add_log(1_002, build_log(CONTRACT, "Ping()"))["blockHash"]
+    indexer, _ = save_without_check(testbed, chain)
+    answer = chain.answer
+
+    def route_call(call):
+        is_routed = fork_hash in str(call) or (get_header_number(call) == 1_002 and next(counter) < 5)
+        return stopped.answer(call) if is_routed else answer(call)
+
+    chain.answer = route_call
+    assert list_checked_events(indexer.start()) == LOG_BLOCKS
+    assert next(counter) > 5
+    assert_no_findings(indexer)

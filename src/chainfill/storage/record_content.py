@@ -83,7 +83,8 @@ async def read_block_rows(blobs: BlobStore, record: ManifestEntry, blocks: range
         decoder, status = RowDecoder(), PAUSED
         while status == PAUSED:
             decoder.start_batch(BATCH_ROWS)
-            status, _, _ = decoder.add_rows(footer, sources[group], marks, bounds, len(marks))
+            while status == PAUSED and not decoder.is_full:
+                status, _, _ = decoder.add_rows(footer, sources[group], marks, bounds, len(marks))
             batches.append(decoder.take_batch())
     return LogBatch.concatenate(batches)
 

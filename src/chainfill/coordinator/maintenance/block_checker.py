@@ -9,23 +9,28 @@ import logging
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import NamedTuple
 
 import numpy as np
 
 from chainfill.coordinator.maintenance.check_rate import CheckRate
 from chainfill.ingest.audit.block_check import BlockReader, CheckedBlock, has_source_bloom
-from chainfill.ingest.audit.reader import SampledHeader, build_bloom_omission
+from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, SampledHeader, build_bloom_omission
 from chainfill.ingest.audit.verdicts import MIN_INCOMPLETE_COUNT, Verdict, find_missing_logs
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, Workaround
 from chainfill.rpc.endpoints.audit_ledger import AuditLedger
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.other_log_hashes import is_log_of_block
+from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_content import read_block_rows, read_record_rows
@@ -247,6 +252,9 @@ class BlockChecker:
         checked = await reader.read_blocks([number])
         if (repeated := await self._compare_blocks(reader, definition, checked.values())) is None:
             return True
+        if not await self._is_on_stored_branch(reader, checked[number][0].header, repeated.missing_logs):
+            await asyncio.sleep(RETRY_SECONDS)
+            return True
         self._repair_counts[number] += 1
         logger.warning("Chain %s lacks logs of block %d that %s shows", self._name, number, label)
         if repeated.missing_logs:
@@ -255,6 +263,28 @@ class BlockChecker:
             reader.client.report(audit=AuditReport(omission=build_bloom_omission(number)))
         self._ledger.record_query((number, number), is_outdated=True)
         return True
+
+    async def _is_on_stored_branch(self, reader: BlockReader, header: BlockHeader, logs: LogBatch) -> bool:
+        """Both were read by number, perhaps from a backend that has stopped on an abandoned branch."""
+        for row in np.unique(logs.block_hash, axis=0, return_index=True)[1] if logs else ():
+            log = build_reference_log(logs, int(row))
+            if log.block_hash != header.hash and not await is_log_of_block(reader.client, log, header.hash):
+                return False
+        number, get_anchor = header.number, self._client.get_anchor
+        if stored_hash := self._state.header_chain.get_hash(number):
+            return stored_hash == header.hash
+        if get_anchor is None or (anchor := get_anchor(self._index, number)) is None:
+            return False
+        if anchor.number < number:
+            anchor = Anchor(self._state.blocks[0].number, self._state.blocks[0].hash)
+        with suppress(RpcError):
+            # A gateway may split a batch, and send only the anchor to a healthy backend.
+            for _ in range(CONFIRMATION_COUNT):
+                hashes = await self._client.fetch_anchored_hashes([number], anchor, self._index, PRIORITY)
+                if hashes != {number: header.hash}:
+                    return False
+            return True
+        return False
 
     async def _diagnose_endpoints(self, definition: ChainDefinition, finding: _Finding) -> None:
         """Report a fault of each endpoint that may have served the block, so that the repair avoids it."""

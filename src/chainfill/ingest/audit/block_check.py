@@ -16,6 +16,7 @@ from chainfill.model.matching import ChildSet
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import Omission
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.headers import BLOOM_BYTES
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, build_head_filter, compute_bloom_bits
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
@@ -68,10 +69,16 @@ class BlockReader:
     async def is_pruned(self, sampled: SampledHeader, lowest_row: LogBatch) -> bool:
         """Whether the endpoint lacks logs of a block, and did so when `lowest_row` of the source was saved.
 
-        Pruning removes the oldest logs first, so a node that has pruned since then lacks that row too.
+        Pruning removes the oldest logs first, so a node that has pruned since then lacks the oldest one
+        that it has served. A node that refuses a pruned block has not served it as empty.
         """
-        known = build_reference_log(lowest_row, 0) if lowest_row else self.client.limits.highest_reference_log
-        for control in await self.reader.read_headers([known.block_number] if known else []):
+        number, known = sampled.header.number, self.client.limits.lowest_reference_log
+        query = Query(self._choose_filter() or UNFILTERED, range(number, number + 1))
+        if (failure := (await self.reader.send_query(query)).failure) and failure.outcome is Outcome.PRUNED:
+            return False
+        known = known or self.client.limits.highest_reference_log
+        known_blocks = [*lowest_row.block_number.tolist(), *([known.block_number] if known else [])]
+        for control in await self.reader.read_headers(sorted(known_blocks)[:1]):
             reading = await self.reader.read_block(control, LogBatch.empty())
             # A gateway may send null for a method that it lacks, and a node may index only recent receipts.
             calls = [Call("eth_getTransactionReceipt", (value,)) for value in control.transaction_hashes[:1]]
@@ -131,12 +138,19 @@ class BlockReader:
     async def _add_receipts(self, sampled: SampledHeader, logs: LogBatch | None) -> BlockReading:
         header, logs = sampled.header, logs or LogBatch.empty()
         if header.logs_bloom is None:
-            may_match = header.has_transactions and not self.reader.has_exact_blooms
+            may_match = header.has_transactions
         else:
             may_match = self._head_filter.may_match_bloom(header.logs_bloom)
         if may_match:
             async with self._receipt_slots:
-                return await self.reader.read_block(sampled, logs)
+                reading = await self.reader.read_block(sampled, logs)
+                if (
+                    reading.receipt_logs is None
+                    or reading.lacks_block_receipts
+                    or reading.lacks_transaction_receipt
+                ):
+                    return await self.reader.add_all_receipts(reading, sampled.transaction_hashes)
+                return reading
         return BlockReading(header, logs, is_whole=False)
 
 

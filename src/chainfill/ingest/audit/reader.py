@@ -229,6 +229,15 @@ class AuditReader:
         self.has_exact_blooms |= reading.has_exact_bloom
         return reading
 
+    async def add_all_receipts(self, reading: BlockReading, hashes: Sequence[str]) -> BlockReading:
+        """Without `eth_getBlockReceipts`, `read_block` reads only a sample of the transactions."""
+        for batch in hashes[:REGION_BATCH_SIZE], hashes[REGION_BATCH_SIZE:]:
+            results = await self._call_in_batches(_build_receipt_calls(batch))
+            if not (receipts := _list_receipts(results)):
+                break
+            reading = _add_receipt_logs(reading, receipts)
+        return reading
+
     async def read_by_hash(
         self, number: int, block_hash: bytes, log_filter: LogFilter = UNFILTERED
     ) -> LogBatch:
@@ -343,10 +352,8 @@ class AuditReader:
         known_hashes = {f"0x{value.tobytes().hex()}" for value in reading.logs.transaction_hash}
         hashes = [value for value in hashes if value not in known_hashes]
         checked = hashes[-(MAX_TRANSACTION_RECEIPTS if reading.is_whole else 1) :]
-        results = await self.client.call(
-            [Call("eth_getTransactionReceipt", (value,)) for value in checked], _is_final
-        )
-        receipts = [result.value for result in results if isinstance(result.value, dict)]
+        results = await self.client.call(_build_receipt_calls(checked), _is_final)
+        receipts = _list_receipts(results)
         is_absent = any(result == CallResult() or _has_outcome(Outcome.PRUNED)(result) for result in results)
         has_reverted = any(receipt.get("status") in ("0x0", 0) for receipt in receipts)
         have_all_succeeded = len(receipts) in (0, len(hashes)) and not has_reverted
@@ -358,9 +365,7 @@ class AuditReader:
             and self.has_index_gap(reading)
             and self._lacks_event(reading),
         )
-        with contextlib.suppress(MalformedResponseError):
-            reading = _add_logs(reading, parse_response(msgspec.json.encode({"result": receipts}))[0].logs)
-        return reading
+        return _add_receipt_logs(reading, receipts)
 
 
 def build_bloom_omission(number: int) -> Omission:
@@ -375,6 +380,20 @@ def unite_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
 def _add_logs(reading: BlockReading, logs: LogBatch | None) -> BlockReading:
     logs = logs and merge_copies(_select_block(logs, reading.header))
     return replace(reading, logs=unite_logs(reading.logs, logs)) if logs else reading
+
+
+def _build_receipt_calls(hashes: Sequence[str]) -> list[Call]:
+    return [Call("eth_getTransactionReceipt", (value,)) for value in hashes]
+
+
+def _list_receipts(results: Sequence[CallResult]) -> list[dict[str, Any]]:
+    return [result.value for result in results if isinstance(result.value, dict)]
+
+
+def _add_receipt_logs(reading: BlockReading, receipts: list[dict[str, Any]]) -> BlockReading:
+    with contextlib.suppress(MalformedResponseError):
+        reading = _add_logs(reading, parse_response(msgspec.json.encode({"result": receipts}))[0].logs)
+    return reading
 
 
 def _drop_void_bloom(reading: BlockReading, result: CallResult) -> BlockReading:
