@@ -24,5 +24,23 @@ Rejoining under the same id at every restart would remove that state. It was not
 removal would fence the old machine of a replaced member. The two states at the end of
 [Deadlocks at the start](etcd-recovery.md#deadlocks-at-the-start) remain too, since neither can be told from old disks.
 
+**A failed attempt.** The stopped, most advanced member got a log file that made all peers voters, and committed its whole log in the next term. That was
+to cover both the remaining voter and a learner with the most recent log. It lost an acknowledged commit in 3 of 3 runs on real members, and the same
+faults lost none in 3 runs without it. The positions (term, index) of one run:
+
+| Step | Learner | Both voters |
+|---|---|---|
+| All crash. Disk copies stand in for entries that were sent and not written | 2, 41 | 2, 20 |
+| The learner adds the file, and all crash again | 3, 42 | 2, 20 |
+| The voters start with `--allow-missing-peers`, and commit a key | 3, 42 | 3, 24 |
+| After a third crash all start. The learner's log wins, and the key is gone | | |
+
+The most advanced log has every commit only because each term has one elected leader. A member that writes a term without an election breaks that, and a higher
+term would outrank even more. The remaining voter's case was dropped on reasoning alone: its member list can lack a committed promotion, so it can't rule out that
+the other two elect a leader in that term.
+
+**Ignoring the learner's log** is not safe either. "The leader sent an entry and did not write it" and "the entry was acknowledged, and the voters have old disks"
+leave the same three disks. In the second case the learner has the only copy.
+
 **Tests.** `tests/supervisor/test_etcd_membership.py` and `test_etcd_rejoin_order.py`. Expected failures:
 `test_majority_recovers_if_a_machine_was_lost_during_the_rejoin_of_another` and `test_voters_start_if_a_learner_has_the_most_recent_log`.
