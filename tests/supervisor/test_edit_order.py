@@ -1,10 +1,13 @@
 """A running node orders the edits of its file and the `apply` commands. A replacement reverts nothing."""
 
 import asyncio
+import json
+import shutil
 from pathlib import Path
 
 import pytest
 
+from chainfill.cli.backup import back_up_metadata, restore_metadata
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.stored_config import (
     CONFIG_KEY,
@@ -19,6 +22,7 @@ from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import hash_config_file
 from chainfill.supervisor.file_observer import OBSERVATION_PREFIX, FileObservation
 from chainfill.supervisor.joining import publish_file
+from chainfill.testbed.processes import CHAINFILL_COMMAND
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.harness.waiting import wait_until_async
 from tests.supervisor import nodes
@@ -78,8 +82,10 @@ async def test_edit_counts_only_if_it_follows_the_replacement_of_its_config(test
         await assert_node_config(store, APPLIED_CONFIG)
 
 
-async def test_variable_that_was_applied_does_not_revert_a_later_apply(testbed):
-    [node] = nodes.NodeCluster(testbed, peer_count=1, config_path=testbed.write_config(VARIABLE_CONFIG)).peers
+@pytest.mark.parametrize("addition", ["", OTHER_CHAIN], ids=["unchanged file", "added chain"])
+async def test_variable_that_was_applied_does_not_revert_a_later_apply(testbed, addition):
+    path = testbed.write_config(VARIABLE_CONFIG)
+    [node] = nodes.NodeCluster(testbed, peer_count=1, config_path=path).peers
     node.environment["PROVIDER_KEY"] = "first"
     await start_real_node(node)
     async with create_metadata_store(node.stores.metadata) as store:
@@ -87,8 +93,27 @@ async def test_variable_that_was_applied_does_not_revert_a_later_apply(testbed):
             await apply_and_wait(store, FILE_CONFIG.replace("old-key", provider_key))
         node.kill()
         node.environment["PROVIDER_KEY"] = "second"
+        path.write_text(VARIABLE_CONFIG + addition)
         await start_real_node(node)
-        await assert_node_config(store, FILE_CONFIG.replace("old-key", "third"))
+        await assert_node_config(store, FILE_CONFIG.replace("old-key", "third") + addition)
+        assert ("changed the stored config (other: chain added)" in node.read_log()) == bool(addition)
+
+
+async def test_abi_edit_that_was_applied_does_not_revert_a_later_apply(testbed):
+    abi_path = testbed.directory / "pair.json"
+    abi_path.write_text(json.dumps(["event Sync(uint256 value)"]))
+    text = FILE_CONFIG + f'[sources.Pair]\nabi = "{abi_path}"\nchains.main = {{ addresses = "*" }}\n'
+    path = testbed.write_config(text)
+    [node] = nodes.NodeCluster(testbed, peer_count=1, config_path=path).peers
+    await start_real_node(node)
+    async with create_metadata_store(node.stores.metadata) as store:
+        abi_path.write_text(json.dumps(["event Mint(uint256 value)"]))
+        await apply_and_wait(store, text, path)
+        await apply_and_wait(store, APPLIED_CONFIG)
+        path.write_text(text + "# A comment.\n")
+        node.kill()
+        await start_real_node(node)
+        await assert_node_config(store, APPLIED_CONFIG)
 
 
 @EDITS
@@ -125,6 +150,36 @@ async def test_replacement_is_recognized_after_an_interrupted_first_start(testbe
         await start_real_node(item)
 
     async with create_metadata_store(peer.stores.metadata) as store:
+        await assert_node_config(store, EDITED_CONFIG)
+
+
+@pytest.mark.parametrize("mode", ["run", "node"])
+async def test_outdated_file_on_a_new_directory_does_not_replace_the_restored_config(testbed, mode):
+    path, backup_path = testbed.write_config(FILE_CONFIG), testbed.directory / "metadata.backup"
+    [node] = nodes.NodeCluster(testbed, peer_count=1, config_path=path).peers
+    if mode == "run":
+        # `run` names its node so.
+        node.command = [str(item).replace("n0=", "node0=") for item in node.command] + ["--name", "node0"]
+    for text in (FILE_CONFIG, EDITED_CONFIG):
+        path.write_text(text)
+        node.kill()
+        await start_real_node(node)
+    await asyncio.to_thread(back_up_metadata, backup_path, node.directory)
+    node.kill()
+    shutil.rmtree(node.directory)
+    path.write_text(FILE_CONFIG)
+    if mode == "run":
+        (node.directory / "objects").mkdir(parents=True)
+        (node.directory / "secret").write_text(nodes.SECRET)
+        node.command = [*CHAINFILL_COMMAND, "run", path, "--data-dir", node.directory, f"--port={node.port}"]
+    else:
+        await asyncio.to_thread(node.start("--stores-only").wait_for_voter)
+
+    await asyncio.to_thread(restore_metadata, backup_path, node.directory)
+    node.kill()
+    await start_real_node(node)
+
+    async with create_metadata_store(node.stores.metadata) as store:
         await assert_node_config(store, EDITED_CONFIG)
 
 

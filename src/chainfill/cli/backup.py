@@ -118,6 +118,7 @@ def restore_metadata(
         OBJECTS_DIRECTORY,
         check_identity,
         get_embedded_locations,
+        mark_new_directory,
         read_store_locations,
         write_identity,
     )
@@ -141,6 +142,7 @@ def restore_metadata(
             restore = await begin_restore(store)
             # Otherwise the next start counts as the first, which fails without a reachable provider.
             if not check_identity(data_directory, {}):
+                mark_new_directory(data_directory, is_restore=True)
                 write_identity(data_directory, {})
             namespaces = await pin_objects(backup, locations.objects, restore.deployment_id)
             errors = await _restore_segments(backup, segment_directory, locations.objects)

@@ -26,8 +26,8 @@ def run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Await
     from chainfill.metastore.store import MetadataUnavailableError
     from chainfill.settings import SqliteLocation
     from chainfill.supervisor.data_directory import (
-        NEW_DIRECTORY_FILE,
         check_embedded_metadata,
+        is_first_start,
         read_store_locations,
     )
 
@@ -36,7 +36,7 @@ def run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Await
         # A script may run the command while the node's first start has not created the store yet.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FIRST_START_TIMEOUT_SECONDS):
-                while (data_directory / NEW_DIRECTORY_FILE).exists() and await _is_empty(location):
+                while is_first_start(data_directory) and await _is_empty(location):
                     await asyncio.sleep(0.1)
         if isinstance(location, SqliteLocation):
             await check_embedded_metadata(data_directory, location)

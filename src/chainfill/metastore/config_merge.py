@@ -5,7 +5,7 @@ bring back the rest of an outdated file.
 """
 
 import dataclasses
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from chainfill.metastore.stored_config import FileChain, StoredConfig
 from chainfill.model.config.model import ChainConfig, Endpoint
@@ -20,12 +20,21 @@ def merge_file(
     previous_file: Mapping[str, FileChain],
     chains: Mapping[str, ChainConfig],
     file_revision: int,
+    observed: StoredConfig | None = None,
 ) -> None:
     """Update `stored` with the differences between `previous_file` and `chains`.
 
     An edit counts only once, since a later config may have replaced it. So it is skipped if it was
     published or replaced after `file_revision`, the last revision that is known to precede it.
+    `observed` has the values that the file may have had at a later revision. That one precedes all others.
     """
+
+    def is_superseded(chain_name: str, value: object) -> bool:
+        revision = file_revision
+        if observed is not None and value not in observed.list_values(chain_name):
+            revision = max(revision, observed.providers.revision)
+        return stored.providers.is_published_after(revision, chain_name, value)
+
     current_file, providers = summarize_file(chains), stored.providers
     is_first_config = not stored.definitions
     for name in {**previous_file, **current_file}:
@@ -35,7 +44,7 @@ def merge_file(
             continue
         old_values = [] if is_first_config else stored.list_values(name)
         if current is None:
-            if providers.is_published_after(file_revision, name, None):
+            if is_superseded(name, None):
                 providers.last_edits.pop(name, None)
                 continue
             providers.last_edits[name] = None
@@ -46,7 +55,7 @@ def merge_file(
             providers.applied_chains.discard(name)
         else:
             _merge_chain(
-                stored, chains[name], previous, [chain for chain in known if chain is not None], file_revision
+                stored, chains[name], previous, [chain for chain in known if chain is not None], is_superseded
             )
         if replaced_values := [value for value in old_values if value not in stored.list_values(name)]:
             providers.record_values(name, *replaced_values)
@@ -57,7 +66,7 @@ def _merge_chain(
     chain: ChainConfig,
     previous: FileChain | None,
     known: Sequence[FileChain],
-    file_revision: int,
+    is_superseded: Callable[[str, object], bool],
 ) -> None:
     """`known` holds the states of the chain that are no edit, with the cluster's last edit at its end."""
     name, providers = chain.definition.name, stored.providers
@@ -66,9 +75,9 @@ def _merge_chain(
     last_version = chain.definition.version if has_new_definition else known[-1].version
     last_endpoints = chain.endpoints if has_new_endpoints else known[-1].endpoints
     # A skipped edit leaves an empty value in `last_edits`, so another node can still make the same edit.
-    if has_new_definition and providers.is_published_after(file_revision, name, last_version):
+    if has_new_definition and is_superseded(name, last_version):
         has_new_definition, last_version = False, ""
-    if has_new_endpoints and providers.is_published_after(file_revision, name, last_endpoints):
+    if has_new_endpoints and is_superseded(name, last_endpoints):
         has_new_endpoints, last_endpoints = False, ()
     providers.last_edits[name] = FileChain(last_version, last_endpoints)
     if has_new_definition:

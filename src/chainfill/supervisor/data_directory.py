@@ -28,9 +28,10 @@ STORES_FILE = "stores.json"
 OBJECTS_DIRECTORY = "objects"
 PEERS_OPTION = "--peers named"
 NEW_DIRECTORY_FILE = "is_new"
-"""Exists from the first start until the node has merged its config file."""
+"""Exists from the first start until the node has merged its config file. Empty, except for a restore."""
 METADATA_MARKER_FILE = "has_metadata"
 """Exists once `metadata/` has held a store."""
+MAX_OBSERVED_FILE_BYTES = 64 << 20
 
 
 class DataDirectoryError(ChainfillError):
@@ -83,13 +84,32 @@ def write_identity(directory: Path, identity: Mapping[str, str]) -> None:
     write_file(directory / IDENTITY_FILE, msgspec.json.format(msgspec.json.encode(identity)))
 
 
-def hash_config_file(path: Path) -> bytes | None:
-    """Return None for an unreadable file, and for a pipe, which can be read only once."""
+def mark_new_directory(directory: Path, is_restore: bool) -> None:
+    write_file(directory / NEW_DIRECTORY_FILE, b"restore" if is_restore else b"")
+
+
+def is_first_start(directory: Path) -> bool:
+    """Tell whether the node in `directory` has neither joined a metadata store nor awaits a restored one."""
+    try:
+        return not (directory / NEW_DIRECTORY_FILE).read_bytes()
+    except FileNotFoundError:
+        return False
+
+
+def read_config_file(path: Path) -> bytes | None:
+    """Return None for an unreadable or oversized file, and for a pipe, which can be read only once."""
     with contextlib.suppress(OSError):
-        if path.is_file():
-            with path.open("rb") as file:
-                return hashlib.file_digest(file, "sha256").digest()
+        if path.is_file() and path.stat().st_size <= MAX_OBSERVED_FILE_BYTES:
+            return path.read_bytes()
     return None
+
+
+def hash_config_content(content: bytes) -> bytes:
+    return hashlib.sha256(content).digest()
+
+
+def hash_config_file(path: Path) -> bytes | None:
+    return None if (content := read_config_file(path)) is None else hash_config_content(content)
 
 
 def record_metadata(directory: Path) -> None:

@@ -39,10 +39,11 @@ from chainfill.metastore.stored_config import (
     decrypt_value,
     encrypt_value,
 )
+from chainfill.model.config.changes import describe_changes
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, describe_version_mismatch
 from chainfill.supervisor.credentials import derive_config_key
-from chainfill.supervisor.file_observer import OBSERVATION_PREFIX, FileObservation
+from chainfill.supervisor.file_observer import OBSERVATION_PREFIX, FileObservation, ObservedFile
 from chainfill.supervisor.waiting import Waiter
 
 logger = logging.getLogger(__name__)
@@ -144,7 +145,7 @@ async def publish_file(
     node: str,
     chains: dict[str, ChainConfig],
     is_new_directory: bool = False,
-    file_digest: bytes | None = None,
+    observed_file: ObservedFile | None = None,
 ) -> None:
     """Store what has changed in the file of `node` since its last start, and migrate the records of 0.1.0.
 
@@ -183,14 +184,16 @@ async def publish_file(
             stored, previous_file = StoredConfig(), {}
         elif previous_file is None and (digest := items[digest_key]) is not None:
             previous_file = infer_previous_file(secret, digest, stored, chains)
-        is_changed = bool(previous_file)
+        is_changed, previous_chains = bool(previous_file), stored.chains
         if previous_file is not None:
             file_revision = int(items[revision_key] or 0)
             if items[revision_key] is None:
                 await _record_earlier_applies(store, stored, previous_file, chains)
             observation = decrypt_value(key, await store.get(observation_key), FileObservation)
-            if observation is not None and file_digest not in (None, observation.file_digest):
-                file_revision = observation.revision
+            observed = None
+            if observation and observed_file and observed_file.file_digest == observation.file_digest:
+                observed = StoredConfig.from_chains(observed_file.chains, is_applied=False)
+                observed.providers.revision = observation.revision
             if is_new_directory and is_changed and items[persistent_key] != b"0":
                 logger.warning(
                     "%s has a new data directory and a changed file, which may be outdated. The file "
@@ -200,7 +203,7 @@ async def publish_file(
                 file_revision = 0
                 if items[persistent_key] is not None:
                     previous_file = {name: chain for name, chain in previous_file.items() if name in chains}
-            merge_file(stored, previous_file, chains, file_revision)
+            merge_file(stored, previous_file, chains, file_revision, observed)
         stored.add_missing_endpoints(chains)
         puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
         if is_changed:
@@ -217,4 +220,6 @@ async def publish_file(
             }
         obsolete_ranges = [get_key_range(LEGACY_CONFIG_KEY), get_key_range(observation_key), digest_range]
         if await store.transact(items, puts, obsolete_ranges):
+            if is_changed and (changes := "; ".join(describe_changes(previous_chains, stored.chains))):
+                logger.warning("The edits in the file of %s changed the stored config (%s).", node, changes)
             return

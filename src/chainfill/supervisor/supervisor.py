@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.rpc.transport.proxy import NO_PROXY_VARIABLE
 from chainfill.runtime.errors import ChainfillError, get_first_error
-from chainfill.runtime.files import raise_open_file_limit, sync_path, write_file
+from chainfill.runtime.files import raise_open_file_limit, sync_path
 from chainfill.settings import ProcessSettings, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
@@ -27,7 +27,9 @@ from chainfill.supervisor.data_directory import (
     check_identity,
     describe_lost_metadata,
     hash_config_file,
+    is_first_start,
     lock_data_directory,
+    mark_new_directory,
     record_metadata,
     write_identity,
     write_store_access,
@@ -44,6 +46,7 @@ from chainfill.supervisor.waiting import Waiter
 
 if TYPE_CHECKING:
     from chainfill.model.config.model import Config
+    from chainfill.supervisor.file_observer import ObservedFile
 
 logger = logging.getLogger(__name__)
 
@@ -101,7 +104,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         await check_embedded_metadata(directory, metadata)
     new_marker = directory / NEW_DIRECTORY_FILE
     # Before etcd starts, since its member writes `METADATA_MARKER_FILE`.
-    empty_store_reason = _explain_empty_store(plans, new_marker)
+    empty_store_reason = _explain_empty_store(plans, directory)
     registry = ProcessRegistry(directory)
     roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
     requires_endpoint = deployment.is_self_contained and not is_resumed
@@ -121,11 +124,10 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         from chainfill.supervisor.certificates import write_certificates
 
         with _explain_os_errors(directory):
+            if not is_resumed or (options.stores_only and new_marker.exists()):
+                mark_new_directory(directory, is_restore=options.stores_only)
             if options.stores_only:
-                new_marker.unlink(missing_ok=True)
                 record_metadata(plans[0].directory)
-            elif not is_resumed:
-                write_file(new_marker, b"")
             write_identity(directory, deployment.identity)
             write_store_access(directory, plans[0])
             for plan in plans:
@@ -153,12 +155,15 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
             checks = await cleanup.enter_async_context(asyncio.TaskGroup())
             checks.create_task(check_replication_factor(plans[0]))
-        await _join_cluster(deployment, forks.config, file_digest, new_marker, empty_store_reason)
+        from chainfill.supervisor.file_observer import load_observed_file, run_file_observer
+
+        observed_file = load_observed_file(directory, options.config_path, file_digest)
+        await _join_cluster(deployment, forks.config, observed_file, new_marker, empty_store_reason)
         record_metadata(plans[0].directory)
         if file_digest is not None:
-            from chainfill.supervisor.file_observer import run_file_observer
-
-            await cleanup.enter_async_context(run_file_observer(plans, options.config_path, file_digest))
+            await cleanup.enter_async_context(
+                run_file_observer(plans, directory, options.config_path, file_digest)
+            )
         local_api = create_local_api(directory, plans)
         specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks, local_api.key)]
         specs.sort(key=lambda spec: spec.role not in (Role.COORDINATOR, Role.WORKER))
@@ -249,14 +254,14 @@ async def _check_ports(plan: NodePlan, cleanup: contextlib.AsyncExitStack) -> No
                 await asyncio.sleep(0.05)
 
 
-def _explain_empty_store(plans: Sequence[NodePlan], new_marker: Path) -> str | None:
+def _explain_empty_store(plans: Sequence[NodePlan], directory: Path) -> str | None:
     """Return why this node has to wait if the metadata store is empty, or None if it may initialize it."""
     if plans[0].metadata_peers and Role.METADATA not in plans[0].roles:
         return (
             "The metadata store is empty. This node waits for the peers' start, or for `chainfill restore`."
         )
     for marker in (plan.directory / METADATA_MARKER_FILE for plan in plans):
-        if marker.exists() and not new_marker.exists():
+        if marker.exists() and not is_first_start(directory):
             return describe_lost_metadata("etcd", marker)
     return None
 
@@ -264,7 +269,7 @@ def _explain_empty_store(plans: Sequence[NodePlan], new_marker: Path) -> str | N
 async def _join_cluster(
     deployment: Deployment,
     config: "Config",
-    file_digest: bytes | None,
+    observed_file: "ObservedFile | None",
     new_marker: Path,
     empty_store_reason: str | None,
 ) -> None:
@@ -293,7 +298,7 @@ async def _join_cluster(
             async with await open_metadata_store(location, empty_store_reason is not None) as store:
                 for plan in deployment.nodes:
                     await publish_file(
-                        store, secret, plan.name, config.chains, new_marker.exists(), file_digest
+                        store, secret, plan.name, config.chains, new_marker.exists(), observed_file
                     )
                 await ensure_store_id(store)
             if new_marker.exists():
