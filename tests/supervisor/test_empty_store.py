@@ -1,6 +1,7 @@
 """Only the first start of a deployment initializes its metadata store."""
 
 import asyncio
+import contextlib
 import signal
 
 import pytest
@@ -37,7 +38,9 @@ async def test_store_that_awaits_its_restore_stays_empty(testbed):
 
     with pytest.raises(ChainfillError, match="is empty"):
         await asyncio.to_thread(list_keys, peer.directory)
-    api_node.send_signal("api", signal.SIGKILL)
+    # A process that was still starting has met the empty store, and exited by itself.
+    with contextlib.suppress(StopIteration, ProcessLookupError):
+        api_node.send_signal("api", signal.SIGKILL)
     api_node.wait_for_log("The metadata store is empty. Start chainfill first")
     new_node.start().wait_for_log("This node waits")
     peer.kill()
