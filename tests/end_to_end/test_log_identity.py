@@ -9,7 +9,7 @@ import pytest
 
 from chainfill.cli.backup import back_up_metadata, restore_metadata
 from chainfill.metastore import backup
-from chainfill.testbed.http import HttpError
+from chainfill.testbed.http import HttpError, open_response
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
@@ -182,3 +182,19 @@ def test_anchor_of_a_deleted_data_directory_is_refused(testbed):
     assert_anchor_is_refused(indexer, anchor)
     assert indexer.api.count_rollbacks() == 0
     assert len(indexer.api.list_events(to_block=50, **read_anchor(indexer))) == 1
+
+
+def test_stream_that_started_at_the_head_is_rolled_back_to_a_shorter_network(testbed):
+    def read_first_message(headers):
+        with open_response(f"{indexer.api.chain_url}/stream", {"timeout": 20}, headers=headers) as response:
+            return dict(response.readline().decode().strip().split(": ", 1) for _ in range(3))
+
+    indexer = testbed.start_indexer(testbed.write_config(format_chain(start_chain(testbed, 1), "main")))
+    indexer.wait_for_head()
+    event_id = read_first_message({})["id"]
+    shorter = testbed.start_scripted_chain(head_block=50, finality_depth=10, chain_id=2)
+    apply_config(testbed, indexer, format_chain(shorter, "main"), "--wait")
+    indexer.wait_for_status(lambda status: status["head_block"] == 50, "the head of the shorter network")
+
+    message = read_first_message({"Last-Event-ID": event_id})
+    assert message["event"] == "rollback" and json.loads(message["data"])["ancestor_block"] == 50

@@ -8,7 +8,7 @@ from chainfill.metastore.chain_state import RETAINED_DEFINITIONS, ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope, find_deepest_change
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.metastore.refetched_rows import find_row_changes
-from chainfill.model.config.model import ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.cursors import Cursor
 from chainfill.query.positions import Position, translate_position
 from chainfill.query.selection import FilterT, Selection
@@ -76,17 +76,38 @@ def get_covered_scope(
     )
 
 
+def find_last_kept_block(state: ChainState, cursor: Cursor, definition: ChainDefinition) -> int:
+    """Return the lowest block to which the chain was cut back since `cursor` was created.
+
+    A cut below its covered block is ignored: it is one of other sources, or the cursor gets a rollback.
+    """
+    changes = list_data_changes(state, cursor.feed_position)
+    ancestors = (change.ancestor_block for change in changes if change.last_block == MAX_BLOCK)
+    cuts = (block_number for block_number in ancestors if block_number >= cursor.covered_block)
+    return min([definition.end_block or MAX_BLOCK, *cuts])
+
+
 def choose_cursor_definition(
-    state: ChainState, cursor: Cursor, selection: Selection[FilterT], definition: ChainDefinition
+    state: ChainState,
+    cursor: Cursor,
+    selection: Selection[FilterT],
+    definition: ChainDefinition,
+    to_block: int | None,
 ) -> ChainDefinition:
     """Return the cursor's own definition while that can answer, and otherwise `definition`.
 
     It can answer while it is active, and for the remaining pages of a range that it covers.
+    `to_block` is the request's, or None for a tag.
     """
     previous = state.find_definition(cursor.config_version)
     if previous is None or previous is definition or previous is state.query_definition:
         return previous or definition
-    if cursor.last_block is None or (state.get_watermark(previous) or -1) < cursor.last_block:
+    # The watermark of `previous` no longer advances, so it can't resolve a tag again.
+    if cursor.last_block is None or (
+        to_block is None and cursor.last_block > find_last_kept_block(state, cursor, previous)
+    ):
+        return definition
+    if (state.get_watermark(previous) or -1) < (cursor.last_block if to_block is None else to_block):
         return definition
     scope = selection.get_scope(previous, definition)
     scope = scope._replace(first_block=cursor.first_block, last_block=cursor.last_block)
@@ -102,6 +123,11 @@ def find_cursor_change(
     if is_from_other_log(state, cursor, selection):
         reason = ChangeReason.RESTORE if state.find_definition(cursor.config_version) else ChangeReason.CONFIG
         scope = get_covered_scope(state, cursor, selection, definition)
+        if cursor.last_block is None:
+            # A stream that started at the other log's head may lie above the head of this one.
+            head_block = state.head_report.head_block if state.head_report else -1
+            first_block = max(cursor.first_block, min(scope.first_block, head_block + 1))
+            scope = scope._replace(first_block=first_block)
         return find_deepest_change([Change(reason, -1)], scope)
     if (cursor.branch_epoch, cursor.config_version) == (state.feed.epoch, definition.version):
         return None

@@ -24,12 +24,13 @@ from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.timestamp_requests import TimestampRequest, submit_timestamp_request
-from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.model.config.model import ChainDefinition
 from chainfill.query.changed_rows import narrow_change
 from chainfill.query.cursor_checks import (
     choose_cursor_definition,
     find_anchor_change,
     find_cursor_change,
+    find_last_kept_block,
     find_resume_position,
     get_covered_scope,
     is_from_other_log,
@@ -88,6 +89,15 @@ class RangeRequest:
     @property
     def deadline(self) -> float:
         return self.start_time + self.timeout
+
+    @property
+    def numeric_to_block(self) -> int | None:
+        """The end of the range, or None for a tag. It cannot rise between descending pages."""
+        if isinstance(self.to_block, str):
+            return None
+        if self.descending and self.cursor is not None and self.cursor.last_block is not None:
+            return min(self.to_block, self.cursor.last_block)
+        return self.to_block
 
 
 @dataclass(frozen=True)
@@ -253,23 +263,13 @@ class ChainReader:
             watermark=watermark,
         )
 
-    def _find_last_kept_block(self, cursor: Cursor, definition: ChainDefinition) -> int:
-        """Return the lowest block to which the chain was cut back since `cursor` was created.
-
-        `cursor` has passed the change feed, so a cut below its covered block was one of other sources.
-        """
-        changes = list_data_changes(self.replica.state, cursor.feed_position)
-        ancestors = (change.ancestor_block for change in changes if change.last_block == MAX_BLOCK)
-        cuts = (block_number for block_number in ancestors if block_number >= cursor.covered_block)
-        return min([definition.end_block or MAX_BLOCK, *cuts])
-
     def resolve_to_block(self, snapshot: Snapshot, request: RangeRequest) -> int:
         to_block, watermark = request.to_block, snapshot.watermark
         cursor = request.cursor
         if cursor is not None and cursor.last_block is not None:
-            if isinstance(to_block, int):
-                to_block = min(to_block, cursor.last_block) if request.descending else to_block
-            elif cursor.last_block <= self._find_last_kept_block(cursor, snapshot.definition):
+            if request.numeric_to_block is not None:
+                to_block = request.numeric_to_block
+            elif cursor.last_block <= find_last_kept_block(self.replica.state, cursor, snapshot.definition):
                 to_block = cursor.last_block
             elif (watermark or 0) < cursor.covered_block:
                 to_block = cursor.covered_block  # The tag would end the range below the earlier pages.
@@ -334,12 +334,14 @@ class ChainReader:
         if not self.replica.is_confirmed(block_number):
             raise self._create_stale_error(f"Block {block_number} is not finalized. It needs a branch")
 
-    def select_snapshot(self, selection: Selection[FilterT], cursor: Cursor | None) -> Snapshot:
+    def select_snapshot(
+        self, selection: Selection[FilterT], cursor: Cursor | None, to_block: int | None = None
+    ) -> Snapshot:
         """Return the snapshot from which `selection` is read now, after `cursor`."""
         state, definition = self.replica.state, self.select_definition(selection)
         if cursor is not None and not is_from_other_log(state, cursor, selection):
             self.check_epoch(cursor.branch_epoch)
-            definition = choose_cursor_definition(state, cursor, selection, definition)
+            definition = choose_cursor_definition(state, cursor, selection, definition, to_block)
         return state.get_snapshot(definition)
 
     async def _synchronize(self) -> None:
@@ -357,7 +359,9 @@ class ChainReader:
             if anchor.branch_epoch > self.replica.state.feed.epoch:
                 raise ReorgError(Change(ChangeReason.RESTORE, -1))
 
-    async def load_config_changes(self, cursor: Cursor, selection: Selection[FilterT]) -> None:
+    async def load_config_changes(
+        self, cursor: Cursor, selection: Selection[FilterT], to_block: int | None = None
+    ) -> None:
         """Fill `selection.config_changes` if `cursor` is about to change its definition."""
         is_ahead = cursor.branch_epoch > self.replica.state.feed.epoch
         if is_ahead or self.replica.state.find_definition(cursor.config_version) is None:
@@ -367,7 +371,9 @@ class ChainReader:
         previous = state.find_definition(cursor.config_version)
         if previous is None or previous is state.query_definition or not self.is_ready:
             return
-        definition = choose_cursor_definition(state, cursor, selection, self.select_definition(selection))
+        definition = choose_cursor_definition(
+            state, cursor, selection, self.select_definition(selection), to_block
+        )
         scope = get_covered_scope(state, cursor, selection, definition)
         snapshots = [state.get_snapshot(previous), state.get_snapshot(definition)]
         async with self.guard_reads():
@@ -379,7 +385,7 @@ class ChainReader:
 
     def _try_pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
         cursor = request.cursor
-        snapshot = self.select_snapshot(selection, cursor)
+        snapshot = self.select_snapshot(selection, cursor, request.numeric_to_block)
         if request.anchor is not None:
             snapshot = self._select_anchored_snapshot(selection)
             self._check_anchor(request.anchor, selection, snapshot.definition)
@@ -414,7 +420,7 @@ class ChainReader:
     async def pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
         """Wait until the range is complete and confirmed, and return it with its snapshot."""
         if request.cursor is not None:
-            await self.load_config_changes(request.cursor, selection)
+            await self.load_config_changes(request.cursor, selection, request.numeric_to_block)
         if request.anchor is not None:
             await self._refuse_lost_anchor(request.anchor)
         return await self.wait_until_accepted(lambda: self._try_pin(request, selection), request.deadline)

@@ -1,0 +1,38 @@
+"""A cursor whose range the previous config can never finish gets a rollback, not 503."""
+
+import pytest
+
+from chainfill.testbed.http import HttpError
+from tests.end_to_end.test_apply import apply_config
+from tests.end_to_end.test_prune import HEAD_BLOCK, ORACLE, TOKEN, format_source
+from tests.harness.scripted_chain import build_log
+
+
+@pytest.mark.parametrize("cause", ["reorg", "higher_to_block"])
+def test_cursor_leaves_a_previous_config_that_cannot_finish_its_range(testbed, cause):
+    chain = testbed.start_scripted_chain(head_block=HEAD_BLOCK, finality_depth=10)
+    for number in range(1, 21):
+        for address in TOKEN, ORACLE:
+            chain.add_log(number, build_log(address, "Note(bytes)", types=["bytes"], values=[b""]))
+    chain_table, source_table = chain.format_config("main"), format_source("Oracle", ORACLE, "main")
+    config = chain_table + source_table + format_source("Token", TOKEN, "main")
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    cursor = indexer.api.get("events", limit=10, timeout=20)["next_cursor"]
+
+    if cause == "reorg":
+        chain.reorganize(HEAD_BLOCK - 2)
+        chain.head_block += 1
+        indexer.wait_for_watermark(chain.head_block)
+    apply_config(testbed, indexer, chain_table + source_table, "--wait")
+    chain.head_block += 1
+    indexer.wait_for_watermark(chain.head_block)
+    to_block = chain.head_block if cause == "higher_to_block" else "latest"
+
+    with pytest.raises(HttpError) as error:
+        indexer.api.get("events", cursor=cursor, to_block=to_block)
+    assert error.value.status == 409
+    assert (error.value.details["reason"], error.value.details["ancestor_block"]) == ("config", 0)
+    resume_cursor = error.value.details["resume_cursor"]
+    page = indexer.api.get("events", cursor=resume_cursor, to_block=to_block, timeout=20)
+    assert [event["source"] for event in page["events"]] == ["Oracle"] * 20
