@@ -30,7 +30,8 @@ from tests.harness.waiting import wait_until_async
 
 
 class StorageCluster:
-    def __init__(self, directory):
+    def __init__(self, directory, chain_key="chain"):
+        self.chain_key = chain_key
         self.directory = directory
         (plan,) = plan_embedded(CommonOptions(directory, 8080, 1, 1, "127.0.0.1", None)).nodes
         write_certificates(plan)
@@ -79,18 +80,25 @@ class StorageCluster:
         await self.start_node(name)
 
     async def start_term(self):
-        self.replica = ChainReplica(self.store, "chain")
+        self.replica = ChainReplica(self.store, self.chain_key)
         leadership = await acquire_leadership(self.store, "leader", "url")
         await self.replica.synchronize()
         self.catalog = self.replica.state.objects
         self.committer = Committer(self.replica.state, self.replica.log, leadership, lambda _: None)
         await self.committer.commit(lambda: [SetReplication(3)])
-        self.driver = ReplicationDriver("chain", self.catalog, self.committer, self.objects, lambda: False)
+        self.driver = ReplicationDriver(
+            self.chain_key, self.catalog, self.committer, self.objects, lambda: False
+        )
+
+    async def commit_mutations(self, mutations):
+        sequence = self.replica.state.sequence + 1
+        await self.replica.log.append(self.committer.leadership, sequence, msgspec.msgpack.encode(mutations))
+        self.replica.state.apply(sequence, mutations)
 
     async def commit_objects(self, count):
-        blobs, state = [], self.replica.state
+        blobs = []
         for index in range(len(self.contents), len(self.contents) + count):
-            key = f"chain.0/0/{index}.parquet"
+            key = f"{self.chain_key}.0/0/{index}.parquet"
             data = Random(index).randbytes(50_000)
             blobs.append(
                 await self.objects.write_blob(ObjectBlob(key, len(data), compute_checksum(data)), data)
@@ -99,10 +107,7 @@ class StorageCluster:
             mutations = [
                 AddRecord(ManifestEntry(key, RecordKind.EVENTS, index, index, b"", ("a",), blobs[-1]))
             ]
-            await self.replica.log.append(
-                self.committer.leadership, state.sequence + 1, msgspec.msgpack.encode(mutations)
-            )
-            state.apply(state.sequence + 1, mutations)
+            await self.commit_mutations(mutations)
         return blobs
 
     async def run_until_stable(self):
@@ -126,6 +131,6 @@ class StorageCluster:
     async def get_health(self):
         """Return the unhealthy nodes and the number of under-replicated objects, as `/v1/cluster` does."""
         probe = ReplicaProbe(self.settings, self.objects)
-        replicas, count = await probe.probe_replicas({"chain": self.catalog})
+        replicas, count = await probe.probe_replicas({self.chain_key: self.catalog})
         await probe.close()
         return {replica.node for replica in replicas if not replica.healthy}, count

@@ -87,9 +87,11 @@ class Term:
                     group.create_task(self._boundaries[name].run_with_restarts(lead_chain, (NotLeaderError,)))
                 group.create_task(self._publish_progress())
                 configured_keys = {chain.definition.key for chain in self._chains.values()}
-                for chain_key in set(await list_log_names(self._store)) - configured_keys:
-                    boundary = FaultBoundary(f"The removed chain {chain_key}")
-                    maintain_chain = partial(self._maintain_removed_chain, chain_key)
+                indexed_keys = {chain.definition.key for chain in self._chains.values() if chain.endpoints}
+                for chain_key in set(await list_log_names(self._store)) - indexed_keys:
+                    boundary = FaultBoundary(f"The inactive chain {chain_key}")
+                    is_removed = chain_key not in configured_keys
+                    maintain_chain = partial(self._maintain_inactive_chain, chain_key, is_removed)
                     group.create_task(boundary.run_with_restarts(maintain_chain, (NotLeaderError,)))
                 # A worker that connects before a chain has loaded loses its running tasks of that chain.
                 if loads:
@@ -143,31 +145,32 @@ class Term:
             if request.chain_key == leader.key and await leader.update_repair(request):
                 await delete_repair_request(self._store, self._leadership, request)
 
-    async def _maintain_removed_chain(self, chain_key: str) -> None:
-        """Its segments keep their copies until they are pruned, since the chain may be added again."""
+    async def _maintain_inactive_chain(self, chain_key: str, is_removed: bool) -> None:
+        """For a chain that is removed or has no endpoints. It may be indexed again."""
+
+        async def run_collector() -> None:
+            await collector.pin_removed_chain()
+            await collector.run()
+
         with self._cache.use_chain(chain_key) as (replica, _):
             await replica.synchronize()
             state = replica.state
             committer = Committer(state, replica.log, self._leadership, lambda _: None)
             collector = GarbageCollector(chain_key, state, committer, self._objects)
             pruner = Pruner(
-                chain_key,
-                state,
-                committer,
-                collector,
-                self._store,
-                self._query_timeout,
-                is_chain_removed=True,
+                chain_key, state, committer, collector, self._store, self._query_timeout, is_removed
             )
             async with asyncio.TaskGroup() as group:
                 group.create_task(
                     maintain_copies(chain_key, state.objects, committer, self._objects, lambda: False)
                 )
-                group.create_task(collector.pin_removed_chain())
+                group.create_task(run_collector())
                 group.create_task(
                     Scrubber(chain_key, state.objects, self._store, self._cache.blobs.verify).run()
                 )
-                await pruner.run()
+                # Without endpoints the configured definition is not proposed, so its sources may look unused.
+                if is_removed:
+                    group.create_task(pruner.run())
 
     async def _publish_progress(self) -> None:
         progress = None

@@ -7,6 +7,7 @@ import asyncio
 import logging
 import re
 import time
+from collections.abc import Awaitable, Callable
 
 from chainfill.coordinator.committer import Committer
 from chainfill.metastore.chain_state import ChainState
@@ -62,7 +63,7 @@ class GarbageCollector:
             await self._objects.put(self._pin_key, "\n".join(keys).encode())
 
     async def pin_removed_chain(self) -> None:
-        """For a chain that has no `run`. A restore before store format 3 has not pinned its objects."""
+        """For a chain that is not indexed. A restore before store format 3 has not pinned its objects."""
         await self._committer.commit(self.decide_namespace)
         while True:
             try:
@@ -72,12 +73,15 @@ class GarbageCollector:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def collect_garbage(self) -> None:
+        await self._delete_unpinned(await self._find_garbage(self._objects.list_keys))
+
+    async def _find_garbage(self, list_keys: Callable[[str], Awaitable[list[str]]]) -> set[str]:
         catalog = self._catalog
         if catalog.generation < 2:
-            return
+            return set()
         namespaces = {catalog.namespace, *(key.partition("/")[0] for key in catalog.history.adopted_keys)}
-        keys = [key for namespace in namespaces for key in await self._objects.list_keys(f"{namespace}/")]
-        await self._delete_unpinned({key for key in keys if catalog.is_garbage(key)})
+        keys = [key for namespace in namespaces for key in await list_keys(f"{namespace}/")]
+        return {key for key in keys if catalog.is_garbage(key)}
 
     async def collect_inherited_objects(self) -> None:
         """Delete the unneeded objects of the original deployment, which must be gone for good."""
@@ -88,13 +92,18 @@ class GarbageCollector:
             await self._delete_unpinned({key for key in keys if not self._catalog.is_needed(key)})
 
     async def collect_now(self, generation: int, grace_seconds: float) -> None:
-        """Delete what was unreferenced in `generation`, after `grace_seconds` for queries and uploads."""
+        """Delete what was unreferenced in `generation`, after `grace_seconds` for queries and uploads.
+
+        Raises `ObjectStoreError` unless a complete listing shows that no copy is left.
+        """
         await self._committer.commit(self.decide_namespace)
         if self._catalog.generation == generation:
             await self.raise_generation()
         if self._catalog.generation == generation + 1:
             await self._end_generation(grace_seconds)
         await self.collect_garbage()
+        if keys := await self._exclude_pinned(await self._find_garbage(self._objects.list_all_keys)):
+            raise ObjectStoreError(min(keys), "a copy is left after its deletion")
 
     async def raise_generation(self) -> None:
         await self._committer.commit(lambda: [RaiseObjectGeneration(time.time())])
@@ -109,11 +118,14 @@ class GarbageCollector:
     async def _read_pin(self, pin_key: str) -> set[str]:
         return set((await self._objects.get(pin_key)).decode(errors="replace").split("\n"))
 
-    async def _delete_unpinned(self, keys: set[str]) -> None:
+    async def _exclude_pinned(self, keys: set[str]) -> set[str]:
         pattern = re.escape(f"{self._pin_prefix}{self._chain_key}.") + "[0-9a-f]+"
         for pin_key in await self._objects.list_keys(self._pin_prefix) if keys else ():
             if pin_key != self._pin_key and re.fullmatch(pattern, pin_key):
-                keys -= await self._read_pin(pin_key)
-        if keys:
+                keys = keys - await self._read_pin(pin_key)
+        return keys
+
+    async def _delete_unpinned(self, keys: set[str]) -> None:
+        if keys := await self._exclude_pinned(keys):
             await self._objects.delete(sorted(keys))
             logger.info("Deleted %d unreferenced objects of chain %s", len(keys), self._chain_key)

@@ -58,6 +58,10 @@ class ObjectStore(ABC):
     async def list_keys(self, prefix: str) -> list[str]:
         """Return the sorted keys below the directory `prefix`, at any depth."""
 
+    async def list_all_keys(self, prefix: str) -> list[str]:
+        """Like `list_keys`, but ignore drained storage nodes, and fail unless all others answer."""
+        return await self.list_keys(prefix)
+
     async def aclose(self) -> None:  # noqa: B027
         """Close the store's connections."""
 

@@ -142,9 +142,23 @@ class ReplicatedStore(ObjectStore):
 
     async def list_keys(self, prefix: str) -> list[str]:
         """Return the keys on the nodes that answer."""
-        nodes = await self.membership.read_nodes(prefix)
+        keys, _ = await self._read_inventories(await self.membership.read_nodes(prefix), prefix)
+        return keys
+
+    async def list_all_keys(self, prefix: str) -> list[str]:
+        nodes = [node for node in await self.membership.read_nodes(prefix) if not node.is_draining]
+        keys, failed_nodes = await self._read_inventories(nodes, prefix)
+        if names := sorted(node.name for node in failed_nodes):
+            raise ObjectStoreError(prefix, f"no answer from storage node {', '.join(names)}")
+        return keys
+
+    async def _read_inventories(
+        self, nodes: Sequence[StorageNode], prefix: str
+    ) -> tuple[list[str], set[StorageNode]]:
+        """Return the sorted keys, and the nodes that did not answer."""
         inventories, _ = await ask_nodes(nodes, lambda node: self.client.get_inventory(node, prefix))
-        return sorted({key for inventory in inventories.values() for key in inventory.keys})
+        keys = {key for inventory in inventories.values() for key in inventory.keys}
+        return sorted(keys), set(nodes) - inventories.keys()
 
     def _is_majority(self, nodes: Collection[StorageNode]) -> bool:
         return len(nodes) >= self._majority
