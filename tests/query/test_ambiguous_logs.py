@@ -2,6 +2,7 @@
 
 import pytest
 
+from chainfill.metastore.config_changes import find_config_changes
 from chainfill.model.config import ConfigError
 from chainfill.query.filters import build_event_filter
 from chainfill.query.scan.row_filter import filter_logs
@@ -54,3 +55,16 @@ def test_child_must_have_one_position_in_layouts_that_look_alike(event):
     for parameter in ("token", "creator"):
         with pytest.raises(ConfigError, match="different positions"):
             parse_definition(FACTORY_SOURCES.format(event, parameter))
+
+
+@pytest.mark.parametrize(
+    ("other_event", "change_count"),
+    [("Moved(uint8 first, uint256 indexed second)", 1), ("Moved(uint8 first, uint256 second)", 0)],
+)
+def test_reordering_events_is_a_change_if_one_log_can_fit_both(other_event, change_count):
+    events = ["Moved(uint8 indexed first, uint256 second)", other_event]
+    old, new = (
+        parse_definition(f'[sources.Token]\nevents = {order}\nchains.test.addresses = "*"\n')
+        for order in (events, events[::-1])
+    )
+    assert len(find_config_changes(old, new)) == change_count

@@ -39,7 +39,7 @@ class _Comparison:
             old, new = self._get_sources(name)
             for addresses, first_block, last_block in _list_address_changes(old, new):
                 yield _create_change((old, new), first_block, last_block, addresses, old.events + new.events)
-            if events := set(old.events) ^ set(new.events):
+            if events := (set(old.events) ^ set(new.events)) | _find_reordered_events(old, new):
                 first_block = min(old.start_block, new.start_block)
                 yield _create_change((old, new), first_block, MAX_BLOCK, _list_addresses(old, new), events)
             if (first_block := self._find_child_change(name)) < MAX_BLOCK:
@@ -103,6 +103,17 @@ def list_shared_events(first: Source, second: Source) -> list[Event]:
         for left in first.events
         if any(left.anonymous or right.anonymous or left.topic0 == right.topic0 for right in second.events)
     ]
+
+
+def _find_reordered_events(old: Source, new: Source) -> set[Event]:
+    """Return the events whose order changed and that can fit one log, which belongs to the first."""
+    indexes = {event: index for index, event in enumerate(new.events)}
+    events: set[Event] = set()
+    for left, right in combinations([event for event in old.events if event in indexes], 2):
+        shares_topic = left.anonymous or right.anonymous or left.topic0 == right.topic0
+        if shares_topic and left.topic_count == right.topic_count and indexes[left] > indexes[right]:
+            events |= {left, right}
+    return events
 
 
 def _list_addresses(*sources: Source) -> frozenset[bytes] | None:
