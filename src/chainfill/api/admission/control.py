@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 from chainfill.api.admission.ledger import Ledger
@@ -47,9 +47,11 @@ class LargePageSlot:
         self._stack = stack
         self._is_acquired = False
 
-    async def acquire(self) -> None:
+    async def acquire(self, before_wait: Callable[[], None] = lambda: None) -> None:
         """Hold a slot until the lookup ends. Further calls do nothing."""
         if not self._is_acquired:
+            if not self._queue.has_slot(get_ticket().client):
+                before_wait()
             await self._stack.enter_async_context(self._queue.acquire(get_ticket()))
             self._is_acquired = True
 

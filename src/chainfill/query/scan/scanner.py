@@ -49,9 +49,9 @@ from chainfill.storage.timestamp_reader import TimestampReader
 
 PAGE_BUDGET = 500_000
 """The work, in decoded rows, that a page may spend beyond one row group per requested row."""
-MAX_PAGE_DATA_BYTES = 32 << 20
+MAX_PAGE_DATA_BYTES = 8 << 20
 """A page ends early once its logs have this much data."""
-LARGE_PAGE_DATA_BYTES = 2 << 20
+LARGE_PAGE_DATA_BYTES = 1 << 20
 """Also the limit of each read for a page, so that a large page is noticed before it is in memory."""
 BATCH_ROWS = 16_384
 
@@ -133,7 +133,7 @@ class Scanner:
         kind: RecordKind = RecordKind.EVENTS,
         *,
         allows_short_page: bool = False,
-        admit_large_page: Callable[[], Awaitable[None]] | None = None,
+        admit_large_page: Callable[[Callable[[], None]], Awaitable[None]] | None = None,
     ) -> Page:
         """Return up to `limit` rows. A row's mask has the sources under which it passes the filter.
 
@@ -141,6 +141,7 @@ class Scanner:
         return the rows before it, if there are any.
 
         `admit_large_page` is awaited before each read that follows `LARGE_PAGE_DATA_BYTES` of data.
+        Before it waits, it calls its argument, which drops that data. The page then starts again.
         """
         scan = await self._open_scan(snapshot, event_filter, scan_range, kind, LARGE_PAGE_DATA_BYTES)
         budget = PAGE_BUDGET + limit * (READ_COST + 1)
@@ -150,7 +151,13 @@ class Scanner:
             if (scan.cost >= budget or data_size >= MAX_PAGE_DATA_BYTES) and scan.has_passed_start:
                 break
             if admit_large_page is not None and data_size >= LARGE_PAGE_DATA_BYTES:
-                await admit_large_page()
+                await admit_large_page(batches.clear)
+                if not batches:
+                    return await self.read_page(
+                        snapshot, event_filter, scan_range, limit, kind, allows_short_page=allows_short_page
+                    )
+            if batches:
+                await asyncio.sleep(0)
             # One extra row tells whether there is a next page. The target allows for rejected rows.
             missing_count = limit + 1 - row_count
             estimate = min(missing_count * target_sum // (row_count + 1), 4 * target_sum)
@@ -160,8 +167,6 @@ class Scanner:
             batches.append(await scan.read_batch(row_target, budget))
             row_count += len(batches[-1])
             data_size += batches[-1].data_size
-            if row_count <= limit and scan.progress is not None:
-                await asyncio.sleep(0)
         resume = scan.progress
         if row_count > limit:
             batches[-1] = _cut_batch(

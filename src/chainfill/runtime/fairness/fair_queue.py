@@ -40,7 +40,7 @@ class FairQueue:
 
     def is_full(self, ticket: Ticket) -> bool:
         """Return whether `acquire` would fail at once, because the wait would be likely to time out."""
-        if self._max_delay is None or self._has_slot(ticket.client):
+        if self._max_delay is None or self.has_slot(ticket.client):
             return False
         level, now = get_level(ticket.load), time.monotonic()
         is_delayed = self._backlog.find_overdue(now - self._max_delay / 2, level) is not None
@@ -49,7 +49,7 @@ class FairQueue:
     @contextlib.asynccontextmanager
     async def acquire(self, ticket: Ticket) -> AsyncIterator[None]:
         """Raises `OverloadedError` at once if the backlog is full, or after `max_delay` seconds."""
-        if self._has_slot(ticket.client):
+        if self.has_slot(ticket.client):
             self._take_slot(ticket.client)
         else:
             await self._wait_for_slot(ticket)
@@ -77,7 +77,7 @@ class FairQueue:
                 raise OverloadedError from None
             raise
 
-    def _has_slot(self, client: str) -> bool:
+    def has_slot(self, client: str) -> bool:
         return self._running_counts.get(client, 0) < self.capacity - self.running_count
 
     def _take_slot(self, client: str) -> None:
@@ -90,7 +90,7 @@ class FairQueue:
         while self._backlog.length and self.running_count < self.capacity:
             for entry in self._backlog:
                 client, grant = entry.item
-                if self._has_slot(client) and not grant.done():
+                if self.has_slot(client) and not grant.done():
                     break
             else:
                 return
