@@ -13,6 +13,14 @@ A review listed the bounds and exemptions that were widened after they failed. E
 | `test_sentinel_events.py` | 2.7 calls for a sparse range, from 2.5 | Stays. The second vote on a sparse range is the fix of a silent loss ([sudden-faults.md](sudden-faults.md)) |
 | Header calls for timestamps | 1.2 times the blocks with events, from those blocks plus 50 | The old test counted one worker's calls, and workers no longer fetch timestamps. The new one includes a kill, head polls and the audit. `test_timestamp_rules.py` has the strict form: exactly one header for each sparse block |
 
+## The provider campaign
+
+| Loosening | Now |
+|---|---|
+| An omission affects at least 5% of its range, on a chain of 10,000 events or more | `--rare` draws omissions of 1 to 51 blocks, also on chains of 100 events, and requires the exact digest after the block check. No check before the watermark [can find them](bug-faults-between-samples.md) |
+| It never comes with the setting that hides it | Stays for persistent faults: if no route shows a log, the provider answers like an honest one of another chain. `--head` draws trailing logs without blooms, block receipts or unfiltered queries |
+| The digest ignores indexes where two numberings exist | Stays. Either is right for each block, so no single digest is. The order and all other fields are compared |
+
 ## Off by default
 
 The suite runs all 1,000 seeds of the coordinator simulation, and all nine planted bugs. Tests still skip where a program or the recorded

@@ -7,7 +7,7 @@ import pytest
 from chainfill.ingest.audit import index_lag
 from chainfill.ingest.audit.sampling import Query
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
+from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE, AuditLedger
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import CallReport
 from chainfill.rpc.log_filter import build_head_filter
@@ -37,6 +37,20 @@ async def test_filter_that_omits_logs_only_in_new_blocks_is_found():
         assert list_batch_keys(await run_backfill(client, permits, HEAD_BLOCK)) == node.list_keys(
             0, HEAD_BLOCK
         )
+
+
+async def test_new_blocks_that_every_query_omits_are_found_without_a_random_sample(monkeypatch):
+    monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
+    node, first_block = FaultyNode(3, head_block=HEAD_BLOCK), HEAD_BLOCK - 100
+    node.blocks = [*node.blocks, HEAD_BLOCK]
+    node.omits = lambda log, query: query is not None and get_block(log) > first_block and get_block(log) % 2
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        await fetch_logs(client, first_block, HEAD_BLOCK)
+        suspect_blocks = permits.list_trust_states("test")[0].audit.suspect_blocks
+        assert suspect_blocks and suspect_blocks[0] <= first_block < suspect_blocks[1]
+        logs = await fetch_logs(client, first_block, HEAD_BLOCK)
+    assert list_batch_keys(logs) == node.list_keys(first_block, HEAD_BLOCK)
 
 
 def test_unexplained_omission_brings_the_next_samples_closer():

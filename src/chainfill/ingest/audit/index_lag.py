@@ -66,6 +66,13 @@ async def find_unindexed_block(
     return result if isinstance(result, UnindexedBlock) else None
 
 
+def may_have_events(header: BlockHeader, log_filter: LogFilter) -> bool:
+    """A node that derives the bloom from its receipts sends a zero one until it has indexed them."""
+    if header.logs_bloom is None:
+        return header.has_transactions
+    return log_filter.may_match_bloom(header.logs_bloom)
+
+
 class _IndexSearch:
     def __init__(self, client: EndpointClient, query: Query, logs: LogBatch | None) -> None:
         """`logs` are those that the task has fetched. Without them, they are requested."""
@@ -185,10 +192,7 @@ class _IndexSearch:
         return logs
 
     def _may_match(self, header: BlockHeader) -> bool:
-        """A node that derives the bloom from its receipts sends a zero one until it has indexed them."""
-        if header.logs_bloom is None:
-            return header.has_transactions
-        return self._query.log_filter.may_match_bloom(header.logs_bloom)
+        return may_have_events(header, self._query.log_filter)
 
     async def _has_receipts(self, logs: LogBatch | None = None) -> bool:
         """The receipt of a served log tells receipts that trail their block from a gateway that has none."""

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
 from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
+from chainfill.ingest.audit.index_lag import may_have_events
 from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, unite_logs
 from chainfill.ingest.audit.sampling import (
     EDGE_SPACINGS,
@@ -34,6 +35,8 @@ GAP_SHARE = 0.02
 GAP_SHARE_WITHOUT_CREDIT = 0.04
 LONG_GAP_BLOCK_COUNT = 10_000
 MAX_EDGE_HEADER_COUNT = 32
+CATCH_UP_BLOCK_COUNT = 16
+"""Of the last `MAX_EDGE_HEADER_COUNT` blocks of a catch-up, this many are compared with their receipts."""
 NARROW_WINDOW_LOG_COUNT = 12
 
 
@@ -53,6 +56,8 @@ class ServedRange(NamedTuple):
     gaps: GapTracker
     unindexed_logs: LogBatch | None = None
     """Of a block that has lacked some of them for longer than a log index lags."""
+    ends_catch_up: bool = False
+    """It is the last range of a task above the audited history."""
 
 
 async def audit_range(client: ChainClient, served: ServedRange) -> bool:
@@ -90,7 +95,7 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, header_count)]
     if served.unindexed_logs:
         edge_blocks = gap = range(0)
-    elif not (sample_count or new_shapes or edge_blocks or gap):
+    elif not (sample_count or new_shapes or edge_blocks or gap or served.ends_catch_up):
         return True
 
     audit = _RangeAudit(client, served, target)
@@ -185,6 +190,8 @@ class _RangeAudit:
             if (bloom := sampled.header.logs_bloom) and served.log_filter.may_match_bloom(bloom)
         ][-1:]:
             await sample.add_block(reader, sampled)
+        if served.ends_catch_up:
+            await self._add_last_blocks(sample)
 
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
         if reference:
@@ -208,6 +215,17 @@ class _RangeAudit:
         elif is_sampled and not reference:
             result = await check_query_shape(reader, self._query, self._query.shape, sample.logs)
         return result if isinstance(result, Omission) else None
+
+    async def _add_last_blocks(self, sample: Sample) -> None:
+        """A fault that has begun since the history audit affects the newest blocks."""
+        headers = [
+            sampled
+            for sampled in await self.reader.read_headers(self._served.blocks[-MAX_EDGE_HEADER_COUNT:])
+            if may_have_events(sampled.header, self._served.log_filter)
+        ]
+        reads = (self.reader.read_block(sampled, sample.logs) for sampled in headers[-CATCH_UP_BLOCK_COUNT:])
+        for reading in await asyncio.gather(*reads):
+            sample.logs = unite_logs(sample.logs, reading.logs)
 
     async def _drop_malformed_logs(self, missing: LogBatch) -> LogBatch:
         if missing:

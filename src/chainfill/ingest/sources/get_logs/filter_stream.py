@@ -179,7 +179,7 @@ class FilterStream:
                 served = served._replace(unindexed_logs=found.known_logs)
             elif client.has_skipped_calls:
                 return False
-        return await audit_range(self._client, served)
+        return await audit_range(self._client, served._replace(ends_catch_up=is_new and is_last))
 
     def _needs_index_check(self, context: RequestContext, batch: Batch) -> bool:
         """A header above a gap does not show that the log index has reached it, as a log does."""
