@@ -184,3 +184,23 @@ async def test_collection_progresses_across_terms_shorter_than_a_generation(lead
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(leader.collector.run(), 0.3)
     assert leader.state.object_generation >= 2
+
+
+@pytest.mark.parametrize("is_exclusive", [False, True])
+async def test_inherited_prune_deletes_the_objects_written_after_the_backup(tmp_path, is_exclusive):
+    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    objects.is_exclusive = is_exclusive
+    async with create_metadata_store(SqliteLocation(tmp_path / "original.sqlite")) as store:
+        original = await Deployment(store, objects).start_term(sets_namespace=False)
+        await original.collector.pin_removed_chain()
+        saved_key = await original.add_record("saved")
+        backup = await create_backup(store)
+        pinned_key, later_key = await original.add_record("pinned"), await original.add_record("later")
+    await objects.put("chain.pins/chain.0123456789ab", pinned_key.encode())
+    async with create_metadata_store(SqliteLocation(tmp_path / "restored.sqlite")) as store:
+        await restore_backup(store, backup)
+        restored = await Deployment(store, objects).start_term(sets_namespace=False)
+        await restored.collector.pin_removed_chain()
+        assert await restored.collect_garbage(3) == {saved_key, pinned_key, later_key}
+        await restored.collector.collect_inherited_objects()
+        assert await restored.collect_garbage(0) == {saved_key, pinned_key}

@@ -22,9 +22,7 @@ def prune_events(
     waits: Annotated[bool, typer.Option("--wait", help="Return when the disk space is free.")] = False,
     deletes_inherited: Annotated[
         bool,
-        typer.Option(
-            "--inherited", help="After a restore into a bucket: the original deployment is gone for good."
-        ),
+        typer.Option("--inherited", help="After a restore: the original deployment is gone for good."),
     ] = False,
 ) -> None:
     """Delete the stored events that the config no longer matches."""

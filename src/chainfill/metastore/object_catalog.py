@@ -40,6 +40,8 @@ class ObjectHistory(Struct):
     """The disks of the objects whose copies have changed since their record was committed."""
     foreign_keys: frozenset[str] = frozenset()
     """Inherited objects that the original had inherited itself. Their owner may still run."""
+    original_namespace: str = ""
+    """The namespace of the deployment that made the restored backup."""
 
 
 class ObjectCatalog:
@@ -86,7 +88,7 @@ class ObjectCatalog:
     def mark_restored(self) -> None:
         if self.history.is_restored:
             self.history.foreign_keys = frozenset(key for key in self.blobs if not self.is_owned(key))
-        self.history.replication_factor = 0
+        self.history.replication_factor, self.history.original_namespace = 0, self.namespace
         self.history.namespace, self.history.is_restored, self.history.adopted_keys = "", True, frozenset()
 
     def raise_generation(self, unix_time: float) -> None:

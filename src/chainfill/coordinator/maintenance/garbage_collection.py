@@ -12,7 +12,12 @@ from collections.abc import Awaitable, Callable
 from chainfill.coordinator.committer import Committer
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import RaiseObjectGeneration, SetObjectNamespace
-from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS, create_namespace, get_pin_prefix
+from chainfill.metastore.object_keys import (
+    MAX_SNAPSHOT_AGE_SECONDS,
+    create_namespace,
+    get_pin_prefix,
+    parse_object_key,
+)
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.prune_requests import are_inherited_owners_known
 from chainfill.storage import ObjectStore, ObjectStoreError
@@ -87,9 +92,14 @@ class GarbageCollector:
         """Delete the unneeded objects of the original deployment, which must be gone for good."""
         if not are_inherited_owners_known(self._state):
             return
+        history, keys = self._catalog.history, set[str]()
         if self._pin_key in await self._objects.list_keys(self._pin_prefix):
-            keys = await self._read_pin(self._pin_key) - self._catalog.history.foreign_keys
-            await self._delete_unpinned({key for key in keys if not self._catalog.is_needed(key)})
+            keys |= await self._read_pin(self._pin_key) - history.foreign_keys
+        if history.original_namespace:  # No pin lists what the original wrote after the backup.
+            keys.update(
+                filter(parse_object_key, await self._objects.list_keys(f"{history.original_namespace}/"))
+            )
+        await self._delete_unpinned({key for key in keys if not self._catalog.is_needed(key)})
 
     async def collect_now(self, generation: int, grace_seconds: float) -> None:
         """Delete what was unreferenced in `generation`, after `grace_seconds` for queries and uploads.
