@@ -38,4 +38,21 @@ responses of real providers are missing. Those responses are third-party data, a
 | The rows of a log fault, and aggregates over them, are unchecked until `repair` returns | Stays. The fault is planted through `repair`, which believes the provider, so those rows have no single right value meanwhile. Copies get no allowance, and everything is checked once `repair` has returned |
 | False children are learned from the indexer's answers | Stays. Only the simulator's false logs have such a log index |
 
-The checker still leaves quotas, revoked keys, SQL joins and an existing etcd or bucket to their own tests.
+The checker still leaves quotas, fair sharing, revoked keys, SQL joins, SQL across chains, `export --sql`, the watermark's fall after an audit and an existing
+etcd or bucket to their own tests. Its runs on separate machines were not repeated, and `operate` has never run there.
+
+## Second check
+
+A review (a model) that wrote none of these tests checked the tables above, and every test that changed from b550dd0 to 3912395.
+
+| Change | Verdict |
+|---|---|
+| `test_apply.py`, `test_discovery_repair.py`, `test_scan.py`, `test_sentinel_events.py`, header calls | Justified, but weaker than at first. `test_saved_source_reads.py` has no crash or reorg, and the exact header count is a unit test's |
+| `count_rollbacks` for `branch_epoch` (1e172e5) | As strict: the metric counts each rise of the epoch |
+| The API process may exit before it is killed (4761450) | As strict: it must still refuse the empty store |
+| `test_endpoint_stuck_on_a_fork_loses_to_one_that_advances` mines past the fork | Justified: the old case required the rollback that [was the bug](bug-late-endpoint-continues-abandoned-branch.md). The bound of 30 s now has `test_stuck_fork.py` |
+| Workloads replaced in `test_late_logs.py` (5c9a006), `test_trailing_index.py` (c24f0d6, two) and `test_block_check.py` (94d8caa) | **Loosened.** The earlier cases pass, and run again beside the new ones |
+| A long step's recount may end at block 99, not 100 (5c9a006) | Justified: the head block is now compared with its receipts. Another test requires all its logs |
+| Expected failures that were rewritten with their fixes: founding tokens, a disk from before a restore, a revoked key, `blockHash`, the log offset after a restore | As strict. Their replacements run real processes |
+| `prune --inherited` of format 2 keeps an object that the expected failure required to be deleted | Justified: its owner is unknown |
+| The checker's exemptions | Narrower, but for one new one: during a planted log fault, the finalized block may fall with the watermark by any distance and without a `last_error`. Justified by P1. The epoch must still rise |

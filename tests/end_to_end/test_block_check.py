@@ -126,11 +126,17 @@ def test_silent_pruning_of_one_log_stalls_until_an_archive_is_added(testbed, cha
     assert list_checked_events(indexer.start()) == LOG_BLOCKS
 
 
-@pytest.mark.parametrize("first_retained_block", [500, 1_100])
-def test_endpoint_that_prunes_after_the_backfill_causes_no_stall(testbed, chain, first_retained_block):
-    """Three blooms have the contract and the event, but from two logs."""
-    chain.add_log(5, build_log(OTHER_CONTRACT, "Other()"))
-    for number in 200, 300, 400:
+@pytest.mark.parametrize(
+    ("first_retained_block", "other_blocks", "matching_blocks"),
+    [(500, [5], [200, 300, 400]), (1_100, [5], [200, 300, 400]), (1_100, [], [300])],
+)
+def test_endpoint_that_prunes_after_the_backfill_causes_no_stall(
+    testbed, chain, first_retained_block, other_blocks, matching_blocks
+):
+    """The blooms of `matching_blocks` have the contract and the event, but from two logs."""
+    for number in other_blocks:
+        chain.add_log(number, build_log(OTHER_CONTRACT, "Other()"))
+    for number in matching_blocks:
         chain.add_log(number, build_log(CONTRACT, "Other()"))
         chain.add_log(number, build_log(OTHER_CONTRACT, "Ping()"))
     indexer, _ = save_without_check(testbed, chain)

@@ -41,10 +41,12 @@ def test_first_answer_has_the_logs_of_the_receipts(testbed, chain):
     assert count_late_events(index_late_block(testbed, chain)) == 3
 
 
-def test_block_without_receipts_is_repaired_although_a_crash_precedes_its_recount(testbed, chain):
+@pytest.mark.parametrize("head_block", [LATE_BLOCK, LATE_BLOCK + 1])
+def test_block_without_receipts_is_repaired_although_a_crash_precedes_its_recount(testbed, chain, head_block):
+    """Without a later log, `LATE_BLOCK` is refused for `EVIDENCE_TIMEOUT` before it is saved."""
     chain._eth_getblockreceipts = None
-    chain.add_log(LATE_BLOCK + 1, build_log(CONTRACT, "Ping()"))  # Without it, the block is refused.
-    indexer = index_late_block(testbed, chain, LATE_BLOCK + 1)
+    chain.add_log(LATE_BLOCK + 1, build_log(CONTRACT, "Ping()"))
+    indexer = index_late_block(testbed, chain, head_block)
     indexer.kill()
     del chain._eth_getlogs
     indexer.start()

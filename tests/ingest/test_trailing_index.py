@@ -101,18 +101,20 @@ async def test_old_task_of_a_first_start_awaits_the_index(monkeypatch):
         assert list_batch_keys(await fetch_logs(client, 0, 1_700)) == node.list_keys(0, 1_700)
 
 
-async def test_block_without_a_bloom_is_read_from_receipts_after_the_timeout(monkeypatch):
+@pytest.mark.parametrize("first_block", [INDEXED_BLOCK + 1, EVENT_BLOCK - 5])
+async def test_block_without_a_bloom_is_read_from_receipts_after_the_timeout(monkeypatch, first_block):
     monkeypatch.setattr(index_lag, "MAX_LAG_SECONDS", 0.5)
-    await assert_exact_catch_up(TrailingNode("no_blooms"), first_block=INDEXED_BLOCK + 1)
+    await assert_exact_catch_up(TrailingNode("no_blooms"), first_block=first_block)
 
 
-async def test_backend_that_trails_the_one_that_was_checked_confirms_no_gap():
+@pytest.mark.parametrize("is_event_unindexed", [True, False])
+async def test_backend_that_trails_the_one_that_was_checked_confirms_no_gap(is_event_unindexed):
     """Only unfiltered queries show the last log, until a check of that log has failed."""
 
     def is_omitted(log, query):
         is_late = query is not None and get_block(log) > INDEXED_BLOCK and not failed_checks
         if is_late and "address" not in query:
-            return get_block(log) == EVENT_BLOCK
+            return is_event_unindexed and get_block(log) == EVENT_BLOCK
         if is_late and len(get_range(query)) <= 3 and get_block(log) > EVENT_BLOCK:
             failed_checks.append(query)
         if query is None and get_block(log) == EVENT_BLOCK:
