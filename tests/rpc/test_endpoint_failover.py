@@ -5,7 +5,8 @@ import bisect
 import dataclasses
 import itertools
 import random
-from contextlib import closing
+import threading
+from contextlib import ExitStack, asynccontextmanager, closing
 from unittest.mock import Mock
 
 import pytest
@@ -13,7 +14,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from chainfill.model.config.model import ChainConfig, Endpoint
-from chainfill.rpc.client import RpcTransport
+from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, Omission, Workaround
 from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
@@ -22,6 +23,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import UNFILTERED
 from chainfill.rpc.request_context import RequestContext
+from tests.harness.irregular_chain import IrregularChain
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, open_nodes
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys
 from tests.rpc.test_endpoint_pool import Driver, build_chain, raise_rate
@@ -137,6 +139,51 @@ async def test_head_blocks_come_from_another_endpoint_while_log_queries_hang():
         finally:
             has_finished.set()
     assert list_batch_keys(logs) == healthy.list_keys(50, 59)
+
+
+@asynccontextmanager
+async def open_chains_with_hanging_receipts(hanging_count):
+    """Yield a client and its chains. Only the last one answers calls for receipts."""
+
+    class HangingChain(IrregularChain):
+        def answer(self, request):
+            if "Receipt" in request["method"] and self is not chains[-1]:
+                has_finished.wait()
+            return super().answer(request)
+
+    chains, has_finished = [HangingChain(70) for _ in range(hanging_count + 1)], threading.Event()
+    endpoints = tuple(Endpoint(chain.url, chain.url, max_requests_per_second=100_000) for chain in chains)
+    with ExitStack() as stack:
+        for callback in (*(chain.close for chain in chains), has_finished.set):
+            stack.callback(callback)
+        async with RpcTransport() as transport:
+            config = ChainConfig(DEFINITION, endpoints)
+            permits = stack.enter_context(closing(LocalPermitSource({"test": config})))
+            client = ChainClient(config, transport, permits)
+            has_finished.set()
+            for index in range(len(chains)):
+                await client.get_block_logs(await client.get_headers([63], index), UNFILTERED, index)
+            has_finished.clear()
+            yield client, chains
+
+
+@pytest.mark.parametrize("hanging_count", [1, 2])
+async def test_hanging_receipts_are_hedged_before_the_confirmation_expires(hanging_count):
+    async with open_chains_with_hanging_receipts(hanging_count) as (client, _), asyncio.timeout(4):
+        logs = await client.get_block_logs(await client.get_headers([70], 0), UNFILTERED, 0)
+    assert logs.block_number.tolist() == [70]
+
+
+async def test_hanging_read_of_a_replaced_block_is_aborted():
+    async with open_chains_with_hanging_receipts(1) as (client, chains), asyncio.timeout(8):
+        headers = await client.get_headers([70], 0)
+        chains[1].replace_branch(69, 71)
+        read = asyncio.create_task(client.get_block_logs(headers, UNFILTERED, 0))
+        await asyncio.wait([read], timeout=1.5)
+        assert not read.done(), "the other endpoint alone may be on a fork"
+        chains[0].replace_branch(69, 71)
+        with pytest.raises(RpcError, match="block 70 was replaced"):
+            await read
 
 
 async def test_history_audit_of_the_only_archive_waits_for_its_retry_after():

@@ -167,7 +167,7 @@ class ChainClient:
     ) -> LogBatch:
         """Return all logs of consecutive blocks, sorted and with timestamps. Fails past `max_log_count`."""
         read_logs = partial(self._read_block_logs, headers, log_filter, max_log_count)
-        return await self._head_fallback.fetch_logs(endpoint_index, headers[-1], read_logs)
+        return await self._head_fallback.fetch_logs(endpoint_index, headers, read_logs)
 
     async def _read_block_logs(
         self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_log_count: float, endpoint_index: int

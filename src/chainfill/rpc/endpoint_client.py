@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any, Literal
@@ -72,8 +71,6 @@ class EndpointClient:
         """Some were not sent because the endpoint was paused, so an audit has proved nothing."""
         self.latency = 0.0
         """Of the last response, without the wait for its permit."""
-        self.log_response_time = -math.inf
-        """When a call for logs or receipts last succeeded."""
         self.supports_block_hash: bool | None = None
         """Whether `blockHash` filters work. None until `block_query` has checked."""
         self.has_omitted_block_logs = False
@@ -191,8 +188,6 @@ class EndpointClient:
             results = await exchange.send(calls, timeout)
             self.call_count += len(calls)
             self.latency = exchange.report.latency
-            if any(result.logs is not None for result in results):
-                self.log_response_time = time.monotonic()
             if all(result.failure is None or is_final(result) for result in results):
                 exchange.report.outcome = Outcome.SUCCESS
             elif exchange.report.outcome is Outcome.UNKNOWN_ERROR and calls[0].method in _LOG_METHODS:

@@ -162,7 +162,7 @@ class ReceiptChecker:
                 checked = await self._budget.run_check(headers, finish_checks(blocks), start_time)
                 results = await self._check_blocks(required, log_filter) if checked is None else checked
         finally:
-            _discard_task(early_checks)
+            discard_task(early_checks)
         merged = merge_responses(logs, LogBatch.concatenate([results[key].logs for key in sorted(results)]))
         if len(merged) > len(logs):
             merged = await self._renumber_added_logs(headers, log_filter, logs, merged)
@@ -394,9 +394,9 @@ async def _run_until_first_result(*coroutines: Coroutine[Any, Any, Result]) -> R
         return min(done, key=tasks.index).result()
     finally:
         for task in tasks:
-            _discard_task(task)
+            discard_task(task)
 
 
-def _discard_task(task: asyncio.Task[Any]) -> None:
+def discard_task(task: asyncio.Task[Any]) -> None:
     if not task.cancel() and not task.cancelled():
         task.exception()  # Marks it as retrieved.
