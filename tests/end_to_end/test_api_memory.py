@@ -18,7 +18,7 @@ def test_concurrent_pages_of_large_logs(testbed):
     for number in range(1, 1_001):
         chain.add_log(number, build_log(TOKEN, "Note(bytes)", types=["bytes"], values=[os.urandom(40_000)]))
     config = chain.format_config("main") + format_source("Token", TOKEN, "main")
-    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer = testbed.start_indexer(testbed.write_config(config), arguments=["--api-processes=1"])
     indexer.wait_for_watermark(1_010)
     url = f"{indexer.api.chain_url}/events"
 

@@ -2,7 +2,7 @@
 
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import ScanRange
-from chainfill.query.scan import scanner
+from chainfill.query.scan import partition_scan, scanner
 from tests.model.abi.generators import encode_log
 from tests.query.stored_chain import StoredChain, parse_definition
 
@@ -13,6 +13,7 @@ async def test_page_that_drops_its_rows_before_a_wait_reads_them_again(tmp_path,
         drop_rows()
 
     monkeypatch.setattr(scanner, "LARGE_PAGE_DATA_BYTES", 10_000)
+    monkeypatch.setattr(partition_scan, "MAX_ADVANCE_DATA_BYTES", 10_000)
     definition = parse_definition(
         '[sources.Token]\nevents = ["Note(bytes value)"]\nchains.test.addresses = "*"'
     )
