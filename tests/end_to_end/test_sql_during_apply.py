@@ -14,9 +14,12 @@ TOKEN, VAULT = map(build_address, range(2))
 VAULT_SOURCE = f'[sources.Vault]\nevents = ["Opened()"]\nchains.slow.addresses = ["{VAULT}"]\n'
 
 
-def format_token_source(argument):
+def format_sources(argument, renamed_source):
     chains = "".join(f'chains.{name}.addresses = ["{TOKEN}"]\n' for name in ("fast", "slow"))
-    return f'[sources.Token]\nevents = ["Sent(address indexed {argument})"]\n{chains}'
+    return (
+        f'[sources.Token]\nevents = ["Sent(address indexed {argument})"]\n{chains}'
+        f'[sources.{renamed_source}]\nevents = ["Paid()"]\n{chains}'
+    )
 
 
 def test_query_is_exact_or_refused_until_all_chains_have_the_config(testbed):
@@ -26,9 +29,10 @@ def test_query_is_exact_or_refused_until_all_chains_have_the_config(testbed):
     )
     for chain in fast, slow:
         chain.add_log(20, build_log(TOKEN, "Sent(address)", [VAULT]))
+        chain.add_log(21, build_log(TOKEN, "Paid()"))
     slow.add_log(30, build_log(VAULT, "Opened()"))
     chains = fast.format_config("fast") + slow.format_config("slow")
-    indexer = testbed.start_indexer(testbed.write_config(chains + format_token_source("receiver")))
+    indexer = testbed.start_indexer(testbed.write_config(chains + format_sources("receiver", "Old")))
     indexer.wait_for_watermark(HEAD_BLOCK, chain="slow")
     old_version = indexer.wait_for_watermark(HEAD_BLOCK, chain="fast")["config_version"]
     get_logs, is_released = slow._eth_getlogs, threading.Event()
@@ -39,8 +43,10 @@ def test_query_is_exact_or_refused_until_all_chains_have_the_config(testbed):
         return get_logs(log_filter)
 
     slow._eth_getlogs = get_logs_with_delay
-    config = chains + format_token_source("payee") + VAULT_SOURCE
+    config = chains + format_sources("payee", "New") + VAULT_SOURCE
     expected_rows = {
+        "SELECT count(*)::INT FROM New_Paid": [[2]],
+        "SELECT count(*)::INT FROM events WHERE source = 'Old'": [[0]],
         "SELECT count(payee)::INT FROM Token_Sent": [[2]],
         "SELECT count(args->>'$.payee')::INT FROM events": [[2]],
         "SELECT count(*)::INT FROM slow.events WHERE source = 'Vault'": [[1]],
@@ -53,11 +59,13 @@ def test_query_is_exact_or_refused_until_all_chains_have_the_config(testbed):
         indexer.wait_for_status(
             lambda status: status["config_version"] != old_version, "a switch", chain="fast"
         )
-        for query in expected_rows:
+        for query in ("SELECT count(*) FROM Old_Paid", *expected_rows):
             with pytest.raises(HttpError, match="503"):
                 run_sql(indexer, query, to_block=50, timeout=0)
         query = "SELECT count(receiver)::INT FROM slow.Token_Sent, fast.events WHERE source = 'Token'"
         assert run_sql(indexer, query, to_block=50) == [[1]]
+        assert run_sql(indexer, "SELECT count(*)::INT FROM slow.Old_Paid", to_block=50) == [[1]]
+        assert run_sql(indexer, "SELECT count(*)::INT FROM events WHERE event = 'Paid'", to_block=50) == [[2]]
     finally:
         is_released.set()
     apply_config(testbed, indexer, config, "--wait")

@@ -1,7 +1,7 @@
 """Finds the tables that a query names, and their schemas."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from chainfill.api.context import Chain
 from chainfill.model.config.model import ChainDefinition
@@ -18,21 +18,6 @@ _DEFAULT_QUALIFIERS = frozenset({"", "memory", "all chains"})
 
 TableSelection = Selection[dict[str, Table]]
 """Its filter has the named tables of a definition, by name."""
-
-
-def check_unions(tables: Iterable[Table], references: References, chain_names: Iterable[str]) -> None:
-    """Raise `UnavailableError` if a table over several chains would join the columns of two configs."""
-    qualifiers = _DEFAULT_QUALIFIERS - {name.lower() for name in chain_names}
-    names = {name for qualifier, name in references.tables if qualifier in qualifiers}
-    first_tables: dict[str, EventTable] = {}
-    for table in tables:
-        if isinstance(table, EventTable) and references.reads_rows and table.name.lower() in names:
-            first = first_tables.setdefault(table.name.lower(), table)
-            if (first.source, first.event) != (table.source, table.event):
-                raise UnavailableError(
-                    f"{first.qualified_name} and {table.qualified_name} have different events until both "
-                    "chains have the new config. Name the chain of each table, or try again then."
-                )
 
 
 class SqlCatalog:
@@ -61,6 +46,48 @@ class SqlCatalog:
             if tables:
                 selections[chain] = self._create_selection(tables, references)
         return selections
+
+    def check_unions(
+        self,
+        selections: Mapping[Chain, TableSelection],
+        definitions: Mapping[Chain, ChainDefinition],
+        references: References,
+        chains: Collection[Chain],
+    ) -> None:
+        """Raise `UnavailableError` if a table over several chains would mix two configs.
+
+        `definitions` has the one that answers each of `selections`. `chains` are all that the query sees.
+        """
+        qualifiers = _DEFAULT_QUALIFIERS - {chain.name.lower() for chain in chains}
+        names = {name for qualifier, name in references.tables if qualifier in qualifiers}
+        if not references.reads_rows:
+            return
+        first_tables: dict[str, EventTable] = {}
+        for chain, selection in selections.items():
+            for table in selection.get_filter(definitions[chain]).values():
+                if isinstance(table, EventTable) and table.name.lower() in names:
+                    first = first_tables.setdefault(table.name.lower(), table)
+                    if (first.source, first.event) != (table.source, table.event):
+                        raise UnavailableError(
+                            f"{first.qualified_name} and {table.qualified_name} have different events until "
+                            "both chains have the new config. Name the chain of each table, or retry then."
+                        )
+
+        def find_names(chain: Chain, definition: ChainDefinition) -> set[str]:
+            tables = names.intersection(map(str.lower, self.get_tables(definition)))
+            return tables | (
+                selections[chain].find_declared_items(definition) if "events" in names else set()
+            )
+
+        # A chain that lacks a name may have dropped it already, so only the cluster's config can tell.
+        served_names = {chain: find_names(chain, definition) for chain, definition in definitions.items()}
+        for chain, served in served_names.items():
+            for name in served - find_names(chain, chain.reader.configured_definition):
+                if any(name not in served_names.get(other, ()) for other in chains):
+                    raise UnavailableError(
+                        f"Chain {chain.name} has {name!r} under only one of two configs, and other chains "
+                        "may use the other config. Name the chain of each table, or retry after the switch."
+                    )
 
     def get_tables(self, definition: ChainDefinition) -> dict[str, Table]:
         key = definition.name, definition.version

@@ -9,7 +9,8 @@ from functools import partial
 import msgspec
 
 from chainfill.api.context import Chain, Context
-from chainfill.api.sql_catalog import SqlCatalog, TableSelection, check_unions
+from chainfill.api.sql_catalog import SqlCatalog, TableSelection
+from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import get_sql_limits
 from chainfill.query.bulk.sockets import Role
@@ -54,7 +55,8 @@ class SqlSession:
         self._range_requests = range_requests
         self._limits = get_sql_limits(context.api_config)
         self._selections: dict[Chain, TableSelection] = {}
-        self._schemas: list[messages.TableSchema] = []
+        self._definitions: dict[Chain, ChainDefinition] = {}
+        """Those from which the engine has its schemas."""
         self._scans: dict[int, tuple[Chain, PartitionStream]] = {}
 
     async def run_query(
@@ -147,10 +149,10 @@ class SqlSession:
                     definition = chain.reader.select_definition(selection)
                 except (IncompleteRangeError, UnavailableError):
                     definition = chain.reader.configured_definition
+            self._definitions[chain] = definition
             tables += selection.get_filter(definition).values()
-        check_unions(tables, references, (chain.name for chain in self._range_requests))
-        self._schemas = await self._catalog.load_schemas(tables)
-        return self._schemas
+        self._catalog.check_unions(self._selections, self._definitions, references, self._range_requests)
+        return await self._catalog.load_schemas(tables)
 
     async def _pin_chain(self, chain: Chain) -> PinnedRange:
         if chain not in self.pins:
@@ -171,9 +173,9 @@ class SqlSession:
         request = message.scan
         chain = self._get_chain(request.chain)
         pinned = await self._pin_chain(chain)
-        table = self._selections[chain].get_filter(pinned.snapshot.definition)[request.table]
-        if (await self._catalog.load_schemas([table]))[0] not in self._schemas:
+        if pinned.snapshot.definition.version != self._definitions[chain].version:
             raise ChainNotReadyError(chain, UnavailableError("The config changed during the query."))
+        table = self._selections[chain].get_filter(pinned.snapshot.definition)[request.table]
         scan = stream_scan(self._context.readers, pinned.snapshot, pinned.last_block, table, request)
         self._scans[message.scan_id] = chain, scan
 

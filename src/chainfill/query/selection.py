@@ -119,6 +119,12 @@ class Selection(Generic[FilterT]):
         self.get_filter(definition)
         return definition
 
+    def find_declared_items(self, definition: ChainDefinition) -> set[str]:
+        """Return the query's addresses, and those of `possible_names`, that `definition` declares."""
+        sources = {source.name for source in definition.sources}.intersection(self._possible_names)
+        addresses = {f"0x{address.hex()}" for address in self._find_declared_addresses(definition)}
+        return sources | addresses | self._find_declared_names(definition)
+
     def _find_declared_names(self, definition: ChainDefinition) -> set[str]:
         """Return those of `possible_names` that are an event or an argument of `definition`."""
         events = [event for source in definition.sources if self._possible_names for event in source.events]
