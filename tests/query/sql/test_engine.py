@@ -257,6 +257,40 @@ def test_address_that_is_taken_out_of_a_mixed_value_matches(bridge_chain, run_qu
     assert run_query(query, bridge_chain) == [[True]]
 
 
+@pytest.mark.parametrize("columns", [("sender", "memo"), ("memo", "sender")], ids=["address", "string"])
+@pytest.mark.parametrize("name", ["x y", "x.y", "x-y", "1", "1x", "$x", "/x", "x[0]", "é", "x*"])
+def test_constant_gets_the_case_of_a_field_with_any_name(bridge_chain, run_query, name, columns):
+    table = f"(SELECT {{'{name}': {columns[0]}, 'x': {columns[1]}}} AS s FROM Bridge_Sent)"
+    operands = [f's."{name}"', f"s['{name.upper() if name.isascii() else name}']"]
+    if "*" not in name:
+        operands += [f"""to_json(s)->>'$."{name}"'""", f"""to_json([s])->>'$[0]."{name}"'"""]
+    if name[0] not in "$/" and "*" not in name and not name.isdigit():  # A number can be an index.
+        operands += [f"to_json(s)->>'{name}'", f"to_json([s])->>'/0/{name}'"]
+    for operand in operands:
+        query = f"SELECT ({operand}) = '{MIXED_CASE_ADDRESS}' FROM {table}"
+        assert run_query(query, bridge_chain) == [[True]], operand
+
+
+@pytest.mark.parametrize("column", ["sender", "memo"])
+@pytest.mark.parametrize(
+    "operand",
+    [
+        "(({0}, 1)::STRUCT(a VARCHAR, b INT)).a",
+        "struct_insert({{'n': 1}}, a := {{'b': {0}}}).a.b",
+        "struct_values({{'a': {{'b': {0}}}}})[1].b",
+        "map_entries(MAP {{'k': {{'b': {0}}}}})[1].value.b",
+        "json_object('a' || log_index, {{'b': {0}}})->>'$.a0.b'",
+        "to_json(({{'b': {0}}}, 1))->>'$[0].b'",
+        "to_json({{'a': {{'b': {0}}}}})->>'$.a'->>'b'",
+        "to_json({{'a/b': {0}}})->>'/a~1b'",
+        "SELECT value->>'b' FROM json_each(to_json({{'a': {{'b': {0}}}}}))",
+    ],
+)
+def test_constant_gets_the_case_of_a_field_that_has_moved(bridge_chain, run_query, operand, column):
+    query = f"SELECT ({operand.format(column)}) = '{MIXED_CASE_ADDRESS}' FROM Bridge_Sent"
+    assert run_query(query, bridge_chain) == [[True]]
+
+
 def test_string_behind_a_computed_key_is_matched_or_refused(bridge_chain, run_query):
     operand = "args->('rou' || 'te' || repeat('x', log_index::INT))->>'target'"
     with suppress(InvalidRequestError):

@@ -1,6 +1,7 @@
 import json
-from contextlib import closing
+from contextlib import closing, suppress
 
+import duckdb
 import pytest
 
 from chainfill.query.errors import InvalidRequestError
@@ -89,10 +90,11 @@ def test_time_constant_with_an_unknown_zone_is_refused_unless_it_is_text(evaluat
         f"TIMESTAMP {text}",
         f"TRY_CAST({text} AS TIMESTAMP)",
         f"TIMESTAMP '2024-05-01' < {text}",
-        f"trim({text})::TIMESTAMP",
     ):
         with pytest.raises(InvalidRequestError, match="unknown time zone"):
             evaluate_expression(expression)
+    with pytest.raises(duckdb.Error, match="Unknown TimeZone"):
+        evaluate_expression(f"trim({text})::TIMESTAMP")
 
 
 def test_time_constant_keeps_its_offset_through_a_column(evaluate_expression):
@@ -109,20 +111,104 @@ def test_time_constant_keeps_its_offset_through_a_column(evaluate_expression):
                 evaluate_expression(expression, clause)
 
 
-def test_time_constant_is_converted_or_refused_on_every_path_to_its_cast(evaluate_expression):
+def test_time_constant_is_converted_on_every_path_to_its_cast(evaluate_expression):
     for expression in (
         f"(SELECT {LOCAL_TIME})::TIMESTAMP",
         f"(SELECT (SELECT t::TIMESTAMP FROM range(2) WHERE range = 1) FROM (VALUES ({LOCAL_TIME})) AS v(t))",
         f"(FROM range({LOCAL_TIME}::TIMESTAMP, '2024-05-01'::TIMESTAMP, INTERVAL 1 DAY))",
-    ):
-        assert evaluate_expression(expression) == "2024-04-30 22:30:00"
-    for expression in (
         f"(SELECT t::TIMESTAMP FROM unnest([{LOCAL_TIME}]) AS v(t))",
         f"(SELECT s.f::TIMESTAMP FROM (SELECT {{'f': {LOCAL_TIME}}} AS s))",
         f"trim({LOCAL_TIME})::TIMESTAMP",
     ):
-        with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
-            evaluate_expression(expression)
+        assert evaluate_expression(expression) == "2024-04-30 22:30:00"
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "{}::TIMESTAMP",
+        "TRY_CAST({} AS DATETIME)",
+        "{}::TIMESTAMP_S",
+        "{}::TIMESTAMP_MS",
+        "{}::TIMESTAMP_NS",
+        "date_trunc('second', {}::TIMESTAMP)",
+        "(SELECT date_trunc('second', u) FROM (SELECT {} AS t, date_trunc('second', t::TIMESTAMP) AS u))",
+        "(SELECT t::TIMESTAMP FROM (SELECT {} || repeat('x', n) t FROM range(1) r(n)) GROUP BY t::TIMESTAMP)",
+        "(SELECT t::TIMESTAMP FROM unnest([{}]) AS v(t))",
+        "(FROM range({}::TIMESTAMP, '2024-05-01'::TIMESTAMP, INTERVAL 1 DAY))",
+        "(FROM unnest([{}]::TIMESTAMP[]))",
+        "(SELECT value::TIMESTAMP FROM json_each(to_json([{}])))",
+        "list_transform([{}], lambda t: t::TIMESTAMP)[1]",
+        "({{'t': {}}}::STRUCT(t TIMESTAMP)).t",
+        "{}::VARIANT::TIMESTAMP",
+        "('[2024-05-01 00:30:00+02:00]'::TIMESTAMP[])[1]",
+    ],
+)
+def test_computed_time_keeps_its_offset(evaluate_expression, expression):
+    for text in ("('2024-05-01 00:30:00' || '+02:00')", "concat('2024-04-30', ' 22:30')"):
+        assert evaluate_expression(expression.format(text)) == "2024-04-30 22:30:00"
+
+
+def test_computed_time_keeps_its_nanoseconds(evaluate_expression):
+    expression = "('2024-05-01 00:30:00.123456789' || '+02')::TIMESTAMP_NS"
+    assert evaluate_expression(expression) == "2024-04-30 22:30:00.123456789"
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "TIMESTAMP '2024-04-30 22:30:00' = {}",
+        "TIMESTAMP '2024-04-30 22:30:00' IN ({}, 'epoch')",
+        "lag(TIMESTAMP '2024-01-01', 1, {}) OVER ()",
+        "cast_to_type({}, NULL::TIMESTAMP)",
+        "from_json(to_json({}), '\"TIMESTAMP\"')",
+    ],
+)
+def test_computed_time_without_an_explicit_cast_is_refused(evaluate_expression, expression):
+    with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
+        evaluate_expression(expression.format("('2024-05-01 00:30:00' || '+02:00')"))
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(FROM unnest([{}, make_timestamp(2024, 5, 2, 0, 0, 0)]) LIMIT 1)",
+        "(FROM range({}, make_timestamp(2024, 5, 2, 0, 0, 0), INTERVAL 2 DAY))",
+        "epoch(coalesce({}, make_timestamp(2024, 5, 2, 0, 0, 0)))",
+    ],
+)
+def test_time_constant_that_is_converted_during_binding_is_refused(evaluate_expression, expression):
+    with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
+        evaluate_expression(expression.format(LOCAL_TIME))
+    assert evaluate_expression(expression.format(f"{LOCAL_TIME}::TIMESTAMPTZ"))
+
+
+def test_described_time_constant_is_not_refused(evaluate_expression):
+    assert (
+        evaluate_expression(f"(SELECT column_type FROM (DESCRIBE SELECT now() > {LOCAL_TIME}))") == "BOOLEAN"
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-sql-computed-time-offset.md")
+def test_conversion_of_a_computed_time_during_binding_is_exact_or_refused(evaluate_expression):
+    time = """from_json(to_json('2024-05-01 00:30:00' || '+02:00'), '"TIMESTAMP"')"""
+    with suppress(InvalidRequestError):
+        assert evaluate_expression(f"hour({time})") == 22
+
+
+@pytest.mark.parametrize("suffix", [" +0200", " CEST"])
+def test_computed_time_with_an_unreadable_offset_is_an_error(evaluate_expression, suffix):
+    with pytest.raises(duckdb.Error):
+        evaluate_expression(f"('2024-05-01 00:30:00' || '{suffix}')::TIMESTAMP")
+
+
+def test_casts_of_other_types_keep_their_values_beside_a_computed_time(evaluate_expression):
+    types = ["DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"]
+    casts = [
+        f"'2024-05-01'::{source}::{target}" for source in types for target in ("TIMESTAMP", "TIMESTAMP_MS")
+    ]
+    for cast in casts:
+        assert evaluate_expression(f"{cast} = ('2024-05' || '-01')::TIMESTAMP") is True, cast
 
 
 def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate_expression):

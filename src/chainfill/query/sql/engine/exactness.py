@@ -17,6 +17,7 @@ from chainfill.query.sql.engine.syntax import (
     Node,
     Parser,
     Statement,
+    copy_tree,
     find_nodes,
     get_location,
     list_arguments,
@@ -34,6 +35,7 @@ MARKER_MACROS = {
 """Calls of these exist only while the plan is checked."""
 
 _TIMESTAMP_TYPES = frozenset({"datetime", *(f"timestamp{unit}" for unit in ("", "_s", "_ms", "_us", "_ns"))})
+_ZONED_TYPES = frozenset({"timestamptz", "timestamptz_ns", "timestamp with time zone"})
 
 Edit = tuple[Node, Node]
 """An expression of the syntax tree, and the fields to set in it."""
@@ -42,6 +44,9 @@ Edit = tuple[Node, Node]
 def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) -> bool:
     """Make constants and `abs` calls exact, and return whether any was not. Raises `InvalidRequestError`."""
     original_text, has_changed = statement.text, _convert_cast_times(parser, statement.tree)
+    # DuckDB evaluates these while it binds the query, so the plan does not show their casts.
+    pivots = [node["pivots"] for node in find_nodes(statement.tree, "PIVOT")]
+    has_changed |= _add_zoned_casts([find_nodes(statement.tree, "TABLE_FUNCTION"), pivots])
     utc_times = _convert_times_to_utc(parser, statement.tree)
     for _ in range(MAX_PASSES):
         has_changed |= _cast_large_integers(parser, statement.tree)
@@ -50,6 +55,14 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
         statement.update_locations()
         tree, plan = statement.tree, parser.bind_query(statement.text)
         findings = check_plan(plan, lineage := PlanLineage(plan))
+        if _has_unconverted_time(tree, findings, utc_times):
+            _remove_markers(tree)
+            if not _add_zoned_casts(tree):
+                raise InvalidRequestError(
+                    "A conversion to TIMESTAMP would drop the offset of a computed string. Use TIMESTAMPTZ."
+                )
+            has_changed = True
+            continue
         use_counts = Counter(
             get_location(node)
             for node in walk_nodes(plan)
@@ -62,6 +75,8 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
         ]
         for node, fields in [*edits, *_edit_copies(tree, edits, use_counts)]:
             node.update(fields)
+        if not edits:
+            _check_folded_times(parser, tree, plan, utc_times, use_counts)
         _remove_markers(tree)
         if not edits:
             if findings.errors:
@@ -117,6 +132,79 @@ def _convert_cast_times(parser: Parser, tree: Node) -> bool:
     return bool(utc_times)
 
 
+def _has_unconverted_time(tree: Node, findings: PlanFindings, utc_times: dict[str, str]) -> bool:
+    """Tell whether the plan parses a TIMESTAMP that may have an offset which `_edit_times` cannot remove."""
+    constants = _find_literals(tree, "STRING")
+    literals = {(get_location(constant), constant["literal"]["text"]) for constant in constants}
+    utc_texts = {text for _, text in literals} - utc_times.keys()
+    return findings.has_computed_time or any(
+        text not in utc_texts and (get_location(node), text) not in literals
+        for node in findings.time_constants
+        for text in list_texts(node)
+    )
+
+
+def _check_folded_times(
+    parser: Parser, tree: Node, plan: Node, utc_times: dict[str, str], use_counts: Counter[Location]
+) -> None:
+    """Raise `InvalidRequestError` if DuckDB converted a constant with an offset while it bound the query.
+
+    The plan then lacks the constant, and a VARCHAR in its place does not bind.
+    """
+    if not utc_times or not (texts := utc_times.keys() - list_texts(plan)):
+        return
+    tree = copy_tree(tree)
+    # A query that is only described has no values, and no plan.
+    descriptions = [node for node in find_nodes(tree, "SHOW_REF") if node["show_type"] != "SUMMARY"]
+    described_ids = set(map(id, find_nodes(descriptions, "CONSTANT")))
+    constants = [
+        constant
+        for constant in _find_literals(tree, "STRING")
+        if constant["literal"]["text"] in texts
+        and not use_counts[get_location(constant)]
+        and id(constant) not in described_ids
+    ]
+    if not constants:
+        return
+    text = constants[0]["literal"]["text"]
+    for constant in constants:
+        replace_node(constant, parser.parse_expression("$1::VARCHAR", constant))
+    try:
+        parser.bind_query(parser.format_query(tree))
+    except InvalidRequestError:
+        raise InvalidRequestError(
+            f"An implicit cast may drop the offset of a constant such as {text!r}. Cast it to TIMESTAMPTZ."
+        ) from None
+
+
+def _add_zoned_casts(tree: object) -> bool:
+    """Cast to TIMESTAMPTZ first, which applies an offset. Return whether any cast did not do so."""
+    casts = list(filter(_may_drop_offset, find_nodes(tree, "CAST")))
+    for cast in {id(cast): cast for cast in casts}.values():
+        zoned_type = copy_tree(cast["type_expr"])
+        for node in find_nodes(zoned_type, "TYPE"):
+            if (name := node["type_name"].lower()) in _TIMESTAMP_TYPES:
+                name = "TIMESTAMPTZ_NS" if name == "timestamp_ns" else "TIMESTAMPTZ"
+                node |= {"type_name": name, "qualified_name": {"path": [name]}, "children": []}
+        cast["child"] = cast | {"alias": "", "type_expr": zoned_type}
+    return bool(casts)
+
+
+def _may_drop_offset(cast: Node) -> bool:
+    """Tell whether a cast of the tree gives a TIMESTAMP, from neither a time constant nor a TIMESTAMPTZ."""
+    child, type_names = cast["child"], _list_type_names(cast)
+    if not type_names & _TIMESTAMP_TYPES:
+        return False
+    if child["class"] == "CONSTANT":
+        return not type_names <= _TIMESTAMP_TYPES
+    return not _list_type_names(child) & _ZONED_TYPES
+
+
+def _list_type_names(expression: Node) -> set[str]:
+    """Return the names within the type of a cast, and none for another expression."""
+    return {node["type_name"].lower() for node in find_nodes(expression.get("type_expr"), "TYPE")}
+
+
 def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
     """Wrap expressions in `MARKER_MACROS`, and return whether there are any.
 
@@ -129,8 +217,9 @@ def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
         if abs(float(constant["literal"]["text"])) >= 2**53
     ]
     for node in find_nodes(tree, "CAST", "FUNCTION"):
-        type_names = {item["type_name"].lower() for item in find_nodes(node.get("type_expr"), "TYPE")}
-        if type_names & {"bignum", "varint"} or (marks_times and type_names & _TIMESTAMP_TYPES):
+        type_names = _list_type_names(node)
+        is_time_cast = type_names & _TIMESTAMP_TYPES and (marks_times or _may_drop_offset(node))
+        if type_names & {"bignum", "varint"} or is_time_cast:
             markers.append((node["child"], "_unfolded"))
         elif type_names & {"double", "float8"}:
             markers.append((node["child"], "_text"))
@@ -172,16 +261,7 @@ def _edit_times(
 ) -> Iterator[Edit]:
     time_use_counts = Counter(map(get_location, findings.time_constants))
     text_locations = set(map(get_location, findings.text_constants))
-    constants = _find_literals(tree, "STRING")
-    edited_locations = time_use_counts.keys() & map(get_location, constants)
-    for text in list_texts(
-        [node for node in findings.time_inputs if get_location(node) not in edited_locations]
-    ):
-        if text in utc_times and _get_utc_time(utc_times, text):
-            raise InvalidRequestError(
-                f"A cast to TIMESTAMP would drop the offset of {text!r}. Use TIMESTAMPTZ."
-            )
-    for constant in constants:
+    for constant in _find_literals(tree, "STRING"):
         location, text = get_location(constant), constant["literal"]["text"]
         if text in utc_times and time_use_counts[location]:
             if time_use_counts[location] < use_counts[location] or location in text_locations:

@@ -24,7 +24,13 @@ from chainfill.query.sql.messages import TextField
 
 _HEX_LITERAL = re.compile(r"0x([0-9a-f]{40}|[0-9a-f]{64})", re.IGNORECASE)
 _FIELD_ACCESS = re.compile(r"(struct|array|list)_(extract|element)|->>?|json_(extract\w*|value)")
-_FIELD_NAME = re.compile(r"[^\W\d][\w$]*|\$[\w$]+")
+_JSON_PATH_STEP = re.compile(r'\."([^"]+)"|\.([^".\[][^.\[]*)|\[#?-?\d+\]')
+_PATH_PRESERVING_FUNCTION = re.compile(
+    r"first|last|any_value|arbitrary|min|max|mode|least|greatest|list|array_agg|lag|lead|flatten|unpivot_list"
+    r"|(first|last|nth|list|array)_value|arg_?(min|max)\w*|(min|max)_by|(row_|array_)?to_json|json_array"
+    r"|(list|array)_(slice|concat|cat|sort|reverse_sort|distinct|filter|select|where|resize)"
+)
+"""They only select values or put them in lists. Every other function may rename or nest their fields."""
 _COMBINATION = re.compile(r"\|\||concat(_ws)?|format|printf|list_value|map|json_(object|array)")
 """They put their arguments together. Every other function may compare them."""
 _ARGUMENT_OF_EXTREME = re.compile(r"arg_?(min|max)\w*|(min|max)_by")
@@ -49,7 +55,7 @@ class _Origin(NamedTuple):
     value: _Constant | bool
     """A constant, or whether a column's text keeps its case."""
     path: tuple[_Field, ...] = ()
-    """Where it is within a struct or a JSON value."""
+    """Where it is within a struct or a JSON value. It can be anywhere below the last field."""
 
 
 def list_lowered_literals(tree: Node, plan: Node, lineage: PlanLineage, fields: TextFields) -> list[Node]:
@@ -140,22 +146,24 @@ class _Tracer:
             operands[: 1 if _ARGUMENT_OF_EXTREME.fullmatch(name) else None], not is_combination
         )
         if _FIELD_ACCESS.fullmatch(name):
-            origins = self._select_fields(origins, operands)
+            origins = self._select_fields(origins, operands, is_json=name.startswith(("->", "json")))
+        elif name and not _PATH_PRESERVING_FUNCTION.fullmatch(name):
+            origins = _erase_paths(origins)
         return origins if has_text(node) else set()
 
     def _list_object_keys(self, operands: list[Node]) -> list[str]:
-        """Return nothing unless each operand is one name that `_select_field` can find."""
+        """Return nothing unless each operand is one constant."""
         keys = [list_constant_texts([operand], self._lineage) for operand in operands]
-        is_known = all(len(texts) == 1 and _FIELD_NAME.fullmatch(texts[0]) for texts in keys)
-        return [texts[0] for texts in keys] if is_known else []
+        return [texts[0] for texts in keys] if all(len(texts) == 1 for texts in keys) else []
 
-    def _select_fields(self, origins: set[_Origin], operands: list[Node]) -> set[_Origin]:
+    def _select_fields(self, origins: set[_Origin], operands: list[Node], is_json: bool) -> set[_Origin]:
         value, *key_operands = operands
         if keys := list_constant_texts(key_operands, self._lineage):
-            return {origin for key in keys for origin in _select_field(origins, key)}
+            select = _select_json_path if is_json else _select_field
+            return {origin for key in keys for origin in select(origins, key)}
         if any(map(has_text, key_operands)):
-            return _select_field(origins, "*")
-        if value.get("return_type", {}).get("id") == "TUPLE":
+            return _erase_paths(origins)
+        if value.get("return_type", {}).get("id") in ("TUPLE", "STRUCT"):
             return _select_position(origins, key_operands[0])
         return origins
 
@@ -197,7 +205,7 @@ def _select_position(origins: set[_Origin], index: Node) -> set[_Origin]:
     while index["type"] == "OPERATOR_CAST":
         index = index["children"][0]
     if index["type"] != "VALUE_CONSTANT" or not isinstance(number := index["value"].get("value"), int):
-        return _select_field(origins, "*")
+        return _erase_paths(origins)
     return {
         origin._replace(path=origin.path[1:])
         for origin in origins
@@ -205,17 +213,35 @@ def _select_position(origins: set[_Origin], index: Node) -> set[_Origin]:
     }
 
 
-def _select_field(origins: set[_Origin], key: str) -> set[_Origin]:
-    """`key` is a name or a JSON path. Text without known fields, such as a `string` argument, stays."""
-    if "*" in key or ".." in key:
-        return {_Origin(origin.value) for origin in origins}
-    for name in _FIELD_NAME.findall(key):
-        names = {origin.path[0].name for origin in origins if origin.path}
-        # A JSON key must have the same case, and a struct's field need not.
-        matches = {name} if name in names else {item for item in names if item.lower() == name.lower()}
-        origins = {
-            origin._replace(path=origin.path[1:])
-            for origin in origins
-            if not origin.path or origin.path[0].name in matches
-        }
+def _select_field(origins: set[_Origin], name: str, is_json: bool = False) -> set[_Origin]:
+    """Text without known fields, such as a `string` argument, stays. An unnamed field can have any name."""
+    names = {origin.path[0].name for origin in origins if origin.path}
+    # A JSON key must have the same case, and a struct's field need not.
+    matches = (
+        {name} if is_json and name in names else {item for item in names if item.lower() == name.lower()}
+    )
+    return _erase_paths(origin for origin in origins if not (origin.path and origin.path[0].name)) | {
+        origin._replace(path=origin.path[1:])
+        for origin in origins
+        if origin.path and origin.path[0].name in matches
+    }
+
+
+def _select_json_path(origins: set[_Origin], key: str) -> set[_Origin]:
+    """`key` is a JSONPath, a JSON pointer or a name. With a wildcard or an escape, it selects any field."""
+    if not key or re.search(r"[*~\\]", key):
+        return _erase_paths(origins)
+    if key.startswith("$") and not _JSON_PATH_STEP.sub("", key[1:]):
+        for quoted_name, name in filter(any, _JSON_PATH_STEP.findall(key[1:])):
+            origins = _select_field(origins, quoted_name or name, is_json=True)
+        return origins
+    if key.startswith("$") or '"' in key:
+        return _erase_paths(origins)
+    for name in key[1:].split("/") if key.startswith("/") else [key]:
+        # A number can also be an index, which is no part of a path.
+        origins = _select_field(origins, name, is_json=True) | (origins if name.isdigit() else set())
     return origins
+
+
+def _erase_paths(origins: Iterable[_Origin]) -> set[_Origin]:
+    return {_Origin(origin.value) for origin in origins}

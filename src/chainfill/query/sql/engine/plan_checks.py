@@ -37,6 +37,8 @@ _EXACT_FORMS = {
 _FRACTION = re.compile(r"\.\d*[1-9]")
 _FRACTION_TYPES = frozenset({"DOUBLE", "FLOAT", "DECIMAL"})
 _TIMESTAMP_TYPES = frozenset({"TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"})
+_PARSED_TYPES = frozenset({"VARCHAR", "ENUM", "VARIANT"})
+_JSON_CONVERSION = re.compile(r"(from_json|json_transform)(_strict)?")
 _WIDE_INTEGER_TYPES = frozenset({"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT"})
 _CASTABLE_TYPES = _WIDE_INTEGER_TYPES | {
     *("TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "UINTEGER"),
@@ -54,8 +56,8 @@ class PlanFindings:
     """Strings that are cast to TIMESTAMP, which drops a UTC offset."""
     text_constants: list[Node] = field(default_factory=list)
     """Those of `time_constants` that reach their cast through a column which is also used as text."""
-    time_inputs: list[Node] = field(default_factory=list)
-    """All constants from which a string is computed that is cast to TIMESTAMP."""
+    has_computed_time: bool = False
+    """Whether a TIMESTAMP is parsed from anything but one of `time_constants`."""
     abs_calls: list[Node] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 
@@ -84,7 +86,7 @@ def _list_text_references(plan: Node, lineage: PlanLineage) -> list[Node]:
         if len({frozenset(map(id, _list_constants([item], lineage))) for item in items}) > 1:
             operands += items
     for node in walk_nodes(plan):
-        is_time_cast = _is_cast(node) and not _TIMESTAMP_TYPES.isdisjoint(_list_leaf_types(_get_type(node)))
+        is_time_cast = _is_cast(node) and _has_timestamp(node)
         if "expression_class" in node and not (is_time_cast or _passes_operands(node)):
             operands += _list_operands(node)
     return [node for node in _list_leaves(operands) if lineage.get_origins(node)]
@@ -92,9 +94,11 @@ def _list_text_references(plan: Node, lineage: PlanLineage) -> list[Node]:
 
 def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> None:
     for source, target in _pair_types(_get_type(cast["children"][0]), _get_type(cast)):
-        if source == "VARCHAR" and target in _TIMESTAMP_TYPES:
-            findings.time_constants += _list_constants(cast["children"], lineage)
-            findings.time_inputs += _list_text_inputs(cast, lineage)
+        if source in _PARSED_TYPES and target in _TIMESTAMP_TYPES:
+            if source == "VARCHAR" and _has_only_time_constants(cast, lineage):
+                findings.time_constants += _list_constants(cast["children"], lineage)
+            else:
+                findings.has_computed_time = True
         if (source, target) == ("VARCHAR", "BIGNUM"):
             texts = list_texts(_list_constants(cast["children"], lineage))
             findings.errors += (
@@ -114,6 +118,8 @@ def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> Non
 
 def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -> None:
     name = get_function_name(node)
+    if _JSON_CONVERSION.fullmatch(name) and _has_timestamp(node):
+        findings.has_computed_time = True
     if name and any(map(_has_bignum, _list_arguments(node))) and not _is_exact_call(node):
         findings.errors.append(f"`{name}` is not available for a BIGNUM. Write a::DOUBLE or a::VARCHAR.")
     rounded_types = {
@@ -205,13 +211,21 @@ def _list_sources(operands: list[Node], lineage: PlanLineage | None) -> list[Nod
     return list(leaves.values())
 
 
-def _list_text_inputs(cast: Node, lineage: PlanLineage) -> list[Node]:
-    nodes, pending = {}, list(cast["children"])
-    while pending:
-        if id(node := pending.pop()) not in nodes:
-            nodes[id(node)] = node
-            pending += list_value_operands(node, lineage) if has_text(node) else []
-    return [node for node in nodes.values() if node["type"] == "VALUE_CONSTANT"]
+def _has_only_time_constants(cast: Node, lineage: PlanLineage) -> bool:
+    """Tell whether each string that `cast` parses is a whole constant, and not a part of one."""
+    source, target = _get_type(cast["children"][0]), _get_type(cast)
+    if _get_depth(source) != _get_depth(target) or (source["type_info"] or {}).get("alias") == "JSON":
+        return False
+    leaves = [leaf for leaf in _list_sources(cast["children"], lineage) if not lineage.get_origins(leaf)]
+    return all(leaf["type"] == "VALUE_CONSTANT" or _is_null_cast(leaf) for leaf in leaves)
+
+
+def _is_null_cast(node: Node) -> bool:
+    return _is_cast(node) and _get_type(node["children"][0])["id"] == "NULL"
+
+
+def _get_depth(type_: Node) -> int:
+    return max((1 + _get_depth(child) for child in _get_child_types(type_).values()), default=0)
 
 
 def list_value_operands(node: Node, lineage: PlanLineage) -> list[Node]:
@@ -256,6 +270,10 @@ def _is_cast(node: Node) -> bool:
 
 def _has_bignum(expression: Node) -> bool:
     return "BIGNUM" in _list_leaf_types(_get_type(expression))
+
+
+def _has_timestamp(expression: Node) -> bool:
+    return not _TIMESTAMP_TYPES.isdisjoint(_list_leaf_types(_get_type(expression)))
 
 
 def has_text(expression: Node) -> bool:

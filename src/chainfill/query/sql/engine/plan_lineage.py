@@ -118,7 +118,7 @@ def _list_joined_columns(join: Node, left: list[Column], right: list[Column]) ->
 
 
 def _list_scanned_columns(scan: Node, inputs: list[Column]) -> list[Column]:
-    """Each column of a table function can have the value of any of its arguments."""
+    """Each column of a table function can have the value of any of its arguments, or be parsed from it."""
     indexes = [item["index"] for item in scan["column_indexes"]] or [len(scan["names"])]
     if table := (scan.get("function_data") or {}).get("table"):
         names = dict(enumerate(scan["names"]))
@@ -129,6 +129,9 @@ def _list_scanned_columns(scan: Node, inputs: list[Column]) -> list[Column]:
         *_create_constants(scan.get("parameters", ())),
         *chain(*inputs[: len(scan["input_table_types"])]),
     )
+    if scan["qname"]["path"][-1].startswith("json_"):
+        call = {"type": "TABLE_FUNCTION", "qname": scan["qname"], "children": list(arguments)}
+        arguments = (call | {"return_type": {"id": "VARCHAR", "type_info": None}},)
     return [*[arguments] * len(indexes), *(_get_column(inputs, index) for index in scan["projected_input"])]
 
 
