@@ -4,13 +4,14 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader
-from chainfill.ingest.audit.sampling import Query, build_filter_for_logs
+from chainfill.ingest.audit.sampling import Query, build_filter_for_logs, is_beyond_logs
 from chainfill.ingest.audit.verdicts import find_missing_logs
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import Omission, ReferenceLog, Workaround
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
+from chainfill.rpc.validation import is_suspicious_count
 
 logger = logging.getLogger(__name__)
 
@@ -66,6 +67,8 @@ class _Diagnosis:
         self._log_count = 0
         self._may_be_capped = False
         """Both are of the last response that had logs."""
+        self._faulty_log_count = 0
+        """The most that the original query has returned without the omitted log."""
 
     async def find_omission(self, is_proven: bool, had_logs: bool) -> Omission | None:
         """`had_logs` tells that the query has returned other logs."""
@@ -133,6 +136,7 @@ class _Diagnosis:
                 pass_count += 1
                 continue
             omission_count += 1
+            self._faulty_log_count = max(self._faulty_log_count, len(logs))
             blocks = logs.block_number
             inner_omission_count += bool((blocks < self._block).any() and (blocks > self._block).any())
         self._is_intermittent |= pass_count > 0
@@ -145,12 +149,18 @@ class _Diagnosis:
             self._may_be_capped = self._reader.may_be_capped(query, logs, self._block)
         return logs
 
-    async def _is_served(self, query: Query) -> bool:
+    def _is_cut_by_cap(self, logs: LogBatch, block: int) -> bool:
+        """Tell whether a hidden cap explains why `logs` lack `block`. The fault leaves far fewer logs."""
+        is_at_cap = is_suspicious_count(len(logs), self._reader.client.limits)
+        return is_at_cap and len(logs) > 2 * self._faulty_log_count and is_beyond_logs(block, logs)
+
+    async def _is_served(self, query: Query, accepts_cap: bool = False) -> bool:
         has_passed = self._may_be_capped = False
         is_unreliable = self._is_intermittent or self._reader.client.limits.has_omitted_logs
         for _ in range(CONFIRMATION_COUNT if is_unreliable else TRIAL_ATTEMPT_COUNT):
             if (logs := await self._fetch_logs(query)) is not None:
                 has_passed = not find_missing_logs(self._expected, logs)
+                has_passed |= accepts_cap and self._is_cut_by_cap(logs, self._block)
                 if has_passed != self._is_intermittent:
                     break
         return has_passed
@@ -200,16 +210,20 @@ class _Diagnosis:
         # A faulty endpoint may add logs of the last block to a cut response.
         stop = min(block + 1 + self._reader.client.limits.has_omitted_logs, blocks.stop)
 
+        async def accepts_range(start: int, stop: int) -> bool:
+            # Otherwise the search would find the width that reaches the cap, which differs at each block.
+            return await self._is_served(Query(log_filter, range(start, stop)), accepts_cap=True)
+
         async def accepts_start(first_block: int) -> bool:
-            return await self._is_served(Query(log_filter, range(first_block, stop)))
+            return await accepts_range(first_block, stop)
 
         async def accepts_end(last_block: int) -> bool:
-            return await self._is_served(Query(log_filter, range(blocks.start, last_block + 1)))
+            return await accepts_range(blocks.start, last_block + 1)
 
         if await accepts_start(blocks.start):
             last_block = await bisect_boundary(block, blocks[-1], accepts_end)
             # A node that searches only the last blocks of a range fails wherever the range starts.
-            counts_from_start = await self._is_served(Query(log_filter, range(block, last_block + 2)))
+            counts_from_start = await accepts_range(block, last_block + 2)
             if not counts_from_start and block > blocks.start and await self._serves_earlier_logs(last_block):
                 return Workaround(boundaries=(last_block + 1,))
             return Workaround(max_range=last_block + 1 - (blocks.start if counts_from_start else block))
@@ -217,7 +231,7 @@ class _Diagnosis:
         block_count = block + 1 - first_block
         # A fault of wide ranges may hit only some logs, so the same log is tried first.
         is_extensible = first_block > 1 and stop <= self._reader.client.limits.lowest_head
-        if is_extensible and not await self._is_served(Query(log_filter, range(first_block, stop + 1))):
+        if is_extensible and not await accepts_range(first_block, stop + 1):
             return Workaround(max_range=block_count)
         if first_block == 1 or await self._serves_wider_range(first_block, stop - first_block):
             lower = await self._reader.read_window(log_filter, range(blocks.start, first_block))
@@ -253,4 +267,5 @@ class _Diagnosis:
 
     async def _has_log(self, known: ReferenceLog, blocks: range) -> bool:
         logs = await self._fetch_logs(Query(build_reference_filter(known), blocks))
-        return logs is not None and known.block_number in logs.block_number
+        number = known.block_number
+        return logs is not None and (number in logs.block_number or self._is_cut_by_cap(logs, number))

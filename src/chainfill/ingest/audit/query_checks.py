@@ -14,7 +14,7 @@ from chainfill.ingest.audit.comparison import (
 )
 from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
-from chainfill.ingest.audit.sampling import Query, build_filter_for_logs, draw_window
+from chainfill.ingest.audit.sampling import Query, build_filter_for_logs, draw_window, is_beyond_logs
 from chainfill.ingest.audit.verdicts import (
     find_missing_logs,
 )
@@ -63,9 +63,12 @@ class QueryChecks:
         logs = (await read_checked_window(self._reader, UNFILTERED, window, sample.logs)).logs
         if not logs or not (missing := find_missing_logs(logs, sample.logs)):
             return None
-        omission = await diagnose_omission(
-            self._reader, Query(UNFILTERED, sample.blocks), logs, missing, is_proven=True
-        )
+        # `sample` may unite several responses, so `window` may lie beyond the cut of the wide one.
+        query, block = Query(UNFILTERED, sample.blocks), missing.block_number.item(len(missing) // 2)
+        served, _ = await fetch_nonempty_logs(self._reader, query)
+        if served and is_beyond_logs(block, served) and self._reader.may_be_capped(query, served, block):
+            return None
+        omission = await diagnose_omission(self._reader, query, logs, missing, is_proven=True)
         return omission if omission and omission.workaround else None
 
     async def check_scan_cap(self, largest: Sample, samples: Sequence[Sample]) -> Omission | None:

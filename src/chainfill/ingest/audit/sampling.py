@@ -89,6 +89,11 @@ def list_gaps(log_blocks: NDArray[np.int64], blocks: range) -> list[range]:
     return sorted(filter(None, gaps), key=len, reverse=True)
 
 
+def is_beyond_logs(block_number: int, logs: LogBatch) -> bool:
+    """Tell whether a cut at either end of the nonempty, sorted `logs` could remove a log of that block."""
+    return not logs.block_number.item(0) < block_number < logs.block_number.item(-1)
+
+
 def find_widest_gap(log_blocks: NDArray[np.int64], blocks: range) -> range:
     """Return the longest run of `blocks` without a log. A response that was cut has its cut there."""
     bounds = np.concatenate([[blocks.start - 1], log_blocks, [blocks.stop]])
