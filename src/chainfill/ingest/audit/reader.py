@@ -14,10 +14,13 @@ from chainfill.ingest.audit.sampling import Query, find_gapped_blocks
 from chainfill.ingest.audit.verdicts import (
     MIN_INCOMPLETE_COUNT,
     BlockReading,
+    EventKey,
     Verdict,
     find_missing_logs,
     find_pruned_block,
+    has_data,
     judge_block,
+    list_event_keys,
 )
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
@@ -25,7 +28,9 @@ from chainfill.rpc.endpoints.audit_findings import Omission
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
+from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.parser.irregular import InvalidLog
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, is_sequential, sort_logs
@@ -80,6 +85,7 @@ class AuditReader:
         self._transactions: dict[bytes, dict[str, Any]] = {}
         self._malformed_logs: set[tuple[object, ...]] = set()
         """The block number, the address and the first topic, each None if it is unreadable."""
+        self._empty_data_keys: set[EventKey] = set()
         self._searched_regions: list[range] = []
         self._batch_size = REGION_BATCH_SIZE
         self._max_log_count = 0
@@ -112,6 +118,7 @@ class AuditReader:
         if result.logs is None:
             return result
         self._malformed_logs.update(log[1:4] for log in result.invalid_logs if not log.is_assumed_empty)
+        self._empty_data_keys.update(list_event_keys(result.logs.take(~has_data(result.logs))))
         self._max_log_count = max(self._max_log_count, len(result.logs))
         requested = drop_unrequested_logs(result.logs, query.log_filter, *blocks)
         self._is_sequential &= is_sequential(result.logs, requested, self.client.limits)
@@ -122,12 +129,22 @@ class AuditReader:
 
         The parser leaves such a log out if no source needs it, but may read its copy in another response.
         """
-        rows = []
-        for row in range(len(missing)) if self._malformed_logs else ():
-            values = missing.block_number.item(row), bytes(missing.address[row]), *missing.get_topics(row)[:1]
-            if self._malformed_logs.isdisjoint(product(*((value, None) for value in (*values, b"")[:3]))):
-                rows.append(row)
-        return missing.take(np.array(rows, np.int64)) if self._malformed_logs else missing
+        if not (self._malformed_logs or self._empty_data_keys):
+            return missing
+        is_dropped = map(self._is_malformed, list_event_keys(missing), has_data(missing))
+        return missing.take(~np.fromiter(is_dropped, np.bool_))
+
+    def _is_malformed(self, key: EventKey, expects_data: bool) -> bool:
+        number, address, topics = key
+        first_topic = b"".join(topics[:1])
+        if expects_data and key in self._empty_data_keys:
+            # The parser keeps a log whose data is `null`, so it has not checked whether a source needs it.
+            log = InvalidLog("data", number, address, first_topic, is_assumed_empty=True)
+            call = UNFILTERED.build_range_call(number, number)
+            return check_invalid_logs([log], self.client.sources, call) is None
+        return not self._malformed_logs.isdisjoint(
+            product((number, None), (address, None), (first_topic, None))
+        )
 
     async def read_window(self, log_filter: LogFilter, blocks: range, keeps_end: bool = False) -> Window:
         """Read as many of the first or, with `keeps_end`, the last of `blocks` as the endpoint allows."""

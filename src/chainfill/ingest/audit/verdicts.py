@@ -9,6 +9,9 @@ from dataclasses import dataclass
 from enum import Enum
 from functools import cached_property
 
+import numpy as np
+from numpy.typing import NDArray
+
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import match_any_hash
@@ -16,6 +19,9 @@ from chainfill.rpc.log_filter import LogFilter, compute_logs_bloom
 
 MIN_INCOMPLETE_COUNT = 3
 MIN_INCOMPLETE_SHARE = 0.2
+
+EventKey = tuple[int, bytes, tuple[bytes, ...]]
+"""The block number, the address and the topics of a log."""
 
 
 class Verdict(Enum):
@@ -97,6 +103,21 @@ def find_missing_logs(reference: LogBatch, served: LogBatch) -> LogBatch:
     """Return the logs of `reference` that `served` lacks.
 
     Clients derive the transaction hash of a system log in different ways, so a log that differs only in
-    that hash is not missing.
+    that hash is not missing. Nor is one whose data only `served` has, since `null` is read as empty.
     """
-    return reference.take(match_any_hash(reference, served) < 0)
+    missing = reference.take(match_any_hash(reference, served) < 0)
+    if (is_complete := has_data(missing)).all():
+        return missing
+    keys = set(list_event_keys(served.take(has_data(served))))
+    return missing.take(is_complete | [key not in keys for key in list_event_keys(missing)])
+
+
+def has_data(logs: LogBatch) -> NDArray[np.bool_]:
+    return np.diff(logs.data_offsets) > 0
+
+
+def list_event_keys(logs: LogBatch) -> list[EventKey]:
+    return [
+        (logs.block_number.item(row), bytes(logs.address[row]), tuple(logs.get_topics(row)))
+        for row in range(len(logs))
+    ]
