@@ -14,14 +14,19 @@ from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.election import LEADER_KEY, acquire_leadership
 from chainfill.metastore.legacy_config import LEGACY_DIGEST_PREFIX
 from chainfill.metastore.store import FORMAT_VERSION_KEY, get_prefix_range
-from chainfill.metastore.stored_config import CONFIG_KEY, build_config_value, decode_config, read_definitions
+from chainfill.metastore.stored_config import (
+    CONFIG_KEY,
+    FILE_KEY_PREFIX,
+    build_config_value,
+    decode_config,
+    read_definitions,
+)
 from chainfill.model.config.loader import parse_config
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import get_embedded_locations, load_local_secret
 from chainfill.supervisor.joining import (
-    FILE_KEY_PREFIX,
     FILE_REVISION_PREFIX,
     publish_file,
     wait_for_config_migration,

@@ -8,7 +8,9 @@ from pathlib import Path
 import pytest
 
 from chainfill.cli.backup import back_up_metadata, restore_metadata
+from chainfill.metastore.backup import create_backup, restore_backup
 from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.store import get_prefix_range
 from chainfill.metastore.stored_config import (
     CONFIG_KEY,
     apply_config,
@@ -19,18 +21,20 @@ from chainfill.metastore.stored_config import (
 from chainfill.model.config.loader import parse_config
 from chainfill.settings import SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
-from chainfill.supervisor.data_directory import hash_config_file
+from chainfill.supervisor.data_directory import get_embedded_locations, hash_config_file, load_local_secret
 from chainfill.supervisor.file_observer import OBSERVATION_PREFIX, FileObservation
-from chainfill.supervisor.joining import publish_file
+from chainfill.supervisor.joining import PERSISTENT_NODE_PREFIX, publish_file
 from chainfill.testbed.processes import CHAINFILL_COMMAND
+from tests.end_to_end.test_key_rotation import SOURCE
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.harness.waiting import wait_until_async
 from tests.supervisor import nodes
 from tests.supervisor.test_config_edits import EDITS, assert_stored_config, remove_revisions
-from tests.supervisor.test_joining import EDITED_CONFIG, OTHER_CHAIN, apply_text, start_node
+from tests.supervisor.test_joining import EDITED_CONFIG, OLD_URL, OTHER_CHAIN, apply_text, start_node
 
 NODE_KEY = derive_config_key(nodes.SECRET)
 VARIABLE_CONFIG = FILE_CONFIG.replace("old-key", "${PROVIDER_KEY}")
+REMOVALS = pytest.mark.parametrize("addition", [SOURCE.format("Added"), OTHER_CHAIN], ids=["source", "chain"])
 
 
 @pytest.fixture
@@ -189,3 +193,185 @@ async def test_upgrade_does_not_remove_a_chain_that_the_previous_release_applied
         await apply_text(store, text)
     await start_node(store, await remove_revisions(store, SECRET), FILE_CONFIG)
     await assert_stored_config(store, FILE_CONFIG + OTHER_CHAIN)
+
+
+async def start_replacement(store, text, node="a"):
+    await publish_file(store, SECRET, node, parse_config(text, Path()).chains, is_new_directory=True)
+
+
+async def restore_in_place(store):
+    backup = await create_backup(store)
+    await store.transact({}, {}, [("\0", "\U0010ffff")])
+    await restore_backup(store, backup)
+
+
+@pytest.mark.parametrize("dependency", ["abi", "variable"])
+async def test_revert_counts_although_the_replaced_file_no_longer_loads(testbed, monkeypatch, dependency):
+    abi_path = testbed.directory / "pair.json"
+    abi_path.write_text(json.dumps(["event Sync(uint256 value)"]))
+    monkeypatch.setenv("REMOVED_URL", "https://a.invalid/removed-key")
+    reverted_text = EDITED_CONFIG.replace("old-key", "new-key")
+    replaced_text = {
+        "abi": EDITED_CONFIG + f'[sources.Pair]\nabi = "{abi_path}"\nchains.main = {{ addresses = "*" }}\n',
+        "variable": FILE_CONFIG.replace(OLD_URL, "${REMOVED_URL}"),
+    }[dependency]
+    path = testbed.write_config(FILE_CONFIG)
+    [node] = nodes.NodeCluster(testbed, peer_count=1, config_path=path).peers
+    await start_real_node(node)
+    async with create_metadata_store(node.stores.metadata) as store:
+        for text in (reverted_text, replaced_text):
+            await apply_and_wait(store, text, path)
+        node.kill()
+        path.write_text(reverted_text)
+        abi_path.unlink()
+        monkeypatch.delenv("REMOVED_URL")
+        node.environment.pop("REMOVED_URL", None)
+        await start_real_node(node)
+        await assert_node_config(store, reverted_text)
+
+
+async def test_applied_file_is_observed_after_applies_of_other_files(testbed):
+    path = testbed.write_config(FILE_CONFIG)
+    [node] = nodes.NodeCluster(testbed, peer_count=1, config_path=path).peers
+    await start_real_node(node)
+    async with create_metadata_store(node.stores.metadata) as store:
+        await apply_and_wait(store, FILE_CONFIG.replace("First", "Own"), path)
+        for text in (EDITED_CONFIG, APPLIED_CONFIG):
+            await apply_and_wait(store, text)
+        node.kill()
+        path.write_text(EDITED_CONFIG)
+        await start_real_node(node)
+        assert (await read_definitions(store))["main"].sources[0].name == "Edited"
+
+
+@pytest.mark.parametrize(
+    ("started", "edited", "applied"),
+    [
+        ("a/0", "a/1", "a/2"),
+        ("a/0", "a/0 b/1", "a/0"),
+        ("a/0", "a/0 b/1", "a/0 b/2"),
+        ("a/0", "b/1", "b/2"),
+        ("a/0", "a/0 b/1#first", "a/0 b/1#second"),
+        ("a/0#first", "a/0#second", "a/0#third"),
+        ("a/0 b/1", "a/0", "a/0 b/2"),
+    ],
+)
+async def test_edited_option_does_not_repeat_an_applied_edit_of_the_endpoints(
+    store, started, edited, applied
+):
+    def format_config(entries, first_option=""):
+        """`entries` has the form HOST/PATH#HEADER."""
+        tables = []
+        for entry in entries.split():
+            url, _, header = entry.replace("/", ".invalid/").partition("#")
+            options = f', headers = {{ x-key = "{header}" }}' * bool(header) + first_option * (not tables)
+            tables.append(f'{{ url = "https://{url}"{options} }}')
+        return FILE_CONFIG.replace(f'"{OLD_URL}"', ", ".join(tables))
+
+    option = ", max_requests_per_second = 50"
+    await start_node(store, "a", format_config(started))
+    for entries in (edited, applied):
+        await apply_text(store, format_config(entries))
+    await start_node(store, "a", format_config(edited, option))
+    await assert_stored_config(store, format_config(applied, option))
+
+
+@REMOVALS
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_replacement_removes_nothing_that_the_previous_release_added(store, addition, is_upgraded):
+    for text in (FILE_CONFIG, FILE_CONFIG + addition):
+        await start_node(store, "a", text)
+    await remove_revisions(store, SECRET)
+    await store.transact({}, {}, [get_prefix_range(PERSISTENT_NODE_PREFIX)])
+    if is_upgraded:
+        await start_node(store, "a", FILE_CONFIG + addition)
+    await start_replacement(store, FILE_CONFIG)
+    await assert_stored_config(store, FILE_CONFIG + addition)
+
+
+async def test_replacement_adds_no_source_that_the_previous_release_removed(testbed):
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    current_text = chain.format_config("main") + SOURCE.format("First")
+    outdated_text = current_text + SOURCE.format("Removed")
+    indexer = testbed.start_indexer(testbed.write_config(outdated_text))
+    indexer.wait_for_watermark(100)
+    indexer.stop()
+    secret = load_local_secret(indexer.data_directory)
+    async with create_metadata_store(get_embedded_locations(indexer.data_directory).metadata) as store:
+        await start_node(store, "node0", current_text, secret)
+        await remove_revisions(store, secret)
+        await publish_file(store, secret, "node0", parse_config(outdated_text, Path()).chains, True)
+        assert [source.name for source in (await read_definitions(store))["main"].sources] == ["First"]
+
+
+@REMOVALS
+async def test_replacement_with_the_current_file_does_not_make_a_node_ephemeral(store, addition):
+    await start_node(store, "a", FILE_CONFIG)
+    for text in (EDITED_CONFIG, EDITED_CONFIG + addition):
+        await apply_text(store, text)
+    for text in (EDITED_CONFIG + addition, EDITED_CONFIG):
+        await start_replacement(store, text)
+    await assert_stored_config(store, EDITED_CONFIG + addition)
+
+
+@REMOVALS
+async def test_replacements_of_a_persistent_node_only_add(store, addition, caplog):
+    for text in (FILE_CONFIG, EDITED_CONFIG):
+        await start_node(store, "a", text)
+    for text in (EDITED_CONFIG + addition, EDITED_CONFIG, FILE_CONFIG.replace("First", "Unpublished")):
+        await start_replacement(store, text)
+        await assert_stored_config(store, EDITED_CONFIG + addition)
+    assert "main in the file of a is skipped, because the node has a new data directory" in caplog.text
+
+
+@REMOVALS
+@pytest.mark.parametrize("is_new_directory", [False, True])
+async def test_only_the_first_start_after_a_restore_removes_nothing(store, addition, is_new_directory):
+    async def start_with_file(text):
+        await publish_file(store, SECRET, "a", parse_config(text, Path()).chains, is_new_directory)
+
+    for text in (FILE_CONFIG, FILE_CONFIG + addition):
+        await start_with_file(text)
+    for _ in range(2):
+        await restore_in_place(store)
+        for text in (FILE_CONFIG, FILE_CONFIG + addition):
+            await start_with_file(text)
+            await assert_stored_config(store, FILE_CONFIG + addition)
+    await restore_in_place(store)
+    for text in (FILE_CONFIG + addition, FILE_CONFIG):
+        await start_with_file(text)
+    await assert_stored_config(store, FILE_CONFIG)
+
+
+@pytest.mark.parametrize(
+    ("narrow", "wide"),
+    [
+        ({"events": '["A()"]'}, {"events": '["A()", "B()"]'}),
+        ({"addresses": f'["0x{"1" * 40}"]'}, {"addresses": f'["0x{"1" * 40}", "0x{"2" * 40}"]'}),
+        ({"start_block": 9}, {"start_block": 1}),
+        ({"end_block": 100}, {"end_block": 200}),
+    ],
+    ids=["event", "address", "start_block", "end_block"],
+)
+async def test_start_after_a_restore_widens_a_source_but_does_not_narrow_it(store, narrow, wide):
+    def format_config(events='["A()"]', addresses='"*"', start_block=0, end_block=100):
+        return FILE_CONFIG.replace("chain_id", f"end_block = {end_block}\nchain_id") + (
+            f"[sources.Pair]\nevents = {events}\n"
+            f"chains.main = {{ addresses = {addresses}, start_block = {start_block} }}\n"
+        )
+
+    await start_node(store, "a", format_config(**narrow))
+    for text in (
+        format_config(**wide),
+        format_config(**narrow).replace("chain_id", "chunk_size = 500\nchain_id"),
+    ):
+        await restore_in_place(store)
+        await start_node(store, "a", text)
+        await assert_stored_config(store, format_config(**wide))
+
+
+async def test_skipped_chain_id_contributes_no_urls(store):
+    await start_node(store, "a", FILE_CONFIG)
+    await restore_in_place(store)
+    await start_node(store, "a", FILE_CONFIG.replace("= 1", "= 2").replace(OLD_URL, "https://b.invalid"))
+    await assert_stored_config(store, FILE_CONFIG)

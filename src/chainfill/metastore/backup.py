@@ -27,6 +27,7 @@ from chainfill.metastore.store import (
     get_key_range,
     get_prefix_range,
 )
+from chainfill.metastore.stored_config import FILE_KEY_PREFIX, RESTORED_NODE_PREFIX
 from chainfill.runtime.errors import ChainfillError
 
 BATCH_BYTES = 1 << 20
@@ -144,6 +145,8 @@ def _mark_restored(store: MetadataStore, backup: Backup, namespaces: Mapping[str
     # The id is written first, so a process that outlived the previous store applies no restored entry.
     store_id = {STORE_ID_KEY: create_store_id()}
     items = {**store_id, **_exclude_nested_items(backup.items), **store_id, RESTORED_KEY: b"1"}
+    nodes = [key.removeprefix(FILE_KEY_PREFIX) for key in items if key.startswith(FILE_KEY_PREFIX)]
+    items |= {RESTORED_NODE_PREFIX + node: b"1" for node in nodes}
     for name in {key.split("/")[1] for key in backup.items if key.startswith(LOG_PREFIX)}:
         mutations: list[Mutation] = [marker]
         if name in namespaces:

@@ -5,10 +5,34 @@ bring back the rest of an outdated file.
 """
 
 import dataclasses
-from collections.abc import Callable, Mapping, Sequence
+import functools
+from collections.abc import Callable, Container, Mapping, Sequence
 
-from chainfill.metastore.stored_config import FileChain, StoredConfig
+from chainfill.metastore.stored_config import (
+    ENDPOINT_FIELDS,
+    FileChain,
+    StoredConfig,
+    get_count_value,
+    get_field_value,
+    get_host,
+    list_endpoint_values,
+    list_replaced_values,
+)
 from chainfill.model.config.model import ChainConfig, Endpoint
+
+
+@dataclasses.dataclass(frozen=True)
+class ObservedState:
+    """What a node's file held at `revision` of the stored config."""
+
+    revision: int
+    chains: Mapping[str, FileChain]
+
+    def has_value(self, chain_name: str, value: object, previous: FileChain | None) -> bool:
+        if (chain := self.chains.get(chain_name)) is None:
+            return value is None
+        endpoint_values = list_endpoint_values(chain.endpoints, previous.endpoints if previous else ())
+        return value in (chain.version, chain.endpoints, *endpoint_values)
 
 
 def summarize_file(chains: Mapping[str, ChainConfig]) -> dict[str, FileChain]:
@@ -20,20 +44,28 @@ def merge_file(
     previous_file: Mapping[str, FileChain],
     chains: Mapping[str, ChainConfig],
     file_revision: int,
-    observed: StoredConfig | None = None,
-) -> None:
+    observed: ObservedState | None = None,
+    protected_chains: Container[str] = (),
+) -> set[str]:
     """Update `stored` with the differences between `previous_file` and `chains`.
 
     An edit counts only once, since a later config may have replaced it. So it is skipped if it was
     published or replaced after `file_revision`, the last revision that is known to precede it.
-    `observed` has the values that the file may have had at a later revision. That one precedes all others.
+    The revision of `observed` precedes all values that it lacks. The definitions of `protected_chains` stay.
+    Return the names of the chains with a skipped edit.
     """
+    skipped_chains: set[str] = set()
 
     def is_superseded(chain_name: str, value: object) -> bool:
         revision = file_revision
-        if observed is not None and value not in observed.list_values(chain_name):
-            revision = max(revision, observed.providers.revision)
-        return stored.providers.is_published_after(revision, chain_name, value)
+        if observed is not None and not observed.has_value(chain_name, value, previous_file.get(chain_name)):
+            revision = max(revision, observed.revision)
+        is_protected = chain_name in protected_chains and isinstance(
+            value, str | None
+        )  # A version or a removal.
+        if is_skipped := is_protected or stored.providers.is_published_after(revision, chain_name, value):
+            skipped_chains.add(chain_name)
+        return is_skipped
 
     current_file, providers = summarize_file(chains), stored.providers
     is_first_config = not stored.definitions
@@ -43,6 +75,7 @@ def merge_file(
         if current in known:
             continue
         old_values = [] if is_first_config else stored.list_values(name)
+        old_endpoints = providers.endpoints.get(name, ())
         if current is None:
             if is_superseded(name, None):
                 providers.last_edits.pop(name, None)
@@ -58,7 +91,9 @@ def merge_file(
                 stored, chains[name], previous, [chain for chain in known if chain is not None], is_superseded
             )
         if replaced_values := [value for value in old_values if value not in stored.list_values(name)]:
-            providers.record_values(name, *replaced_values)
+            endpoint_values = list_replaced_values(old_endpoints, providers.endpoints.get(name, ()))
+            providers.record_values(name, *endpoint_values, *replaced_values)
+    return skipped_chains
 
 
 def _merge_chain(
@@ -83,13 +118,15 @@ def _merge_chain(
     if has_new_definition:
         providers.record_values(name, chain.definition.version)
         stored.definitions[name] = chain.definition
-    if name not in stored.definitions:
+    if name not in stored.definitions or stored.definitions[name].key != chain.definition.key:
         return
     endpoints = providers.endpoints.get(name, chain.endpoints)
     if has_new_endpoints:
         providers.record_values(name, chain.endpoints)
     if has_new_endpoints and previous is not None and name in providers.applied_chains:
-        endpoints = _merge_endpoints(endpoints, previous.endpoints, chain.endpoints)
+        endpoints = _merge_endpoints(
+            endpoints, previous.endpoints, chain.endpoints, functools.partial(is_superseded, name)
+        )
     elif has_new_endpoints:
         layouts = providers.endpoint_layouts.pop(name, {})
         if previous is not None:
@@ -128,31 +165,49 @@ def pair_endpoints(endpoints: Sequence[Endpoint], others: Sequence[Endpoint]) ->
     unpaired = {other.url: other for other in others}
     pairs = {endpoint.url: unpaired.pop(endpoint.url) for endpoint in endpoints if endpoint.url in unpaired}
     for endpoint in endpoints:
-        candidates = [other for other in unpaired.values() if _get_host(other) == _get_host(endpoint)]
+        candidates = [other for other in unpaired.values() if get_host(other) == get_host(endpoint)]
         if endpoint.url not in pairs and candidates:
             pairs[endpoint.url] = unpaired.pop(candidates[0].url)
     return pairs
 
 
 def _merge_endpoints(
-    stored: Sequence[Endpoint], previous: Sequence[Endpoint], current: Sequence[Endpoint]
+    stored: Sequence[Endpoint],
+    previous: Sequence[Endpoint],
+    current: Sequence[Endpoint],
+    is_superseded: Callable[[object], bool],
 ) -> tuple[Endpoint, ...]:
+    """Each field, addition and removal is an edit of its own, so a new one repeats no earlier one."""
+
+    def merge_fields(endpoint: Endpoint, original: Endpoint, edited: Endpoint) -> Endpoint:
+        changes = {
+            name: getattr(edited, name)
+            for name in ENDPOINT_FIELDS
+            if getattr(edited, name) not in (getattr(original, name), getattr(endpoint, name))
+            and not is_superseded(get_field_value(edited, name))
+        }
+        return dataclasses.replace(endpoint, **changes)
+
     originals, edits = pair_endpoints(stored, previous), pair_endpoints(previous, current)
+    stored_urls = {endpoint.url for endpoint in stored}
+    added = [endpoint for endpoint in current if endpoint not in edits.values()]
+    repeated = [
+        item for item in added if item.url in stored_urls or is_superseded(get_field_value(item, "url"))
+    ]
+    repetitions = pair_endpoints([endpoint for endpoint in stored if endpoint.url not in originals], repeated)
     merged = []
     for endpoint in stored:
         if (original := originals.get(endpoint.url)) is None:
-            merged.append(endpoint)
+            merged.append(merge_fields(endpoint, endpoint, repetitions.get(endpoint.url, endpoint)))
         elif (edited := edits.get(original.url)) is not None:
-            changes = {key: value for key, value in vars(edited).items() if value != getattr(original, key)}
-            merged.append(dataclasses.replace(endpoint, **changes))
-    merged += (endpoint for endpoint in current if endpoint not in edits.values())
+            merged.append(merge_fields(endpoint, original, edited))
+        elif is_superseded(get_count_value(current, get_host(original))):
+            merged.append(endpoint)
+    merged_urls = {endpoint.url for endpoint in merged}
+    merged += (item for item in added if item not in repeated or item.url in stored_urls - merged_urls)
     unique = list({endpoint.url: endpoint for endpoint in merged or current}.values())
-    hosts = [_get_host(endpoint) for endpoint in unique]
+    hosts = [get_host(endpoint) for endpoint in unique]
     return tuple(
         dataclasses.replace(endpoint, label=f"{host}#{hosts[: index + 1].count(host)}".removesuffix("#1"))
         for index, (endpoint, host) in enumerate(zip(unique, hosts, strict=True))
     )
-
-
-def _get_host(endpoint: Endpoint) -> str:
-    return endpoint.label.partition("#")[0]

@@ -6,13 +6,13 @@ process that calls no provider needs no key.
 
 import hashlib
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from chainfill.metastore.checksums import PLAIN_FORMAT_VERSIONS, add_checksum, remove_checksum
 from chainfill.metastore.store import FORMAT_VERSION_KEY, MetadataStore
@@ -20,7 +20,11 @@ from chainfill.model.config.model import ChainConfig, ChainDefinition, Config, E
 from chainfill.runtime.errors import ChainfillError
 
 CONFIG_KEY = "config/current"
+FILE_KEY_PREFIX = "config/files/"
+RESTORED_NODE_PREFIX = "config_restored/"
+"""By node, present from a restore until the node's next start."""
 MAX_PUBLISHED_VALUE_COUNT = 2000
+ENDPOINT_FIELDS = ("url", "max_requests_per_second", "account", "headers", "block_check_calls_per_second")
 _NONCE_BYTES = 12
 
 ValueT = TypeVar("ValueT")
@@ -44,7 +48,10 @@ class ProviderConfig(Struct):
     revision: int = 0
     """Counts the calls of `record_values`."""
     value_revisions: dict[bytes, int] = {}
-    """By digest, the last revision that published or replaced a version, endpoints or a removal (None)."""
+    """By digest, the last revision that published or replaced a version, endpoints or a removal (None).
+
+    Also the last one that replaced a value of `list_endpoint_values`.
+    """
     endpoint_layouts: dict[str, dict[int, list[int | None]]] = {}
     """For a file that still has an earlier number of endpoints: its index of each stored one, if any."""
     applied_file_digest: bytes | None = None
@@ -59,12 +66,45 @@ class ProviderConfig(Struct):
             self.value_revisions[digest] = self.revision
         self.value_revisions = dict(list(self.value_revisions.items())[-MAX_PUBLISHED_VALUE_COUNT:])
 
+    def begin_history(self) -> None:
+        """Add the oldest entry of `value_revisions`, which is therefore the first to be evicted."""
+        self.record_values("", None)
+
+    @property
+    def has_complete_history(self) -> bool:
+        """False for a config that began in store format 1 or 2, or under another secret."""
+        return self.is_published_after(0, "", None)
+
     def is_published_after(self, revision: int, chain_name: str, value: object) -> bool:
         return self.value_revisions.get(_hash_value(chain_name, value), 0) > revision
 
 
 def _hash_value(chain_name: str, value: object) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode((chain_name, value))).digest()[:12]
+
+
+def get_host(endpoint: Endpoint) -> str:
+    return endpoint.label.partition("#")[0]
+
+
+def get_field_value(endpoint: Endpoint, field_name: str) -> object:
+    value = getattr(endpoint, field_name)
+    return get_host(endpoint), field_name, None if value is UNSET else value
+
+
+def get_count_value(endpoints: Sequence[Endpoint], host: str) -> object:
+    return host, "count", sum(get_host(endpoint) == host for endpoint in endpoints)
+
+
+def list_endpoint_values(endpoints: Sequence[Endpoint], others: Sequence[Endpoint]) -> list[object]:
+    """Return each field of `endpoints`, and their count for each host in `others`, for `record_values`."""
+    values = [get_field_value(endpoint, name) for endpoint in endpoints for name in ENDPOINT_FIELDS]
+    return values + [get_count_value(endpoints, get_host(other)) for other in others]
+
+
+def list_replaced_values(old: Sequence[Endpoint], new: Sequence[Endpoint]) -> list[object]:
+    kept_values = list_endpoint_values(new, [*old, *new])
+    return [value for value in list_endpoint_values(old, [*old, *new]) if old and value not in kept_values]
 
 
 class StoredConfig(Struct):
@@ -169,7 +209,12 @@ async def apply_config(
         applied.providers.revision = previous.providers.revision
         applied.providers.value_revisions = previous.providers.value_revisions
         for name in {**previous.definitions, **config.chains}:
-            applied.providers.record_values(name, *previous.list_values(name), *applied.list_values(name))
+            values = list_replaced_values(
+                *(item.providers.endpoints.get(name, ()) for item in (previous, applied))
+            )
+            applied.providers.record_values(
+                name, *values, *previous.list_values(name), *applied.list_values(name)
+            )
         applied.providers.applied_file_digest = file_digest
         if await store.transact(
             {CONFIG_KEY: content}, {CONFIG_KEY: await build_config_value(store, key, applied)}

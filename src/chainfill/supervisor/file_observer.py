@@ -1,8 +1,9 @@
 """Records the last revision of the stored config at which a node's file had no unpublished edit.
 
-Only that orders an edit of the file and the `apply` commands between two starts of the node. The file's ABIs
-and variables can change unobserved, so the next start loads a copy of the observed text with the current
-ones. Only the values that differ from the result are known to be newer than the observation.
+Only that orders an edit of the file and the `apply` commands between two starts of the node. The observation
+holds the versions that the file had with the ABIs of that time. Variables change unobserved, so the next
+start reads the endpoints from a copy of the observed text, with the current variables. Only the values that
+differ from those are known to be newer than the observation.
 """
 
 import asyncio
@@ -13,12 +14,13 @@ from pathlib import Path
 from msgspec import Struct
 
 from chainfill.metastore.active_config import RETRY_SECONDS, WATCH_SECONDS
+from chainfill.metastore.config_merge import ObservedState
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
-from chainfill.metastore.stored_config import CONFIG_KEY, decode_config, encrypt_value
+from chainfill.metastore.stored_config import CONFIG_KEY, FileChain, decode_config, encrypt_value
 from chainfill.model.config.errors import ConfigError
-from chainfill.model.config.loader import parse_config
-from chainfill.model.config.model import ChainConfig
+from chainfill.model.config.loader import parse_config, parse_endpoints
+from chainfill.model.config.model import Endpoint
 from chainfill.runtime.files import write_file
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import hash_config_content, read_config_file
@@ -32,20 +34,35 @@ class FileObservation(Struct, frozen=True):
     revision: int
     file_digest: bytes
     """Of the file at that time. An edit of an ABI or of a variable leaves it the same."""
+    versions: dict[str, str] = {}
+    """Of the file's definitions, by chain."""
 
 
 class ObservedFile(Struct, frozen=True):
     file_digest: bytes
-    chains: dict[str, ChainConfig]
+    endpoints: dict[str, tuple[Endpoint, ...]]
+
+    def build_state(self, observation: FileObservation | None) -> ObservedState | None:
+        """Return None if `observation` is of another file."""
+        if observation is None or observation.file_digest != self.file_digest or not observation.versions:
+            return None
+        chains = {
+            name: FileChain(version, self.endpoints[name]) for name, version in observation.versions.items()
+        }
+        return ObservedState(observation.revision, chains)
 
 
-def load_observed_file(directory: Path, path: Path, file_digest: bytes | None) -> ObservedFile | None:
-    """Return None if the copy of `path` in `directory` is missing or invalid, or has `file_digest`."""
-    text = read_config_file(directory / OBSERVED_CONFIG_FILE)
-    if text is not None and file_digest not in (None, digest := hash_config_content(text)):
+def load_observed_file(directory: Path) -> ObservedFile | None:
+    """Return None if the copy in `directory` is missing or invalid."""
+    if (text := read_config_file(directory / OBSERVED_CONFIG_FILE)) is not None:
         with contextlib.suppress(ConfigError, UnicodeDecodeError):
-            return ObservedFile(digest, parse_config(text.decode("utf-8-sig"), path.parent).chains)
+            return ObservedFile(hash_config_content(text), parse_endpoints(text.decode("utf-8-sig")))
     return None
+
+
+def _compute_versions(text: bytes, abi_directory: Path) -> dict[str, str]:
+    chains = parse_config(text.decode("utf-8-sig"), abi_directory, reads_endpoints=False).chains
+    return {name: chain.definition.version for name, chain in chains.items()}
 
 
 @contextlib.asynccontextmanager
@@ -64,7 +81,7 @@ async def _observe_file(
 ) -> None:
     """Run until cancelled. `file_digest` is that of the file with which `nodes` have started."""
     content: bytes | None = None
-    recorded = None
+    recorded = FileObservation(-1, file_digest)
 
     def has_changed(value: bytes) -> bool:
         return value != content
@@ -74,9 +91,16 @@ async def _observe_file(
             stored = decode_config(key, content := await store.get(CONFIG_KEY))
             text = await asyncio.to_thread(read_config_file, path)
             digest = hash_config_content(text or b"")
-            if stored and text and digest in (file_digest, stored.providers.applied_file_digest):
-                observation = FileObservation(stored.providers.revision, digest)
-                if observation != recorded:
+            if (
+                stored
+                and text
+                and digest in (file_digest, recorded.file_digest, stored.providers.applied_file_digest)
+                and (stored.providers.revision, digest) != (recorded.revision, recorded.file_digest)
+            ):
+                # A file that does not load leaves the earlier observation in place.
+                with contextlib.suppress(ConfigError, UnicodeDecodeError):
+                    versions = await asyncio.to_thread(_compute_versions, text, path.parent)
+                    observation = FileObservation(stored.providers.revision, digest, versions)
                     with contextlib.suppress(OSError):  # Without the copy, the observation is ignored.
                         await asyncio.to_thread(write_file, directory / OBSERVED_CONFIG_FILE, text)
                     value = encrypt_value(key, observation)

@@ -5,7 +5,7 @@ import contextlib
 import logging
 
 from chainfill.metastore.commit_log import list_log_names
-from chainfill.metastore.config_merge import merge_file, summarize_file
+from chainfill.metastore.config_merge import ObservedState, merge_file, summarize_file
 from chainfill.metastore.connect import RESTORING
 from chainfill.metastore.election import (
     ELECTION_PREFIX,
@@ -32,6 +32,8 @@ from chainfill.metastore.store import (
 )
 from chainfill.metastore.stored_config import (
     CONFIG_KEY,
+    FILE_KEY_PREFIX,
+    RESTORED_NODE_PREFIX,
     FileChain,
     StoredConfig,
     build_config_value,
@@ -39,7 +41,7 @@ from chainfill.metastore.stored_config import (
     decrypt_value,
     encrypt_value,
 )
-from chainfill.model.config.changes import describe_changes
+from chainfill.model.config.changes import describe_changes, is_extension
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, describe_version_mismatch
 from chainfill.supervisor.credentials import derive_config_key
@@ -48,11 +50,13 @@ from chainfill.supervisor.waiting import Waiter
 
 logger = logging.getLogger(__name__)
 
-FILE_KEY_PREFIX = "config/files/"
 FILE_REVISION_PREFIX = "config_revisions/"
 """By node, the `ProviderConfig.revision` after its last start."""
 PERSISTENT_NODE_PREFIX = "config_persistent/"
-"""By node, b"1" if its file last changed on an existing data directory, and absent if it never changed."""
+"""By node, b"1" once its file has changed on an existing data directory.
+
+Until then b"0" (ephemeral), once its file has changed the stored config from a new directory.
+"""
 
 
 async def wait_for_initialization(store: MetadataStore, reason: str) -> None:
@@ -139,6 +143,62 @@ async def _record_earlier_applies(
             stored.providers.record_values(name, definition.version)
 
 
+async def _find_protected_chains(
+    store: MetadataStore, stored: StoredConfig, chains: dict[str, ChainConfig]
+) -> set[str]:
+    """Return the chains from which `chains` removes anything, or to which it restores a logged definition."""
+    names = stored.definitions.keys() - chains.keys()
+    for name, chain in chains.items():
+        old, new = stored.definitions.get(name), chain.definition
+        if old is not None and not is_extension(old, new):
+            names.add(name)
+        elif old is None or old.version != new.version:
+            await (replica := ChainReplica(store, new.key)).synchronize()
+            if replica.state.find_definition(new.version) is not None:
+                names.add(name)
+    return names
+
+
+async def _merge_edits(
+    store: MetadataStore,
+    stored: StoredConfig,
+    node: str,
+    items: dict[str, bytes | None],
+    previous_file: dict[str, FileChain],
+    chains: dict[str, ChainConfig],
+    is_new_directory: bool,
+    observed: ObservedState | None,
+) -> None:
+    """Merge into `stored` those differences from `previous_file` that the node's `items` show to be edits.
+
+    After a restore or on a new directory, nothing shows that `chains` is newer than `stored`, so it only adds
+    what the cluster never had. The exception is an ephemeral node, which has a new directory at every edit.
+    Its first edit may remove something too, if `value_revisions` proves that it restores no earlier config.
+    """
+    revision, persistence = items[FILE_REVISION_PREFIX + node], items[PERSISTENT_NODE_PREFIX + node]
+    is_restored = items[RESTORED_NODE_PREFIX + node] is not None
+    if revision is None:
+        await _record_earlier_applies(store, stored, previous_file, chains)
+    if previous_file and (is_restored or (is_new_directory and persistence != b"0")):
+        may_remove = not is_restored and persistence is None and stored.providers.has_complete_history
+        protected_chains = () if may_remove else await _find_protected_chains(store, stored, chains)
+        skipped_chains = merge_file(stored, previous_file, chains, 0, None, protected_chains)
+        event = "the store was restored" if is_restored else "the node has a new data directory"
+        reason = f"{event}, so the file may be outdated"
+    else:
+        skipped_chains = merge_file(stored, previous_file, chains, int(revision or 0), observed)
+        reason = "the cluster may have replaced that edit after it was made"
+    for name in sorted(skipped_chains):
+        if stored.chains.get(name) != chains.get(name):
+            logger.warning(
+                "An edit of the chain %s in the file of %s is skipped, because %s. "
+                "`chainfill apply FILE` applies it.",
+                name,
+                node,
+                reason,
+            )
+
+
 async def publish_file(
     store: MetadataStore,
     secret: str,
@@ -150,26 +210,34 @@ async def publish_file(
     """Store what has changed in the file of `node` since its last start, and migrate the records of 0.1.0.
 
     Without a stored config, the file becomes the config. A new node changes nothing, except that it
-    supplies the endpoints that `secret` does not decrypt. With `is_new_directory`, a node that kept its
-    directory across its last edit is a replacement, whose file may be outdated. It removes no chain and
-    repeats nothing that was ever published. The latter also holds for a node whose file never changed.
+    supplies the endpoints that `secret` does not decrypt.
     """
     key, file_key, digest_key = derive_config_key(secret), FILE_KEY_PREFIX + node, LEGACY_DIGEST_PREFIX + node
     current_file, revision_key = summarize_file(chains), FILE_REVISION_PREFIX + node
     persistent_key = PERSISTENT_NODE_PREFIX + node
-    observation_key = OBSERVATION_PREFIX + node
+    observation_key, restored_key = OBSERVATION_PREFIX + node, RESTORED_NODE_PREFIX + node
     while True:
         items = {
             name: await store.get(name)
-            for name in (CONFIG_KEY, file_key, revision_key, persistent_key, LEGACY_CONFIG_KEY, digest_key)
+            for name in (
+                CONFIG_KEY,
+                file_key,
+                revision_key,
+                persistent_key,
+                restored_key,
+                LEGACY_CONFIG_KEY,
+                digest_key,
+            )
         }
         stored = decode_config(key, items[CONFIG_KEY])
         previous_file = decrypt_value(key, items[file_key], dict[str, FileChain])
         if stored is not None and previous_file == current_file:
             # Any later edit is newer than all that was published so far. A full disk is no reason to stop.
-            if items[revision_key] != (revision := b"%d" % stored.providers.revision):
+            if items[revision_key] != (revision := b"%d" % stored.providers.revision) or items[restored_key]:
                 with contextlib.suppress(MetadataUnavailableError):
-                    await store.transact({file_key: items[file_key]}, {revision_key: revision})
+                    await store.transact(
+                        {file_key: items[file_key]}, {revision_key: revision}, [get_key_range(restored_key)]
+                    )
             return
         digest_range = get_key_range(digest_key)
         stored = stored or decode_legacy_config(secret, items[LEGACY_CONFIG_KEY])
@@ -182,32 +250,22 @@ async def publish_file(
             previous_file, digest_range = None, get_prefix_range(LEGACY_DIGEST_PREFIX)
         elif stored is None:
             stored, previous_file = StoredConfig(), {}
+            stored.providers.begin_history()
         elif previous_file is None and (digest := items[digest_key]) is not None:
             previous_file = infer_previous_file(secret, digest, stored, chains)
         is_changed, previous_chains = bool(previous_file), stored.chains
         if previous_file is not None:
-            file_revision = int(items[revision_key] or 0)
-            if items[revision_key] is None:
-                await _record_earlier_applies(store, stored, previous_file, chains)
             observation = decrypt_value(key, await store.get(observation_key), FileObservation)
-            observed = None
-            if observation and observed_file and observed_file.file_digest == observation.file_digest:
-                observed = StoredConfig.from_chains(observed_file.chains, is_applied=False)
-                observed.providers.revision = observation.revision
-            if is_new_directory and is_changed and items[persistent_key] != b"0":
-                logger.warning(
-                    "%s has a new data directory and a changed file, which may be outdated. The file "
-                    "restores no earlier config. `chainfill apply FILE` does.",
-                    node,
-                )
-                file_revision = 0
-                if items[persistent_key] is not None:
-                    previous_file = {name: chain for name, chain in previous_file.items() if name in chains}
-            merge_file(stored, previous_file, chains, file_revision, observed)
+            observed = observed_file.build_state(observation) if observed_file else None
+            await _merge_edits(store, stored, node, items, previous_file, chains, is_new_directory, observed)
+        has_edited = stored.chains != previous_chains
         stored.add_missing_endpoints(chains)
         puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
-        if is_changed:
-            puts[persistent_key] = b"0" if is_new_directory else b"1"
+        if is_changed and items[restored_key] is None:
+            if not is_new_directory:
+                puts[persistent_key] = b"1"
+            elif has_edited and items[persistent_key] is None:
+                puts[persistent_key] = b"0"
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.
         if stored != decode_config(key, items[CONFIG_KEY]):
             puts[CONFIG_KEY] = await build_config_value(store, key, stored)
@@ -218,7 +276,10 @@ async def publish_file(
                 FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION,
                 LEADER_KEY: encode_resignation(items[LEADER_KEY]),
             }
-        obsolete_ranges = [get_key_range(LEGACY_CONFIG_KEY), get_key_range(observation_key), digest_range]
+        obsolete_ranges = [
+            *map(get_key_range, (LEGACY_CONFIG_KEY, observation_key, restored_key)),
+            digest_range,
+        ]
         if await store.transact(items, puts, obsolete_ranges):
             if is_changed and (changes := "; ".join(describe_changes(previous_chains, stored.chains))):
                 logger.warning("The edits in the file of %s changed the stored config (%s).", node, changes)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 
-from chainfill.model.config.model import ChainConfig
+from chainfill.model.config.model import MAX_BLOCK, ChainConfig, ChainDefinition, Source
 
 
 def describe_changes(
@@ -16,6 +16,29 @@ def describe_changes(
             yield f"{name}: chain removed"
         else:
             yield from (f"{name}: {text}" for text in _describe_chain(old_chains[name], new_chains[name]))
+
+
+def is_extension(old: ChainDefinition, new: ChainDefinition) -> bool:
+    """Tell whether `new` has every source of `old`, with all its events, contracts and blocks."""
+
+    def list_rules(definition: ChainDefinition, source: Source) -> list[object]:
+        return [
+            (definition.sources[rule.parent_index].name, rule.event, rule.path) for rule in source.factories
+        ]
+
+    new_sources = {source.name: source for source in new.sources}
+    old_end, new_end = (MAX_BLOCK if item.end_block is None else item.end_block for item in (old, new))
+    if (old.key, old.block_timestamps) != (new.key, new.block_timestamps) or new_end < old_end:
+        return False
+    return all(
+        (other := new_sources.get(source.name)) is not None
+        and other.start_block <= source.start_block
+        and other.matches_any_address == source.matches_any_address
+        and set(other.addresses).issuperset(source.addresses)
+        and all(event in other.events for event in source.events)
+        and all(rule in list_rules(new, other) for rule in list_rules(old, source))
+        for source in old.sources
+    )
 
 
 def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[str]:
