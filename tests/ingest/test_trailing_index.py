@@ -125,3 +125,17 @@ async def test_backend_that_trails_the_one_that_was_checked_confirms_no_gap(is_e
     node.other_blocks, node.omits = [*range(3, AUDITED_BLOCK, 7), HEAD_BLOCK - 5], is_omitted
     node.blocks = [*(number for number in node.blocks if number < AUDITED_BLOCK), EVENT_BLOCK]
     await assert_exact_catch_up(node, HEAD_BLOCK, INDEXED_BLOCK)
+
+
+async def test_index_that_advances_during_the_search_is_awaited_above_its_new_log(monkeypatch):
+    async def advance_index(search, number):
+        if number == INDEXED_BLOCK + 20:
+            node.indexed_block = max(node.indexed_block, INDEXED_BLOCK + 30)
+        return await find_later_log(search, number)
+
+    node, find_later_log = TrailingNode("late_receipts"), index_lag._IndexSearch.find_later_log
+    node.other_blocks = list(range(3, AUDITED_BLOCK, 7))
+    node.blocks[-1:] = [INDEXED_BLOCK + offset for offset in (20, 25, 40)]
+    monkeypatch.setattr(index_lag._IndexSearch, "find_later_log", advance_index)
+    catch_up_when_awaited(node, monkeypatch)
+    await assert_exact_catch_up(node, first_block=INDEXED_BLOCK + 1)

@@ -154,13 +154,17 @@ class _IndexSearch:
         if any(sampled.header.logs_bloom is None for sampled in candidates):
             await self._has_receipts(known or self._logs)
         checks = await asyncio.gather(*(self._check_block(sampled, known) for sampled in candidates))
-        indexed_logs = known
+        indexed_log = build_reference_log(known, len(known) - 1) if known else None
+        complete_stop = 0
         for sampled, check in zip(candidates, checks, strict=True):
-            number = sampled.header.number
+            if (number := sampled.header.number) < complete_stop:
+                continue
             # Some chains have transactions without receipts, and bloom bits without logs.
             later_log = await self.find_later_log(number) if check.is_suspect else None
             if later_log and self._logs is None:
-                return later_log
+                # It vouches only for the blocks below it. The index may still lack the later candidates.
+                indexed_log, complete_stop = later_log, later_log.block_number
+                continue
             if check.is_suspect and (later_log or await self._has_later_receipts(number)):
                 # The receipts may have caught up since the block was read.
                 logs = (await self._check_block(sampled, known)).logs
@@ -174,8 +178,9 @@ class _IndexSearch:
                 return UnindexedBlock(number, expected)
             if check.is_suspect:
                 return UnindexedBlock(number)
-            indexed_logs = expected or indexed_logs
-        return build_reference_log(indexed_logs, len(indexed_logs) - 1) if indexed_logs else None
+            if expected:
+                indexed_log = build_reference_log(expected, len(expected) - 1)
+        return indexed_log
 
     async def _find_unserved_logs(self, logs: LogBatch, *log_filters: LogFilter) -> LogBatch:
         """Request `logs`, which are of one block, by `log_filters` or else by the address of the last."""
