@@ -65,3 +65,17 @@ async def test_repair_of_finalized_events_counts_for_the_alert(server, leader):
 
     async with server.request("/metrics") as response:
         assert 'chainfill_error_rollbacks{chain="test"} 1.0' in await response.text()
+
+
+async def test_stream_above_a_lowered_watermark_is_stale_without_a_confirmation(server, leader):
+    subscriber = await server.subscribe(from_block=70)
+    await subscriber.read_until("heartbeat", to_block=110, stale=False)
+    await leader.commit(SetSuspectRanges(frozenset([SuspectRange(40, 60, True)]), 40))
+    await subscriber.read_until("heartbeat", watermark=39)
+
+    leader.is_reporting = False
+    await leader.commit()
+
+    async with asyncio.timeout(15):
+        await subscriber.read_until("heartbeat", to_block=110, stale=True)
+    assert "stale" in [message.name for message in subscriber.messages]

@@ -5,8 +5,6 @@ from enum import Enum
 
 STALENESS_LIMIT_SECONDS = 5
 SINK_PAUSE_SECONDS = 2
-SINK_STALENESS_LIMIT_SECONDS = STALENESS_LIMIT_SECONDS + 10 + SINK_PAUSE_SECONDS
-"""`updated_at` is taken after a response, for which the sink waits up to 10 seconds."""
 
 
 class Promise(Enum):

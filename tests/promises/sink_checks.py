@@ -3,7 +3,7 @@
 import math
 
 from tests.promises.filters import Condition
-from tests.promises.promises import SINK_STALENESS_LIMIT_SECONDS
+from tests.promises.promises import STALENESS_LIMIT_SECONDS
 from tests.promises.truth import REDUCED_CONFIG_CONDITION
 
 
@@ -45,7 +45,7 @@ class SinkChecker:
         ):
             failures.append(f"the provider had not finalized block {finalized_block} of {block}")
         staleness = snapshot.update_time - self._provider.get_last_canonical_time(block, snapshot.time)
-        if block.number > finalized_block and staleness > SINK_STALENESS_LIMIT_SECONDS:
+        if block.number > finalized_block and staleness > STALENESS_LIMIT_SECONDS:
             failures.append(f"{block} had been abandoned for {staleness:.2f} s at updated_at")
         return failures
 
@@ -61,7 +61,7 @@ class SinkChecker:
             fault
             for fault in self._log_faults
             if not snapshot.operation
-            and fault.overlaps(snapshot.update_time - SINK_STALENESS_LIMIT_SECONDS, snapshot.time)
+            and fault.overlaps(snapshot.update_time - STALENESS_LIMIT_SECONDS, snapshot.time)
         ]
         for fault in faults:
             rows, expected_rows = fault.remove_from(rows), fault.remove_from(expected_rows)

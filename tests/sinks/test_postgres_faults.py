@@ -217,3 +217,29 @@ def test_updated_at_stops_while_the_copied_blocks_are_unconfirmed(testbed, copy)
     time.sleep(MAX_REPORT_AGE_SECONDS + 3 * POLL_SECONDS)
     row, _ = copy.read_snapshot("sim", status["watermark"])
     assert row["updated_at"].timestamp() < expiry_time + POLL_SECONDS
+
+
+def test_updated_at_precedes_the_response_that_it_dates(testbed, copy, monkeypatch):
+    simulator = testbed.start_simulator("small", scale=0.05)
+    indexer = testbed.start_indexer(simulator.config_path)
+    status = indexer.wait_for_paused_head(simulator.chain)
+    copy.start_sink(indexer.api_urls[0])
+    copy.wait_for_status(status)
+    copy.kill_sinks()
+    fetch_update, response_times = FeedClient.fetch_update, []
+
+    def fetch_update_and_pause(client, *arguments, **options):
+        if len(response_times) == 3:
+            raise KeyboardInterrupt
+        update = fetch_update(client, *arguments, **options)
+        response_times.append(time.time())
+        time.sleep(0.5)
+        return update
+
+    monkeypatch.setattr(FeedClient, "fetch_update", fetch_update_and_pause)
+    start_time = time.time()
+    with pytest.raises(KeyboardInterrupt):
+        follower.ChainFollower(copy.server.url, FeedClient(indexer.api.url, None, "sim", False), 1).run()
+
+    row, _ = copy.read_snapshot("sim", status["watermark"])
+    assert start_time < row["updated_at"].timestamp() < response_times[-1]

@@ -69,13 +69,22 @@ class LiveFeed:
         """Computed on each use, because a subscriber may run first after a start or a pause."""
         return time.monotonic() - self._confirmation_time > STALE_GRACE_SECONDS and not self._is_confirmed()
 
+    def is_block_stale(self, block_number: int) -> bool:
+        """A subscriber keeps its blocks if the watermark falls because of blocks below its range."""
+        watermark = self._get_watermark()
+        is_above_watermark = watermark is None or block_number > watermark
+        return self.is_stale or (is_above_watermark and not self._reader.replica.is_confirmed(block_number))
+
+    def _get_watermark(self) -> int | None:
+        state = self._reader.replica.state
+        return state.get_watermark(state.definitions[0]) if state.definitions else None
+
     def _is_confirmed(self) -> bool:
         replica = self._reader.replica
         # A resumed subscriber may have unfinalized blocks that an outdated replica does not know.
         if replica.get_read_age() >= MAX_REPORT_AGE_SECONDS:
             return False
-        state = replica.state
-        watermark = state.get_watermark(state.definitions[0]) if state.definitions else None
+        watermark = self._get_watermark()
         return watermark is None or replica.is_confirmed(watermark)
 
     async def run(self) -> None:
@@ -113,9 +122,11 @@ class LiveFeed:
             if now - heartbeat_time >= HEARTBEAT_SECONDS - CHECK_INTERVAL_SECONDS:
                 heartbeat_time = now
                 self.heartbeat_count += 1
+            confirmed_block = state.confirmation.confirmed_block if state.confirmation else None
             summary = (
                 watermarks,
-                state.confirmation and state.confirmation.confirmed_block,
+                confirmed_block,
+                confirmed_block is not None and reader.replica.is_confirmed(confirmed_block),
                 state.feed.epoch,
                 state.finalized_block,
                 self.is_stale,

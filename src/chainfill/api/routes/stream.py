@@ -197,7 +197,9 @@ class _Subscription:
             if finalized_block > self._finalized_block:
                 self._finalized_block = finalized_block
                 self._add_message(b"finalized", finalized_block=finalized_block)
-        was_stale, self._is_stale = self._is_stale, feed.is_stale
+        cursor, was_stale = self._cursor, self._is_stale
+        has_blocks = cursor.covered_block >= max(cursor.first_block, cursor.first_covered_block)
+        self._is_stale = feed.is_block_stale(cursor.covered_block) if has_blocks else feed.is_stale
         if self._is_stale and not was_stale:
             self._add_message(b"stale", finalized_block=snapshot.finalized_block)
         if feed.heartbeat_count != self._heartbeat_count:

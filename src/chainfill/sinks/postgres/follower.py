@@ -76,10 +76,11 @@ class ChainFollower:
         schema = ChainSchema(connection, self._client.chain)
         is_current = False
         while True:
+            update_time = schema.read_time()  # A later time could follow a pause and a reorg.
             update = self._client.fetch_update(schema.cursor, waits_for_change=is_current)
             with schema.open_transaction(update.tables):
                 self._correct_tables(schema, update)
-                update_time = schema.save_cursor(update)
+                schema.save_cursor(update)
             self._load_tables(schema, update)
             schema.save_update_time(update, update_time)
             watermarks = schema.get_watermarks(update)

@@ -223,15 +223,17 @@ class ChainSchema:
             name: self._tables[name]._replace(watermark=value) for name, value in changed.items()
         }
 
-    def save_cursor(self, update: ChainUpdate) -> datetime:
-        """Return the database's time."""
-        [(time,)] = self._connection.execute(
+    def read_time(self) -> datetime:
+        [(time,)] = self._connection.execute("SELECT now()")
+        return cast(datetime, time)
+
+    def save_cursor(self, update: ChainUpdate) -> None:
+        self._connection.execute(
             "UPDATE chainfill.cursors SET finalized_block = %s, config_version = %s, cursor = %s"
-            " WHERE chain = %s RETURNING now()",
+            " WHERE chain = %s",
             [update.finalized_block, update.config_version, update.cursor, self._chain],
         )
         self.cursor = update.cursor
-        return cast(datetime, time)
 
     def save_update_time(self, update: ChainUpdate, time: datetime) -> None:
         """`updated_at` stays while the copy has blocks above `to_block`, which may have been abandoned."""
