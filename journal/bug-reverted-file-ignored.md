@@ -9,6 +9,7 @@ the removed source still answered.
 a placeholder for each unset variable. So it needs nothing that the new file does not.
 
 **Same mistake.** The observation of an applied file stopped at the next `apply` of another file, so a later edit was skipped although the node had been running.
+The same tester found that too. The observer now follows the file that it last recorded.
 
 **Rejected.** The stored config at the time of the `apply` as a fallback for a copy that does not load. It misses a changed variable, so deleting an ABI would have
 restored a replaced URL.
