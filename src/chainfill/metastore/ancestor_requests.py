@@ -20,10 +20,14 @@ def get_request_key(chain_key: str) -> str:
 
 
 def list_missing_ancestors(state: ChainState) -> range:
-    """Return the numbers of the last finalized blocks that lie below the run of hashes."""
-    first_block = max(0, (state.finalized_block or 0) + 1 - FINALIZED_HASH_COUNT)
-    end_block = state.blocks[0].number if state.blocks else 0
-    return range(max(first_block, end_block - FINALIZED_HASH_COUNT), end_block)
+    """Return the numbers of the last finalized blocks that lie below the run of hashes.
+
+    The range is empty if the run starts above the finalized block, since a stuck one may be at any distance.
+    """
+    finalized_block = state.finalized_block or 0
+    if not state.blocks or state.blocks[0].number > finalized_block:
+        return range(0)
+    return range(max(0, finalized_block + 1 - FINALIZED_HASH_COUNT), state.blocks[0].number)
 
 
 async def request_ancestors(replica: ChainReplica) -> None:
