@@ -1,12 +1,13 @@
 """Which blocks the head follower hands to the workers, and that it reaches the head in between."""
 
 import contextlib
+import itertools
 import threading
 import time
 
 from chainfill.testbed.http import HttpError
 from chainfill.testbed.waiting import wait_until
-from tests.harness.balanced_chain import LoadBalancer, UntimedChain, copy_chain
+from tests.harness.balanced_chain import LoadBalancer, UntimedChain, copy_chain, get_header_number
 from tests.harness.irregular_chain import (
     CONTRACT,
     IrregularChain,
@@ -150,3 +151,20 @@ def test_block_with_rejected_logs_is_not_handed_to_the_workers_by_any_leader(tes
     for name, chain in chains.items():
         chain.cached_logs = None
         assert_follows_chain(indexer, name, chain)
+
+
+def test_backfill_goes_on_once_finality_has_passed_a_backend_that_stopped_on_a_fork(testbed):
+    """The fork contains the first base, block 2,980. Only its first read reaches the healthy backend."""
+    chain, counter = IrregularChain(), itertools.count()
+    stopped = copy_chain(chain)
+    stopped.replace_branch(2_970, 2_985)
+    LoadBalancer(chain, stopped, lambda request: get_header_number(request) == 2_980 and next(counter))
+    chain.chain_options = "chunk_size = 20"
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    indexer.wait_for_status(
+        lambda status: "not the stored one" in (status["stall_reason"] or ""), "a stall", 40
+    )
+
+    chain.mine_through(3_020)
+
+    assert_follows_chain(indexer, "main", chain)

@@ -182,7 +182,9 @@ class HeadDriver:
 
     def _is_following(self) -> bool:
         definition = self._state.definition
-        return definition is not None and self._follower.can_index(definition) and not self._has_backlog()
+        if definition is None or not self._follower.can_index(definition):
+            return False
+        return self._follower.is_base_disputed or not self._has_backlog()
 
     def _needs_confirmation(self) -> bool:
         """Whether workers have saved readable blocks that are not finalized."""
@@ -205,7 +207,7 @@ class HeadDriver:
         is_urgent = schedule.failure_count or has_conflict or not self._has_backlog()
         has_confirmed = any(other.has_confirmed for other in self._schedules)
         is_urgent = is_urgent or not has_confirmed or self._needs_confirmation()
-        if is_urgent:
+        if is_urgent or self._follower.is_base_disputed:
             return IDLE_POLL_SECONDS
         watermark = self._state.get_watermark(self._state.definition) if self._state.definition else None
         if self._has_scheduler_backlog() and self._state.tip.number - (watermark or 0) > NEAR_HEAD_BLOCKS:
@@ -229,6 +231,8 @@ class HeadDriver:
             interval, rate = self._get_poll_interval(endpoint_index), self._get_rate(endpoint_index)
             delay = schedule.get_next_time(interval, is_following, rate) - time.monotonic()
             if delay > 0:
+                if schedule.has_succeeded and not (is_following or schedule.pending_count):
+                    self._success_time = time.monotonic()  # This interval may exceed `STALL_SECONDS`.
                 has_finished.clear()
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(min(delay, 0.1)):
@@ -240,7 +244,9 @@ class HeadDriver:
             # The first catch-up must know which blocks are finalized, since those need no headers.
             is_resuming = is_following and not self._was_following
             is_starting = self._state.tip is None or self._follower.finality.is_undecided(endpoint_index)
-            if is_starting or is_resuming or schedule.is_finality_due(is_following, rate):
+            self._follower.is_base_disputed = self.network_guard.is_base_disputed()
+            is_due = self._follower.is_base_disputed or schedule.is_finality_due(is_following, rate)
+            if is_starting or is_resuming or is_due:
                 schedule.finality_time = math.inf
                 finality_task = group.create_task(self._check_finality(endpoint_index, schedule.start_time))
             # A live poll does not wait for the check, since the next one can take the result.
@@ -462,6 +468,8 @@ class HeadDriver:
     ) -> bool:
         """`is_following` is as of the step's start, which decided whether to check the chain id."""
         self._was_following = is_following and self._is_following()
+        schedule = self._schedules[observation.endpoint_index]
+        schedule.has_succeeded = False
         steps = self._follower.handle_observation(observation, self._was_following)
         try:
             command = next(steps)
@@ -486,7 +494,7 @@ class HeadDriver:
         if contest_reason and not view.rejection_reason:
             self._last_error = f"cannot confirm the head until a further block: {contest_reason}"
         elif reason is None:
-            self._last_error, self._success_time = None, time.monotonic()
+            self._last_error, self._success_time, schedule.has_succeeded = None, time.monotonic(), True
         elif view.rejection_reason:
             self._last_error = f"cannot follow the head: {view.label}: {view.rejection_reason}"
             self.network_guard.request_check(observation.endpoint_index)

@@ -86,6 +86,8 @@ class HeadFollower:
         self.views = [EndpointView(label) for label in endpoint_labels]
         self.is_behind = False
         """More blocks can be fetched at once, with no wait for the next poll."""
+        self.is_base_disputed = False
+        """The workers get no calls until the base rises above the head of a backend that is on a fork."""
         self.finality = FinalityResolver(state, len(self.views))
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
@@ -127,7 +129,8 @@ class HeadFollower:
     def is_far_behind(self, finalized_block: int, is_following: bool = True) -> bool:
         """Whether the blocks through `finalized_block` go to the workers."""
         last_block = min(finalized_block, self._get_end_block())
-        lag_limit = self._get_lag_limit() if is_following else MAX_BACKFILL_LAG_BLOCKS
+        backfill_lag_limit = 0 if self.is_base_disputed else MAX_BACKFILL_LAG_BLOCKS
+        lag_limit = self._get_lag_limit() if is_following else backfill_lag_limit
         is_far = last_block > self._state.blocks[-1].number + lag_limit
         return is_far and self._get_max_base_block() == MAX_BLOCK
 

@@ -90,6 +90,10 @@ class NetworkGuard:
     def is_endpoint_verified(self, endpoint_index: int) -> bool:
         return self._network.endpoints[endpoint_index].exclusion_reason is None
 
+    def is_base_disputed(self) -> bool:
+        """Whether every endpoint has lately shown another base, as one backend on a fork makes it do."""
+        return all(state.mismatch for state in self._network.endpoints)
+
     def has_head_conflict(self, endpoint_index: int) -> bool:
         return self._head_conflicts.get(endpoint_index) is not None
 

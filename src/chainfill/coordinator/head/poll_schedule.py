@@ -51,6 +51,8 @@ class PollSchedule:
     step_time: float = -math.inf
     """The end of the follower's last step with this endpoint."""
     is_behind: bool = False
+    has_succeeded: bool = False
+    """The last step has found the endpoint on the stored branch, without an error."""
     has_confirmed: bool = True
     """The last finished poll has confirmed the tip."""
     block_timer: BlockTimer = field(default_factory=BlockTimer)
