@@ -1,12 +1,14 @@
 """Which endpoint the head follower selects, and when it confirms a branch."""
 
 import copy
+import random
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from chainfill.coordinator.head.commands import (
+    FetchAncestors,
     FetchBranchHashes,
     FetchHeaders,
     InconsistentEndpointError,
@@ -339,7 +341,6 @@ def test_broken_link_is_not_accepted_if_reads_by_hash_reach_the_stopped_backend(
     assert poller.is_on(old)
 
 
-@pytest.mark.xfail(strict=True, reason="Behind split batches, a catch-up confirms blocks before they link")
 def test_catch_up_confirms_no_block_of_a_stopped_backend(poller):
     poller.world.commit(
         [ProposeDefinition(replace(DEFINITION, version="deep", finality_depth=1_000)), ActivateDefinition()]
@@ -347,6 +348,84 @@ def test_catch_up_confirms_no_block_of_a_stopped_backend(poller):
     old = poller.world.chain.blocks
     stopped, new = poller.fork(old, 0, 50), poller.fork(old, 2, 100)
     assert not poller.poll(0, [*stopped, *new[len(stopped) :]])
+
+
+def add_backends(poller, *backends):
+    """Make the probes find the blocks of `backends`."""
+    hashes, execute = {block.header.hash for blocks in backends for block in blocks}, poller.world.execute
+    poller.world.execute = lambda command: (
+        command.block.hash in hashes if isinstance(command, ProbeBlock) else execute(command)
+    )
+
+
+@pytest.mark.parametrize("unseen_count", [0, 3])
+def test_abandoned_branch_is_not_appended_again_before_the_new_one(poller, unseen_count):
+    old = poller.world.chain.blocks
+    stopped, new = poller.fork(old, 0, unseen_count), poller.fork(old, 3, 4)
+    add_backends(poller, stopped, new)
+    poller.poll(0, new)
+    ancestor = poller.state.tip
+    for _ in range(40):
+        assert not poller.poll(0, stopped)
+    assert poller.state.tip == ancestor
+    poller.poll(0, new)
+    new = poller.fork(new, 0, 1)
+    assert poller.poll(0, new)
+    assert poller.is_on(new)
+
+
+def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):
+    old = poller.world.chain.blocks
+    poller.poll(0, poller.fork(old, 3, 4))
+    assert poller.poll(0, old, seconds=2)
+    assert poller.is_on(old)
+
+
+def test_unseen_blocks_of_an_abandoned_branch_cause_no_rollback_while_a_backend_has_the_tip(poller):
+    old = poller.world.chain.blocks
+    stopped, new = poller.fork(old, 0, 4), poller.fork(old, 3, 4)
+    add_backends(poller, stopped, new)
+    for _ in range(2):
+        poller.poll(0, new)
+    for _ in range(6):
+        for _ in range(5):
+            assert not poller.poll(0, stopped)
+        assert poller.is_on(new)
+        poller.poll(0, new)
+        new = poller.fork(new, 0, 1)
+        add_backends(poller, stopped, new)
+        assert poller.poll(0, new)
+
+
+@pytest.mark.parametrize("new_length", [60, 2_000])
+def test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_backend(poller, new_length):
+    old = poller.world.chain.blocks
+    stopped, new = poller.fork(old, 0, 30), poller.fork(old, 0, new_length)
+    add_backends(poller, stopped, new)
+    rng, execute = random.Random(1), poller.world.execute
+
+    def execute_on_either_backend(command):
+        if not isinstance(command, FetchHeaders | FetchAncestors):
+            return execute(command)
+        backends = [rng.choice([stopped, new]) if number < len(stopped) else new for number in command.blocks]
+        return [blocks[number].header for blocks, number in zip(backends, command.blocks, strict=True)]
+
+    poller.world.execute = execute_on_either_backend
+    for _ in range(30):
+        poller.poll(0, new)
+        assert not poller.poll(0, stopped)
+    assert poller.is_on(new)
+
+
+@pytest.mark.parametrize("unseen_count", [0, 2])
+def test_stopped_backend_confirms_nothing_while_a_higher_head_does_not_link(poller, unseen_count):
+    """The reads by number reach the stopped backend, so the poll of the higher head finds no conflict."""
+    old = poller.world.chain.blocks
+    stopped, new = poller.fork(old, 0, unseen_count), poller.fork(old, 2, 8)
+    add_backends(poller, stopped, new)
+    for _ in range(20):
+        assert not poller.poll(0, [*stopped, *new[len(stopped) :]])
+        assert not poller.poll(0, stopped)
 
 
 def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):

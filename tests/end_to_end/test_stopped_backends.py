@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from chainfill.coordinator.head.driver import SAMPLE_COUNT
 from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import (
     LoadBalancer,
@@ -91,7 +92,11 @@ def test_backend_on_an_abandoned_branch_causes_no_rollback_in_this_term_or_the_n
         if has_restart:
             indexer.start()
         for balancer in balancers:
-            wait_until(lambda balancer=balancer: balancer.count_polls() >= 8, "polls of the backend", 40)
+            wait_until(
+                lambda balancer=balancer: balancer.count_polls() >= 8 + SAMPLE_COUNT,
+                "polls of the backend",
+                40,
+            )
             balancer.remove_stopped_backend()
         for name, chain in chains.items():
             chain.mine_through(chain.head_block + 1)
@@ -116,7 +121,9 @@ def test_new_leader_does_not_follow_an_endpoint_that_has_never_advanced(testbed)
         balancers.append(LoadBalancer(stuck, stuck, lambda _: True))
     indexer.start()
     for balancer in balancers:
-        wait_until(lambda balancer=balancer: balancer.count_polls() >= 8, "polls of the endpoint", 40)
+        wait_until(
+            lambda balancer=balancer: balancer.count_polls() >= 8 + SAMPLE_COUNT, "polls of the endpoint", 40
+        )
     for name, (healthy, _) in chains.items():
         get_status(indexer, name)
         assert indexer.get_clients(name)[0].count_rollbacks() == 0

@@ -13,6 +13,8 @@ from chainfill.metastore.manifest import BlockId
 from chainfill.rpc.headers import BlockHeader
 
 SEARCH_FANOUT = 8
+MAX_RELINK_ROUNDS = 16
+MAX_RELINKED_EXTRA_BLOCKS = 64
 
 
 class BlockUnchangedError(InconsistentEndpointError):
@@ -81,6 +83,33 @@ def confirm_ancestors(blocks: Sequence[BlockId]) -> Steps[None]:
     for block in blocks:
         if hashes.get(block.number, block.hash) != block.hash:
             raise InconsistentEndpointError(f"block {block.number} is not the same on every backend")
+
+
+def relink_headers(
+    headers: list[BlockHeader | None], numbers: range, head: BlockHeader, stopped_block: int
+) -> Steps[list[BlockHeader | None]]:
+    """Replace those of `headers` that a backend with the head `stopped_block` has sent for another branch.
+
+    The numbers are read again until they link to a block that this backend lacks. If they never do, the
+    result is `headers`.
+    """
+    top_block = min(head.number, max(numbers[-1], stopped_block + 1))
+    if top_block > numbers[-1] + MAX_RELINKED_EXTRA_BLOCKS:
+        return headers
+    known = {header.hash: header for header in filter(None, headers)}
+    tops = [header for header in (head, *known.values()) if header.number == top_block]
+    linked = tops[:1]
+    for _ in range(MAX_RELINK_ROUNDS):
+        while linked and (parent := known.get(linked[-1].parent_hash)):
+            if parent.number != linked[-1].number - 1:
+                break
+            linked.append(parent)
+        if not (missing := range(numbers[0], top_block + 1 - len(linked))):
+            return [header for header in reversed(linked) if header.number in numbers]
+        found: list[BlockHeader | None] = yield FetchHeaders(missing)
+        known |= {header.hash: header for header in filter(None, found)}
+        linked = linked or [*filter(None, found[-1:])]
+    return headers
 
 
 def _search_blocks(candidates: list[BlockId]) -> Steps[BlockId | None]:

@@ -27,6 +27,8 @@ class Observation:
     unix_time: float
     finality: FinalityCheck | None
     """None when no check was due."""
+    sampled_heads: Sequence[BlockHeader] = ()
+    """From further requests of the poll, which may have reached other backends."""
 
 
 @dataclass(frozen=True)
@@ -64,6 +66,8 @@ class ProbeBlock:
     """Result: whether any of several requests shows `block` at its height."""
 
     block: BlockId
+    is_thorough: bool = False
+    """More requests are sent, since a few often miss a backend with a small share of them."""
 
 
 @dataclass(frozen=True)

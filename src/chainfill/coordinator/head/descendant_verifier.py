@@ -11,6 +11,7 @@ from chainfill.coordinator.head.block_search import fetch_block_hash
 from chainfill.coordinator.head.commands import FetchHeaders, InconsistentEndpointError, Observation, Steps
 from chainfill.coordinator.head.finality import Finality
 from chainfill.coordinator.head.link_verifier import LinkVerifier
+from chainfill.coordinator.head.rival_heads import RivalHeads
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
 from chainfill.metastore.manifest import BlockId
@@ -22,9 +23,10 @@ HEADERS_PER_STEP = 64
 
 
 class DescendantVerifier:
-    def __init__(self, state: ChainState, links: LinkVerifier) -> None:
+    def __init__(self, state: ChainState, links: LinkVerifier, rivals: RivalHeads) -> None:
         self._state = state
         self._links = links
+        self._rivals = rivals
         self._tip: BlockId | None = None
         self._last_linked: BlockId | None = None
         self._finality: Finality | None = None
@@ -52,6 +54,7 @@ class DescendantVerifier:
         step_numbers = numbers[: 1 if self._has_conflict else HEADERS_PER_STEP]
         try:
             headers: list[BlockHeader | None] = (yield FetchHeaders(step_numbers)) if numbers else []
+            headers = yield from self._rivals.relink_headers(observation, step_numbers, headers)
         except RpcError:
             if self._has_conflict or not may_skip_errors:
                 raise

@@ -38,6 +38,7 @@ from chainfill.coordinator.head.poll_schedule import (
 )
 from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.head.record_verifier import RecordVerifier
+from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.metastore.chain_state import ChainState, count_blob_bytes
 from chainfill.metastore.manifest import BlockId, DiscardFetches, ManifestEntry, RecordKind, ReportHead
@@ -59,6 +60,10 @@ logger = logging.getLogger(__name__)
 IDLE_POLL_SECONDS = 2.0
 NEAR_HEAD_BLOCKS = 1_024
 PROBE_COUNT = 8
+THOROUGH_PROBE_ROUNDS = 4
+SAMPLE_COUNT = 16
+SAMPLE_TIMEOUT_SECONDS = 1.0
+"""How long a poll that has its head waits for those of the other backends."""
 ANCHOR_RETRY_DELAYS = (0.5, 1.0, 2.0, 4.0)
 """A gateway may answer `latest` from a node that is seconds ahead of those that serve blocks by number."""
 STALL_SECONDS = 5.0
@@ -186,13 +191,15 @@ class HeadDriver:
             return False
         return self._follower.is_base_disputed or not self._has_backlog()
 
+    def _has_unfinalized_rows(self) -> bool:
+        state = self._state
+        watermark = state.get_watermark(state.definition) if state.definition else None
+        return (state.finalized_block or 0) < (watermark or 0)
+
     def _needs_confirmation(self) -> bool:
         """Whether workers have saved readable blocks that are not finalized."""
         state = self._state
-        finalized_block = state.finalized_block or 0
-        if state.definition is None or finalized_block >= (state.backfill_end_block or 0):
-            return False
-        return finalized_block < (state.get_watermark(state.definition) or 0)
+        return (state.finalized_block or 0) < (state.backfill_end_block or 0) and self._has_unfinalized_rows()
 
     def _get_poll_interval(self, endpoint_index: int) -> float:
         schedule = self._schedules[endpoint_index]
@@ -277,6 +284,8 @@ class HeadDriver:
         # A check that ends later may show the finality of a branch that has replaced this poll's.
         check = self._finality_checks.get(endpoint_index)
         head = await self._fetch_head(endpoint_index)
+        samples = [] if head is None else await self._sample_heads(head, endpoint_index)
+        head = max(samples, key=lambda header: header.number, default=head)
         if head is not None:
             schedule.block_timer.record_head(head.number, start_time)
             previous = self._follower.views[endpoint_index].head
@@ -290,8 +299,8 @@ class HeadDriver:
             check = self._finality_checks.get(endpoint_index)
         finality = check[1] if check is not None and check[0] == epoch else None
         # After its own rollback, a poll goes on to index the branch that it has seen.
-        while await self._run_step(endpoint_index, head, start_time, sequence, epoch, finality):
-            epoch, finality = epoch + 1, None
+        while await self._run_step(endpoint_index, head, start_time, sequence, epoch, finality, samples):
+            epoch, finality, samples = epoch + 1, None, []
 
     async def _run_step(
         self,
@@ -301,12 +310,14 @@ class HeadDriver:
         sequence: int,
         epoch: int,
         finality: FinalityCheck | None,
+        samples: list[BlockHeader],
     ) -> bool:
         """Return whether the step has rolled the chain back."""
         schedule = self._schedules[endpoint_index]
         branch: list[BlockHeader] = []
         if head is not None and await self._may_suspend_endpoint(head, endpoint_index):
-            self._follower.record_suspended_head(endpoint_index, head, time.monotonic())
+            schedule.answer_time = time.monotonic()
+            self._follower.record_suspended_head(endpoint_index, head, schedule.answer_time)
             return False
         is_following = self._is_following()
         if head is not None:
@@ -327,7 +338,7 @@ class HeadDriver:
             elif finality is not None and finality.header is None:
                 finality = None  # A failed check must count only once.
             observation = Observation(
-                endpoint_index, head, sequence, epoch, time.monotonic(), time.time(), finality
+                endpoint_index, head, sequence, epoch, time.monotonic(), time.time(), finality, samples
             )
             has_failed = not await self._handle_observation(observation, branch, is_following) or head is None
             self._prefetcher.discard_stored()
@@ -335,6 +346,7 @@ class HeadDriver:
             schedule.failure_count = 1 if head is None else (schedule.failure_count + 1) * has_failed
             schedule.step_time = time.monotonic()
             if head is not None:
+                schedule.answer_time = schedule.step_time
                 seconds = time.monotonic() - observation.monotonic_time
                 self._follower.record_step(schedule.subtract_latency(seconds), has_failed)
             confirmation = None if has_failed else self._state.confirmation
@@ -381,7 +393,7 @@ class HeadDriver:
             hashes = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index)
         return hashes
 
-    async def _probe_block(self, block: BlockId, endpoint_index: int) -> bool:
+    async def _probe_block(self, block: BlockId, round_count: int, endpoint_index: int) -> bool:
         """Separate requests may reach different backends."""
 
         async def request_block() -> bool:
@@ -392,7 +404,10 @@ class HeadDriver:
                 return results is not None
             return False
 
-        return any(await asyncio.gather(*(request_block() for _ in range(PROBE_COUNT))))
+        for _ in range(round_count):
+            if any(await asyncio.gather(*(request_block() for _ in range(PROBE_COUNT)))):
+                return True
+        return False
 
     def _repeat_head_report(self) -> list[ReportHead]:
         """Readers date a poll by the entry before it, so a recent entry keeps its result fresh for longer."""
@@ -436,6 +451,21 @@ class HeadDriver:
             self.network_guard.request_check(endpoint_index)
         self._schedules[endpoint_index].latency = self._client.get_head_latency(endpoint_index)
         return head
+
+    async def _sample_heads(self, head: BlockHeader, endpoint_index: int) -> list[BlockHeader]:
+        """After a time without polls, return `head` and the heads of any other backends behind the URL."""
+        is_recent = time.monotonic() - self._schedules[endpoint_index].answer_time < CONTEST_SECONDS
+        if is_recent or self._state.tip is None or not (self._is_following() or self._has_unfinalized_rows()):
+            return []
+        tasks = [
+            self._prefetcher.start_task(self._client.get_header("latest", endpoint_index))
+            for _ in range(SAMPLE_COUNT)
+        ]
+        timeout = SAMPLE_TIMEOUT_SECONDS + 2 * self._schedules[endpoint_index].latency
+        finished, pending = await asyncio.wait(tasks, timeout=timeout)
+        for task in pending:
+            task.cancel()
+        return [head, *filter(None, (task.result() for task in finished if task.exception() is None))]
 
     async def _prefetch_blocks(
         self, head: BlockHeader, finality: FinalityCheck | None, endpoint_index: int
@@ -491,6 +521,8 @@ class HeadDriver:
         reason = view.rejection_reason or (None if view.conflict_time is None else "it is on another branch")
         self.network_guard.set_head_conflict(observation.endpoint_index, reason)
         contest_reason = self._follower.get_contest_reason(time.monotonic()) if is_following else None
+        if is_following and view.rival_head and not contest_reason:
+            contest_reason = f"{view.label} also shows block {view.rival_head.number}, which does not link"
         if contest_reason and not view.rejection_reason:
             self._last_error = f"cannot confirm the head until a further block: {contest_reason}"
         elif reason is None:
@@ -521,8 +553,10 @@ class HeadDriver:
             case FetchBranchHashes(blocks):
                 assert observation.head is not None
                 return await self._fetch_branch_hashes(blocks, observation.head, endpoint_index)
-            case ProbeBlock(block):
-                return await self._probe_block(block, endpoint_index)
+            case ProbeBlock(block, is_thorough):
+                return await self._probe_block(
+                    block, THOROUGH_PROBE_ROUNDS if is_thorough else 1, endpoint_index
+                )
             case StartChainIdCheck():
                 self._chain_id_check = self._prefetcher.start_task(self._check_chain_id(endpoint_index))
                 return None

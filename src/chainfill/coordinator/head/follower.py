@@ -8,6 +8,8 @@ Rules:
 - A rollback is committed as soon as the ancestor is known, before any log of the new branch is fetched.
 - A block is appended only if `LinkVerifier` finds that it follows the tip, and its logs have its hash.
 - A block that was read by number is stored, confirmed or finalized only if it is tied to the observed head.
+- A poll stores and confirms nothing while `RivalHeads` finds that it may come from a stopped backend.
+- A catch-up confirms its blocks only once they link to the head.
 - Finalized blocks that the follower has not reached go to the workers: it raises the base above them.
   Blocks whose logs it has rejected never do, since the workers compare only some logs with their headers.
 - While the workers have a backlog nobody can read the head, so the follower only tracks finality.
@@ -39,6 +41,7 @@ from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.coordinator.head.finality import Finality, FinalityCheck, FinalityResolver
 from chainfill.coordinator.head.link_verifier import LinkVerifier, PendingLinkError
 from chainfill.coordinator.head.reorg_planner import ReorgPlanner
+from chainfill.coordinator.head.rival_heads import RivalHeads
 from chainfill.coordinator.scheduling.gaps import Gap, find_gap, list_timelines
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
@@ -97,8 +100,9 @@ class HeadFollower:
         self._deferred_headers: list[BlockHeader] = []
         """Of appended blocks whose logs are not fetched yet."""
         self._links = LinkVerifier(state)
-        self._descendants = DescendantVerifier(state, self._links)
-        self._reorgs = ReorgPlanner(state, self.views)
+        self._rivals = RivalHeads(state)
+        self._descendants = DescendantVerifier(state, self._links, self._rivals)
+        self._reorgs = ReorgPlanner(state, self.views, self._rivals)
 
     @property
     def is_verifying_tip(self) -> bool:
@@ -174,7 +178,8 @@ class HeadFollower:
     def _follow_head(self, observation: Observation, is_following: bool) -> Steps[None]:
         state, head = self._state, observation.head
         view = self.views[observation.endpoint_index]
-        view.is_suspended = False
+        view.is_suspended, view.rival_head = False, None
+        self._rivals.record_heads(observation)
         if self.is_behind and not self.is_verifying_tip and head is not None and view.head is not None:
             min_step_size = CATCH_UP_SPEED * (head.number - view.head.number)
             self._step_size = max(self._step_size, min(min_step_size, MAX_BLOCKS_PER_STEP))
@@ -206,14 +211,15 @@ class HeadFollower:
         is_far_behind = finality is not None and self.is_far_behind(finality.backfill_end_block, is_following)
         headers: list[BlockHeader] = []
         if is_following and not (is_far_behind or is_stale or view.rejection_reason):
-            headers = yield from self._fetch_new_headers(head)
+            headers = yield from self._fetch_new_headers(observation)
         if not (yield from self._check_branch(observation, headers, is_stale)):
             return
         if is_stale or head.number < tip.number:
             return
 
         is_contested = self._reorgs.get_contest_reason(observation.monotonic_time, headers) is not None
-        if is_contested and head.number == tip.number:
+        view.rival_head = yield from self._rivals.find_rival(observation, headers, self._reorgs.get_contest)
+        if view.rival_head or (is_contested and head.number == tip.number):
             yield Commit([report])
             return
 
@@ -233,15 +239,20 @@ class HeadFollower:
         if headers and (yield from self._reorgs.is_new_block_replaced(view, last)):
             yield Commit([report])
             return
-        if last.number > (state.finalized_block or 0) and last.hash not in (head.hash, head.parent_hash):
+        is_linked = last.hash in (head.hash, head.parent_hash)
+        if last.number > (state.finalized_block or 0) and not is_linked:
             if finality is not None and finality.backfill_end_block > last.number:
                 if headers:
                     finality = None  # Later steps link these blocks to the finalized one.
                 elif not (yield from self._verify_descendants(observation, finality, report)):
                     return
             yield from confirm_ancestors([last])
+        # A gateway may split batches, so only the later steps of a catch-up show its branch.
+        awaits_link = (
+            bool(headers) and not is_linked and last.number < min(head.number, self._get_end_block())
+        )
         # New blocks end a contest, unless their endpoint has had them since its first poll.
-        if view.has_advanced or not is_contested:
+        if (view.has_advanced or not is_contested) and not awaits_link:
             report = ReportHead(head.number, last.number, observation.after_sequence)
         if is_following:
             yield from self._extend(head, report, headers, finality)
@@ -372,10 +383,15 @@ class HeadFollower:
         operations.append(SetBase(base, header is None or header.is_skipped))
         return operations + self._finalize_blocks(head, finality, {base.number: base.hash})
 
-    def _fetch_new_headers(self, head: BlockHeader) -> Steps[list[BlockHeader]]:
+    def _fetch_new_headers(self, observation: Observation) -> Steps[list[BlockHeader]]:
+        head = observation.head
+        assert head is not None
         blocks = self.list_new_blocks(head.number)
         numbers = range(blocks.start, min(blocks.stop, head.number))
-        headers = require_headers(numbers, (yield FetchAncestors(numbers))) if numbers else []
+        found = (yield FetchAncestors(numbers)) if numbers else []
+        headers = require_headers(
+            numbers, (yield from self._rivals.relink_headers(observation, numbers, found))
+        )
         return [*headers, head] if head.number in blocks else headers
 
     def _extend(

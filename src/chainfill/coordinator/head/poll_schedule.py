@@ -50,6 +50,8 @@ class PollSchedule:
     """Consecutive failed polls."""
     step_time: float = -math.inf
     """The end of the follower's last step with this endpoint."""
+    answer_time: float = -math.inf
+    """The end of the last such step that had a head."""
     is_behind: bool = False
     has_succeeded: bool = False
     """The last step has found the endpoint on the stored branch, without an error."""

@@ -6,8 +6,8 @@ and until it has that, the endpoint has a `rejection_reason` and no influence on
 An endpoint, or one backend behind it, may also have stopped on an abandoned branch. So there is no rollback
 
 - to a head that the stored branch has outgrown since it was abandoned or first seen,
-- to an abandoned head, one that is not above the tip, or below finality to one that has not grown, while
-  any backend still has the tip,
+- to an abandoned head, to one that is not above the tip or is older than it, or to one that has not grown and
+  continues an abandoned branch or forks below finality, while any backend still has the tip,
 - below finality to a head below the tip, until its branch has grown,
 - for one of several endpoints, until it has advanced or left the tip in this term, or all have left the
   stored branch, or
@@ -21,7 +21,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from chainfill.coordinator.head.block_search import fetch_block_hash, fetch_branch_hashes, find_ancestor
+from chainfill.coordinator.head.block_search import (
+    fetch_block_hash,
+    fetch_branch_hashes,
+    find_ancestor,
+)
 from chainfill.coordinator.head.commands import (
     CheckChainId,
     Commit,
@@ -34,6 +38,7 @@ from chainfill.coordinator.head.commands import (
     fetch_headers,
 )
 from chainfill.coordinator.head.endpoint_views import EndpointView
+from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS, RivalHeads
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import REORG_REASON, BlockId
 from chainfill.metastore.operations import Reorg
@@ -46,8 +51,6 @@ CONFLICT_SECONDS = 1.5
 """How long an endpoint must show a branch that was abandoned, or a change below finality."""
 SEARCH_INTERVAL_SECONDS = 15.0
 """How long the ancestor of a rejected reorg is reused."""
-CONTEST_SECONDS = 10.0
-"""How long a head on another branch contests the tip after a poll has shown it."""
 MAX_CONFLICTING_HEADS = 256
 
 
@@ -70,6 +73,8 @@ class _ConflictingHead:
     has_recurred: bool = False
     """Its endpoint has shown it again after the tip."""
     is_deep: bool = False
+    has_found_tip: bool = False
+    """A probe has found a backend with the tip."""
     delayed_view: EndpointView | None = None
     """Of the endpoint that shows `head`, if it may only be late in getting to the tip."""
 
@@ -79,8 +84,9 @@ class _ConflictingHead:
 
 
 class ReorgPlanner:
-    def __init__(self, state: ChainState, views: list[EndpointView]) -> None:
+    def __init__(self, state: ChainState, views: list[EndpointView], rivals: RivalHeads) -> None:
         self._state = state
+        self._rivals = rivals
         self._views = views
         self._first_tip = -1 if state.tip is None else state.tip.number
         """The tip's number at the start of this term."""
@@ -108,6 +114,11 @@ class ReorgPlanner:
         ]
         reasons = (f"{label} is on another branch at block {head.number}" for label, head in heads if head)
         return next(reasons, None)
+
+    def get_contest(self, head: BlockHeader) -> bool | None:
+        """Tell whether `head` may be the result of a reorg, or return None if it has shown no conflict."""
+        entry = self._conflicting_heads.get(head.hash)
+        return None if entry is None else not (entry.is_deep or entry.is_superseded)
 
     def is_new_block_replaced(self, view: EndpointView, block: BlockId) -> Steps[bool]:
         """Tell whether an endpoint that is not behind, but fails to serve its logs, has another `block`."""
@@ -163,7 +174,9 @@ class ReorgPlanner:
         else:
             yield CheckChainId()
             reorg = Reorg(ancestor, REORG_REASON, observation.unix_time)
-        if not reorg.is_accepted and (objection := (yield from self._find_objection(view, entry))):
+        if not reorg.is_accepted and (
+            objection := (yield from self._find_objection(observation, entry, reorg.ancestor))
+        ):
             view.rejection_reason = objection if entry.is_deep else None
             return False
         abandoned_hashes = {block.hash for block in state.blocks if block.number > reorg.ancestor.number}
@@ -229,9 +242,11 @@ class ReorgPlanner:
             del entries[next(iter(entries))]
         return entry
 
-    def _find_objection(self, view: EndpointView, entry: _ConflictingHead) -> Steps[str | None]:
+    def _find_objection(
+        self, observation: Observation, entry: _ConflictingHead, ancestor: BlockId
+    ) -> Steps[str | None]:
         """Return why the head of `entry` may be that of a node that has stopped on an abandoned branch."""
-        head, tip = entry.head, self._state.blocks[-1]
+        view, head, tip = self._views[observation.endpoint_index], entry.head, self._state.blocks[-1]
         is_unanimous = all(other.conflict_time is not None for other in self._views)
         needs_growth = entry.is_deep and head.number < tip.number
         is_moving = view.has_advanced or (tip.hash in view.seen_hashes and not entry.is_deep)
@@ -243,13 +258,25 @@ class ReorgPlanner:
                 if not (entry.has_grown and is_ahead):
                     entry.delayed_view = view
                     return f"it is on another branch, but {other.label} has the stored block {tip.number}"
-        is_suspect = head.number <= tip.number or self.is_abandoned(head) or entry.has_recurred
+        is_return = self.is_abandoned(head) or (
+            not entry.has_grown and (yield from self._continues_abandoned_branch(head, ancestor))
+        )
+        is_doubtful = is_return or entry.has_found_tip
+        is_doubtful |= self._rivals.is_older_than_tip(observation.endpoint_index, head)
+        is_suspect = is_doubtful or head.number <= tip.number or entry.has_recurred
         is_suspect |= entry.is_deep and not entry.has_grown
         # With a stored head, the conflict is below a broken link, about which the tip says nothing.
         is_suspect &= head.hash != self._state.get_block_hash(head.number)
-        if is_suspect and (yield ProbeBlock(tip)):
+        if is_suspect and (yield ProbeBlock(tip, is_doubtful)):
+            entry.has_found_tip = True
             return f"it is on another branch, but one of its backends has the stored block {tip.number}"
         return None
+
+    def _continues_abandoned_branch(self, head: BlockHeader, ancestor: BlockId) -> Steps[bool]:
+        abandoned_hashes, number = self._state.header_chain.abandoned_hashes, ancestor.number + 1
+        if not abandoned_hashes or head.number <= number + 1:
+            return head.number > number and head.parent_hash in abandoned_hashes
+        return (yield from fetch_branch_hashes([number])).get(number) in abandoned_hashes
 
     def check_first_endpoint(self, observation: Observation) -> Steps[bool]:
         """Tell whether an empty store may start on this endpoint's history: most endpoints must share it."""

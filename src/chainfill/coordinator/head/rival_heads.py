@@ -1,0 +1,137 @@
+"""Tells whether a poll may come from a stopped backend behind a URL with several. No I/O and no clock.
+
+Such a poll agrees with the stored blocks as long as the follower has not stored those of the other backends.
+A *rival* is a head that polls have lately shown, and that is not known to be on the branch of this poll. It
+
+- is at least as high as this poll's head, or
+- is on another branch, and is newer, or contests the tip, or has made the follower abandon this one.
+
+A poll with a rival stores and confirms nothing, until its branch has grown or the rival has disappeared.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from chainfill.coordinator.head.block_search import relink_headers
+from chainfill.coordinator.head.commands import Observation, ProbeBlock, Steps
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import BlockId
+from chainfill.metastore.preconditions.branch import is_deep_reorg
+from chainfill.rpc.headers import BlockHeader
+
+CONTEST_SECONDS = 10.0
+"""How long a head on another branch contests the tip after a poll has shown it."""
+PROBE_INTERVAL_SECONDS = 1.5
+MAX_POLLED_HEADS = 256
+
+
+@dataclass
+class _PolledHead:
+    head: BlockHeader
+    endpoint_index: int
+    first_time: float
+    last_time: float = -math.inf
+    is_recurring: bool = False
+    """A poll has shown it again after another head, as only several backends make it do."""
+    served_time: float | None = None
+    """When a poll or a probe has last found it. None after a probe that has not."""
+
+
+class RivalHeads:
+    def __init__(self, state: ChainState) -> None:
+        self._state = state
+        self._entries: dict[tuple[int, bytes], _PolledHead] = {}
+        """By endpoint index and hash, the most recently polled one last."""
+        self._last_hashes: dict[int, bytes] = {}
+        """By endpoint index, of its last head."""
+
+    def record_heads(self, observation: Observation) -> None:
+        index, now = observation.endpoint_index, observation.monotonic_time
+        for head in filter(None, (*observation.sampled_heads, observation.head)):
+            entry = self._entries.pop((index, head.hash), None) or _PolledHead(head, index, now)
+            entry.is_recurring |= entry.last_time > -math.inf and self._last_hashes[index] != head.hash
+            self._last_hashes[index] = head.hash
+            self._entries[index, head.hash], entry.last_time, entry.served_time = entry, now, now
+            if len(self._entries) > MAX_POLLED_HEADS:
+                del self._entries[next(iter(self._entries))]
+
+    def is_older_than_tip(self, endpoint_index: int, head: BlockHeader) -> bool:
+        """Tell whether the endpoint has shown `head` before it first showed the tip."""
+        tip = self._entries.get((endpoint_index, self._state.blocks[-1].hash))
+        return tip is not None and self._entries[endpoint_index, head.hash].first_time < tip.first_time
+
+    def relink_headers(
+        self, observation: Observation, numbers: range, headers: list[BlockHeader | None]
+    ) -> Steps[list[BlockHeader | None]]:
+        """Return `headers`, without those of a backend that keeps showing another head than this poll."""
+        head, now = observation.head, observation.monotonic_time
+        assert head is not None
+        stopped_blocks = [
+            entry.head.number
+            for entry in self._entries.values()
+            if entry.endpoint_index == observation.endpoint_index
+            and entry.last_time > now - CONTEST_SECONDS
+            and entry.is_recurring
+            and entry.head.hash not in (head.hash, self._state.get_block_hash(entry.head.number))
+        ]
+        if not (numbers and stopped_blocks):
+            return headers
+        return (yield from relink_headers(headers, numbers, head, max(stopped_blocks)))
+
+    def find_rival(
+        self,
+        observation: Observation,
+        new_headers: Sequence[BlockHeader],
+        get_contest: Callable[[BlockHeader], bool | None],
+    ) -> Steps[BlockHeader | None]:
+        """`get_contest` tells whether a head contests the tip, or returns None if that is undecided."""
+        assert observation.head is not None
+        own = self._entries[observation.endpoint_index, observation.head.hash]
+        for rival in reversed(self._list_rivals(own, new_headers, get_contest)):
+            if (yield from _is_served(rival, own)):
+                return rival.head
+        return None
+
+    def _list_rivals(
+        self,
+        own: _PolledHead,
+        new_headers: Sequence[BlockHeader],
+        get_contest: Callable[[BlockHeader], bool | None],
+    ) -> list[_PolledHead]:
+        state, head = self._state, own.head
+        hashes = {header.number: header.hash for header in (*new_headers, head)}
+        abandoned = {value: index for index, value in enumerate(state.header_chain.abandoned_hashes)}
+        return_index = abandoned.get(new_headers[0].hash, -1) if new_headers else -1
+        rivals, ancestor_time = [], -math.inf
+        for entry in self._entries.values():
+            other, is_same_endpoint = entry.head, entry.endpoint_index == own.endpoint_index
+            if other.hash == head.hash or other.parent_hash == head.hash:
+                continue
+            expected_hash = hashes.get(other.number) or state.get_block_hash(other.number)
+            is_contesting = get_contest(other)
+            if other.hash == expected_hash or (other.number < head.number and expected_hash is None):
+                ancestor_time = max(ancestor_time, entry.last_time if is_same_endpoint else -math.inf)
+            elif entry.served_time is None or is_contesting is False:
+                continue
+            elif return_index >= 0:
+                rivals += [entry] if abandoned.get(other.hash, -1) < return_index else []
+            elif is_same_endpoint and other.hash not in abandoned:
+                is_newer = entry.first_time >= own.first_time
+                rivals += [entry] if is_contesting or is_newer or other.number >= head.number else []
+        rivals = [rival for rival in rivals if not is_deep_reorg(state, rival.head.number - 1)]
+        # A backend that has shown an ancestor since the first rival appeared has not stopped before that.
+        has_grown = any(rival.first_time < ancestor_time for rival in rivals)
+        return [rival for rival in rivals if not has_grown or rival.first_time >= own.first_time]
+
+
+def _is_served(rival: _PolledHead, own: _PolledHead) -> Steps[bool]:
+    """Tell whether a backend still has `rival`. A reorg to the branch of `own` may have replaced it."""
+    assert rival.served_time is not None
+    now = own.last_time
+    if rival.endpoint_index != own.endpoint_index:
+        return now - rival.served_time < CONTEST_SECONDS
+    if rival.served_time < own.first_time or now - rival.served_time >= PROBE_INTERVAL_SECONDS:
+        is_found = yield ProbeBlock(BlockId(rival.head.number, rival.head.hash), is_thorough=True)
+        rival.served_time = now if is_found else None
+    return rival.served_time is not None

@@ -1,0 +1,81 @@
+"""One URL answers polls from two backends, of which one has stopped on an abandoned branch."""
+
+import itertools
+import time
+
+from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
+from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
+
+OBSERVATION_SECONDS = 6
+
+
+def route_most_requests(chain, stopped):
+    """Send two of three polls to `stopped`, and every other request that it can answer."""
+    counter = itertools.count()
+
+    def is_routed(request):
+        if request.get("params", [])[:1] == ["latest"]:
+            return next(counter) % 3 < 2
+        return stopped.answer(request).get("result") is not None
+
+    return LoadBalancer(chain, stopped, is_routed)
+
+
+def assert_serves_no_abandoned_event(indexer, chains):
+    deadline = time.monotonic() + OBSERVATION_SECONDS
+    abandoned = set()
+    while time.monotonic() < deadline:
+        for name, chain in chains.items():
+            page = indexer.get_clients(name)[0].get_if_available("events", from_block=90, timeout=0)
+            keys = {(event["block_number"], event["block_hash"]) for event in page["events"]} if page else ()
+            abandoned |= {(name, key[0]) for key in keys if key not in chain.list_event_keys()}
+        time.sleep(0.05)
+    assert not abandoned
+
+
+def test_abandoned_branch_does_not_return_through_a_backend_that_has_more_of_it(testbed):
+    chain = IrregularChain(head_block=100, log_interval=1)
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    stopped = copy_chain(chain)
+    stopped.mine_through(103)
+    chain.replace_branch(97, 101)
+    branch_epoch = assert_follows_chain(indexer, "main", chain)["branch_epoch"]
+    counter = itertools.count()
+
+    def is_routed(request):
+        """Only the reads of the tip, and the polls, reach the healthy backend."""
+        is_shared = get_header_number(request) == 101 or request.get("params", [])[:1] == ["latest"]
+        return not is_shared or next(counter) % 3 < 2
+
+    balancer = LoadBalancer(chain, stopped, is_routed)
+
+    assert_serves_no_abandoned_event(indexer, {"main": chain})
+    balancer.remove_stopped_backend()
+    chain.mine_through(102)
+    assert assert_follows_chain(indexer, "main", chain)["branch_epoch"] == branch_epoch
+
+
+def test_stopped_backend_does_not_confirm_the_old_tip_after_a_downtime(testbed):
+    """Each case has the heads of the stopped and of the healthy backend."""
+    cases = {"longer": (100, 110), "shorter": (100, 99), "both_grown": (103, 110), "overtaken": (103, 100)}
+    chains = {name: IrregularChain(head_block=100, log_interval=1) for name in cases}
+    indexer = start_irregular_indexer(testbed, chains)
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+    indexer.stop()
+    balancers = []
+    for name, chain in chains.items():
+        chain.mine_through(cases[name][0])
+        stopped = copy_chain(chain)
+        chain.replace_branch(95, cases[name][1])
+        balancers.append(route_most_requests(chain, stopped))
+    time.sleep(5)
+
+    indexer.start()
+
+    assert_serves_no_abandoned_event(indexer, chains)
+    for balancer, (name, chain) in zip(balancers, chains.items(), strict=True):
+        balancer.remove_stopped_backend()
+        chain.mine_through(111)
+        assert_follows_chain(indexer, name, chain)
