@@ -417,6 +417,18 @@ def test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_
     assert poller.is_on(new)
 
 
+def test_workers_get_no_block_that_a_stopped_backend_has_on_another_branch(poller):
+    old = poller.world.chain.blocks
+    stopped, new = poller.fork(old, 0, 20), poller.fork(old, 0, 300)
+    add_backends(poller, stopped, new)
+    for _ in range(30):
+        poller.poll(0, new)
+        poller.poll(0, stopped)
+        watermark = poller.state.get_watermark(DEFINITION)
+        assert watermark >= min(poller.state.backfill_end_block, len(stopped) - 1)
+    assert poller.is_on(new)
+
+
 @pytest.mark.parametrize("unseen_count", [0, 2])
 def test_stopped_backend_confirms_nothing_while_a_higher_head_does_not_link(poller, unseen_count):
     """The reads by number reach the stopped backend, so the poll of the higher head finds no conflict."""

@@ -10,7 +10,7 @@ from chainfill.coordinator.maintenance import compaction
 from chainfill.metastore.preconditions import records, sources
 from tests.coordinator.operator_model import OperatedWorld
 
-STEP_COUNT = 300
+STEP_COUNT = 340
 SEEDS_PER_TEST = 125
 SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 1_000))
 

@@ -327,14 +327,18 @@ class HeadFollower:
         self._lag_limit = min(LAG_LIMIT_GROWTH * self._lag_limit, MAX_LAG_LIMIT)
 
     def _get_max_base_block(self) -> int:
-        """The base stays below the blocks with rejected logs that the follower has yet to index."""
+        """The base stays below the blocks that the follower has yet to index, if workers may get them wrong.
+
+        Those are blocks with rejected logs, and those that a stopped backend may have on another branch.
+        """
         state = self._state
+        stopped_block = self._rivals.get_stopped_block(state.blocks[-1].number + RETAINED_HASH_COUNT)
+        last_block = max(state.header_chain.last_rejected_block, stopped_block)
         blocks = [
             number
             for definition in state.definitions
             if definition is state.definition or self.can_index(definition)
-            if (number := self._find_first_missing(definition))
-            <= min(state.header_chain.last_rejected_block, _get_end_block(definition))
+            if (number := self._find_first_missing(definition)) <= min(last_block, _get_end_block(definition))
         ]
         return min(blocks) - 1 if blocks else MAX_BLOCK
 

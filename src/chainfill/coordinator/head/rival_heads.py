@@ -23,6 +23,9 @@ from chainfill.rpc.headers import BlockHeader
 CONTEST_SECONDS = 10.0
 """How long a head on another branch contests the tip after a poll has shown it."""
 PROBE_INTERVAL_SECONDS = 1.5
+MIN_LAG_BLOCKS = 32
+LAG_SECONDS = 60.0
+"""How long a backend counts as far behind after a poll has shown that."""
 MAX_POLLED_HEADS = 256
 
 
@@ -34,6 +37,8 @@ class _PolledHead:
     last_time: float = -math.inf
     is_recurring: bool = False
     """A poll has shown it again after another head, as only several backends make it do."""
+    lag_time: float = -math.inf
+    """When a poll has last shown it far below another recent head."""
     served_time: float | None = None
     """When a poll or a probe has last found it. None after a probe that has not."""
 
@@ -43,6 +48,8 @@ class RivalHeads:
         self._state = state
         self._entries: dict[tuple[int, bytes], _PolledHead] = {}
         """By endpoint index and hash, the most recently polled one last."""
+        self._time = -math.inf
+        """Of the last poll."""
         self._last_hashes: dict[int, bytes] = {}
         """By endpoint index, of its last head."""
 
@@ -55,11 +62,28 @@ class RivalHeads:
             self._entries[index, head.hash], entry.last_time, entry.served_time = entry, now, now
             if len(self._entries) > MAX_POLLED_HEADS:
                 del self._entries[next(iter(self._entries))]
+        recent = self._list_recent(index, now)
+        highest_block, self._time = max((entry.head.number for entry in recent), default=0), now
+        for entry in recent:
+            if entry.last_time == now and entry.head.number + MIN_LAG_BLOCKS <= highest_block:
+                entry.lag_time = now
+
+    def _list_recent(self, endpoint_index: int, now: float) -> list[_PolledHead]:
+        return [
+            entry
+            for entry in self._entries.values()
+            if entry.endpoint_index == endpoint_index and now - entry.last_time < CONTEST_SECONDS
+        ]
 
     def is_older_than_tip(self, endpoint_index: int, head: BlockHeader) -> bool:
         """Tell whether the endpoint has shown `head` before it first showed the tip."""
         tip = self._entries.get((endpoint_index, self._state.blocks[-1].hash))
         return tip is not None and self._entries[endpoint_index, head.hash].first_time < tip.first_time
+
+    def get_stopped_block(self, max_block: int) -> int:
+        """Return the highest head through `max_block` of a backend that is far behind, or -1."""
+        heads = (entry.head for entry in self._entries.values() if entry.lag_time > self._time - LAG_SECONDS)
+        return max((head.number for head in heads if head.number <= max_block), default=-1)
 
     def relink_headers(
         self, observation: Observation, numbers: range, headers: list[BlockHeader | None]
@@ -69,10 +93,8 @@ class RivalHeads:
         assert head is not None
         stopped_blocks = [
             entry.head.number
-            for entry in self._entries.values()
-            if entry.endpoint_index == observation.endpoint_index
-            and entry.last_time > now - CONTEST_SECONDS
-            and entry.is_recurring
+            for entry in self._list_recent(observation.endpoint_index, now)
+            if entry.is_recurring
             and entry.head.hash not in (head.hash, self._state.get_block_hash(entry.head.number))
         ]
         if not (numbers and stopped_blocks):
