@@ -20,8 +20,8 @@ No bisection finds the backend's head, since a header does not show which backen
 **Limits.** The links end at a header that is never served and at a link that never holds. A gateway that also sends the workers' `eth_getLogs` to the stopped
 backend, for a fork above the stored tip, passes the check of each record: to tell that from an honest node takes a header for every block of a backfill.
 
-**Open.** A catch-up among unfinalized blocks confirms each step before it links to the head, so the stopped backend's blocks are readable as unfinalized until 4 s after it has reached
-the broken link (`test_catch_up_confirms_no_block_of_a_stopped_backend`, an expected failure). Withholding those confirmations was not tried: behind an honest provider that is too
-slow for the follower to reach the head, it would refuse every unfinalized block.
+**Unfinalized blocks.** A catch-up confirmed each step before it linked to the head, so the stopped backend's blocks were readable as unfinalized until 4 s after it had reached
+the broken link (`test_catch_up_confirms_no_block_of_a_stopped_backend`). It now confirms only the step that reaches the head or `end_block`. So unfinalized blocks are refused during a catch-up of
+over 4 s, and always behind a provider that is too slow for the follower to reach the head. Blocks below an `end_block`, and polls during a backfill, still rely on the anchor alone.
 
 **Tests.** That one, and `test_tip_is_finalized_only_if_it_links_past_the_head_of_any_stopped_backend`.

@@ -6,7 +6,7 @@ and until it has that, the endpoint has a `rejection_reason` and no influence on
 An endpoint, or one backend behind it, may also have stopped on an abandoned branch. So there is no rollback
 
 - to a head that the stored branch has outgrown since it was abandoned or first seen,
-- to an abandoned head, to one that is not above the tip or is older than it, or to one that has not grown and
+- to an abandoned head, to one that is not above the tip or is outdated, or to one that has not grown and
   continues an abandoned branch or forks below finality, while any backend still has the tip,
 - below finality to a head below the tip, until its branch has grown,
 - for one of several endpoints, until it has advanced or left the tip in this term, or all have left the
@@ -262,7 +262,7 @@ class ReorgPlanner:
             not entry.has_grown and (yield from self._continues_abandoned_branch(head, ancestor))
         )
         is_doubtful = is_return or entry.has_found_tip
-        is_doubtful |= self._rivals.is_older_than_tip(observation.endpoint_index, head)
+        is_doubtful |= self._rivals.is_outdated(observation.endpoint_index, head)
         is_suspect = is_doubtful or head.number <= tip.number or entry.has_recurred
         is_suspect |= entry.is_deep and not entry.has_grown
         # With a stored head, the conflict is below a broken link, about which the tip says nothing.

@@ -4,7 +4,8 @@ Such a poll agrees with the stored blocks as long as the follower has not stored
 A *rival* is a head that polls have lately shown, and that is not known to be on the branch of this poll. It
 
 - is at least as high as this poll's head, or
-- is on another branch, and is newer, or contests the tip, or has made the follower abandon this one.
+- is on another branch, and has made the follower abandon this one, or
+- is on another branch and not far lower, and is newer or contests the tip.
 
 A poll with a rival stores and confirms nothing, until its branch has grown or the rival has disappeared.
 """
@@ -65,7 +66,7 @@ class RivalHeads:
         recent = self._list_recent(index, now)
         highest_block, self._time = max((entry.head.number for entry in recent), default=0), now
         for entry in recent:
-            if entry.last_time == now and entry.head.number + MIN_LAG_BLOCKS <= highest_block:
+            if entry.last_time == now and _is_far_below(entry.head, highest_block):
                 entry.lag_time = now
 
     def _list_recent(self, endpoint_index: int, now: float) -> list[_PolledHead]:
@@ -75,10 +76,14 @@ class RivalHeads:
             if entry.endpoint_index == endpoint_index and now - entry.last_time < CONTEST_SECONDS
         ]
 
-    def is_older_than_tip(self, endpoint_index: int, head: BlockHeader) -> bool:
-        """Tell whether the endpoint has shown `head` before it first showed the tip."""
-        tip = self._entries.get((endpoint_index, self._state.blocks[-1].hash))
-        return tip is not None and self._entries[endpoint_index, head.hash].first_time < tip.first_time
+    def is_outdated(self, endpoint_index: int, head: BlockHeader) -> bool:
+        """Tell whether the endpoint showed `head` before the tip, or a catch-up aims at a higher head."""
+        own, tip = self._entries[endpoint_index, head.hash], self._state.blocks[-1]
+        return any(
+            (entry.head.hash == tip.hash and own.first_time < entry.first_time)
+            or tip.number < head.number < entry.head.number
+            for entry in self._list_recent(endpoint_index, own.last_time)
+        )
 
     def get_stopped_block(self, max_block: int) -> int:
         """Return the highest head through `max_block` of a backend that is far behind, or -1."""
@@ -138,13 +143,17 @@ class RivalHeads:
                 continue
             elif return_index >= 0:
                 rivals += [entry] if abandoned.get(other.hash, -1) < return_index else []
-            elif is_same_endpoint and other.hash not in abandoned:
+            elif is_same_endpoint and other.hash not in abandoned and not _is_far_below(other, head.number):
                 is_newer = entry.first_time >= own.first_time
                 rivals += [entry] if is_contesting or is_newer or other.number >= head.number else []
         rivals = [rival for rival in rivals if not is_deep_reorg(state, rival.head.number - 1)]
         # A backend that has shown an ancestor since the first rival appeared has not stopped before that.
         has_grown = any(rival.first_time < ancestor_time for rival in rivals)
         return [rival for rival in rivals if not has_grown or rival.first_time >= own.first_time]
+
+
+def _is_far_below(head: BlockHeader, block_number: int) -> bool:
+    return head.number + MIN_LAG_BLOCKS <= block_number
 
 
 def _is_served(rival: _PolledHead, own: _PolledHead) -> Steps[bool]:
