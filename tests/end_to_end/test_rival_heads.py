@@ -3,10 +3,12 @@
 import itertools
 import time
 
+from chainfill.coordinator.head.driver import SAMPLE_COUNT
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 
-OBSERVATION_SECONDS = 6
+OBSERVED_POLL_COUNT = SAMPLE_COUNT + 8
+TIMEOUT_SECONDS = 60
 
 
 def route_most_requests(chain, stopped):
@@ -21,10 +23,10 @@ def route_most_requests(chain, stopped):
     return LoadBalancer(chain, stopped, is_routed)
 
 
-def assert_serves_no_abandoned_event(indexer, chains):
-    deadline = time.monotonic() + OBSERVATION_SECONDS
-    abandoned = set()
-    while time.monotonic() < deadline:
+def assert_serves_no_abandoned_event(indexer, chains, balancers):
+    deadline, abandoned = time.monotonic() + TIMEOUT_SECONDS, set()
+    while min(balancer.count_polls() for balancer in balancers) < OBSERVED_POLL_COUNT:
+        assert time.monotonic() < deadline, f"fewer than {OBSERVED_POLL_COUNT} polls"
         for name, chain in chains.items():
             page = indexer.get_clients(name)[0].get_if_available("events", from_block=90, timeout=0)
             keys = {(event["block_number"], event["block_hash"]) for event in page["events"]} if page else ()
@@ -50,7 +52,7 @@ def test_abandoned_branch_does_not_return_through_a_backend_that_has_more_of_it(
 
     balancer = LoadBalancer(chain, stopped, is_routed)
 
-    assert_serves_no_abandoned_event(indexer, {"main": chain})
+    assert_serves_no_abandoned_event(indexer, {"main": chain}, [balancer])
     balancer.remove_stopped_backend()
     chain.mine_through(102)
     assert assert_follows_chain(indexer, "main", chain)["branch_epoch"] == branch_epoch
@@ -74,7 +76,7 @@ def test_stopped_backend_does_not_confirm_the_old_tip_after_a_downtime(testbed):
 
     indexer.start()
 
-    assert_serves_no_abandoned_event(indexer, chains)
+    assert_serves_no_abandoned_event(indexer, chains, balancers)
     for balancer, (name, chain) in zip(balancers, chains.items(), strict=True):
         balancer.remove_stopped_backend()
         chain.mine_through(111)
