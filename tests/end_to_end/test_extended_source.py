@@ -1,5 +1,6 @@
 """Adding an address, an event, a factory rule or earlier blocks to a source fetches only the difference."""
 
+import re
 import tomllib
 
 import pytest
@@ -17,7 +18,9 @@ LAST_OPTIONS = {"address_count": 3, "omitted_event": None, "rule_count": 3, "sta
 
 def format_config(simulator, address_count, rule_count, omitted_event, start_block):
     """The simulator's config with one source for all factories, and one for all their children."""
-    text = simulator.config_path.read_text()
+    # The block check reads saved events again by design, from a minute after each change.
+    endpoint = r"{ url = \1, block_check_calls_per_second = 0 }"
+    text = re.sub(r'("http[^"]+")', endpoint, simulator.config_path.read_text())
     sources = tomllib.loads(text)["sources"]
     factories, pools = ([sources[name] for name in names] for names in (FAMILIES, FAMILIES.values()))
     addresses = [factory["chains"]["sim"]["addresses"][0] for factory in factories[:address_count]]
@@ -64,7 +67,8 @@ def assert_has_whole_chain(indexer, chain):
     ids=["one by one", "at once"],
 )
 def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(testbed, changes):
-    simulator = testbed.start_simulator("small", {"chain.block_time": 0})
+    # A scan by topics also returns saved contracts' events, and its length depends on a race with discovery.
+    simulator = testbed.start_simulator("small,address-required", {"chain.block_time": 0})
     chain, options = simulator.chain, FIRST_OPTIONS
     indexer = testbed.start_indexer(write_first_config(testbed, simulator))
     first_count = event_count = indexer.wait_for_paused_head(chain)["event_count"]

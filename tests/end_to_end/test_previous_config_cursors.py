@@ -2,10 +2,10 @@
 
 import pytest
 
-from chainfill.testbed.http import HttpError
+from chainfill.testbed.http import HttpError, request_json
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_prune import HEAD_BLOCK, ORACLE, TOKEN, format_source
-from tests.harness.scripted_chain import build_log
+from tests.harness.scripted_chain import build_address, build_log
 
 
 @pytest.mark.parametrize("cause", ["reorg", "higher_to_block"])
@@ -36,3 +36,36 @@ def test_cursor_leaves_a_previous_config_that_cannot_finish_its_range(testbed, c
     resume_cursor = error.value.details["resume_cursor"]
     page = indexer.api.get("events", cursor=resume_cursor, to_block=to_block, timeout=20)
     assert [event["source"] for event in page["events"]] == ["Oracle"] * 20
+
+
+def test_children_cursor_gets_a_rollback_if_a_second_layout_hides_the_arguments(testbed):
+    factory = build_address("factory")
+    layouts = [
+        "Made(address child, uint8 indexed a, uint8 b)",
+        "Made(address child, uint8 a, uint8 indexed b)",
+    ]
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    log = build_log(factory, "Made(address,uint8,uint8)", types=["address", "uint8"], values=[factory, 1])
+    chain.add_log(5, log | {"topics": [log["topics"][0], "0x" + "00" * 32]})
+
+    def format_config(events):
+        return f"""{chain.format_config("main")}
+[sources.Factory]
+events = {events}
+chains.main.addresses = ["{factory}"]
+[sources.Pool]
+events = ["Ping()"]
+factories = [{{ source = "Factory", event = "{layouts[0]}", parameter = "child" }}]
+"""
+
+    indexer = testbed.start_indexer(testbed.write_config(format_config(layouts[:1])))
+    indexer.wait_for_watermark(100)
+    url = f"{indexer.api.chain_url}/children"
+    page = request_json(url, {"timeout": 10})
+    assert page["children"][0]["args"]
+
+    apply_config(testbed, indexer, format_config(layouts), "--wait")
+
+    with pytest.raises(HttpError) as raised:
+        request_json(url, {"cursor": page["poll_cursor"], "timeout": 10})
+    assert raised.value.status == 409

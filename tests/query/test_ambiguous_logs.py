@@ -3,6 +3,7 @@
 import pytest
 
 from chainfill.metastore.config_changes import find_config_changes
+from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config import ConfigError
 from chainfill.query.filters import build_event_filter
 from chainfill.query.scan.row_filter import filter_logs
@@ -68,3 +69,35 @@ def test_reordering_events_is_a_change_if_one_log_can_fit_both(other_event, chan
         for order in (events, events[::-1])
     )
     assert len(find_config_changes(old, new)) == change_count
+
+
+def format_pool_sources(rules, extra_events=()):
+    events = [
+        "Made(address long, address short, uint8 indexed a, uint8 b)",
+        "Other(address pool)",
+        *extra_events,
+    ]
+    parents = "".join(f'[sources.{name}]\nevents = {events}\nchains.test.addresses = "*"\n' for name in "AB")
+    factories = ", ".join(
+        '{{ source = "{}", event = "{}", parameter = "{}" }}'.format(*rule) for rule in rules
+    )
+    return f'{parents}[sources.Pool]\nevents = ["Ping()"]\nfactories = [{factories}]\n'
+
+
+@pytest.mark.parametrize(
+    ("other_rule", "is_changed"),
+    [(("A", "Made", "short"), True), (("B", "Made", "long"), True), (("A", "Other", "pool"), False)],
+)
+def test_reordering_rules_changes_the_children_if_one_log_can_fit_both(other_rule, is_changed):
+    rules = [("A", "Made", "long"), other_rule]
+    old, new = (parse_definition(format_pool_sources(order)) for order in (rules, rules[::-1]))
+    assert [change.kind for change in find_config_changes(old, new)] == [RecordKind.CHILDREN] * is_changed
+
+
+def test_second_layout_of_a_creation_event_changes_the_children():
+    rules = [("A", "Made(address long, address short, uint8 indexed a, uint8 b)", "long")]
+    old, new = (
+        parse_definition(format_pool_sources(rules, events))
+        for events in ([], ["Made(address long, address short, uint8 a, uint8 indexed b)"])
+    )
+    assert RecordKind.CHILDREN in [change.kind for change in find_config_changes(old, new)]

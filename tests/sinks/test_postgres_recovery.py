@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import socket
 import time
 from contextlib import closing
 from pathlib import Path
@@ -13,6 +14,8 @@ import pytest
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.sinks.feed_client import POLL_SECONDS, FeedClient
 from chainfill.sinks.postgres import follower
+from chainfill.sinks.postgres.connection import open_connection
+from chainfill.sinks.postgres.schema import ChainSchema
 from chainfill.table_feed import ChangedBlocks
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
@@ -247,3 +250,14 @@ def test_violation_of_a_users_unique_index_ends_the_sink(copy, chain, indexer):
 
     assert sink.wait(30) == 1
     assert "duplicate key" in sink.read_log()
+
+
+def test_both_ends_of_a_connection_limit_the_time_of_unacknowledged_data(copy):
+    with (
+        open_connection(copy.server.url) as connection,
+        socket.socket(fileno=os.dup(connection.fileno())) as peer,
+    ):
+        assert 0 < peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) <= 30_000
+        with ChainSchema(connection, "main").open_transaction([]):
+            [(timeout,)] = connection.execute("SELECT current_setting('tcp_user_timeout')::int")
+        assert 0 < timeout <= 30_000

@@ -1,9 +1,13 @@
 """The names, types and values of the copy, and the command's messages."""
 
+import contextlib
 import subprocess
 from decimal import Decimal
 
+import psycopg
+
 from chainfill.testbed.processes import CHAINFILL_COMMAND
+from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_repair import run_repair
 from tests.harness.scripted_chain import build_address, build_log
@@ -97,6 +101,24 @@ def test_values_are_exact(testbed, copy):
     _, tables = copy.read_snapshot("main")
     assert tables["alias_mixed"] == tables["token_mixed"]
     assert sorted(len(rows) for name, (_, rows) in tables.items() if name.startswith("token_long")) == [0, 1]
+
+
+def test_nul_in_an_array_loads_into_a_sql_ascii_database(testbed, copy):
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    chain.add_log(5, build_log(CONTRACT, "Notes(string[])", types=["string[]"], values=[["a\0"]]))
+    indexer = testbed.start_indexer(testbed.write_config(build_config(chain, ["Notes(string[] notes)"])))
+    query = "UPDATE pg_database SET encoding = pg_char_to_encoding('SQL_ASCII') RETURNING datname"
+    assert copy.run_query(query)
+    sink = copy.start_sink(indexer.api.url)
+    indexer.wait_for_watermark(100)
+
+    def read_notes():
+        sink.check_running()
+        connection = psycopg.connect(copy.server.url, client_encoding="UTF8")
+        with contextlib.suppress(psycopg.errors.UndefinedTable), connection:
+            return connection.execute("SELECT notes FROM main.token_notes").fetchall()
+
+    assert wait_until(read_notes, "the row") == [(["a\ufffd"],)]
 
 
 def test_changes_keep_views_and_unchanged_rows(testbed, copy):

@@ -52,10 +52,10 @@ class _Comparison:
     def _get_sources(self, name: str) -> tuple[Source, Source]:
         return self._old_sources.get(name, _NO_SOURCE), self._new_sources.get(name, _NO_SOURCE)
 
-    def _list_rules(self, name: str) -> list[set[tuple[str, Event, tuple[int, ...]]]]:
+    def _list_rules(self, name: str) -> list[list[tuple[str, Event, tuple[int, ...]]]]:
         """Return the parent's name, the event and the path of the factory rules in each definition."""
         return [
-            {(definition.sources[rule.parent_index].name, rule.event, rule.path) for rule in source.factories}
+            [(definition.sources[rule.parent_index].name, rule.event, rule.path) for rule in source.factories]
             for definition, source in zip(self._definitions, self._get_sources(name), strict=True)
         ]
 
@@ -79,9 +79,18 @@ class _Comparison:
         return min(blocks)
 
     def _find_renamed_creation(self, name: str) -> int:
-        """Return the first block in which a child's parent source or arguments can have other names."""
+        """Return the first block in which a child's parent source, arguments or rank can differ."""
         old_rules, new_rules = self._list_rules(name)
-        return self._get_start_block(parent for parent, _, _ in old_rules ^ new_rules)
+        parents = {parent for parent, _, _ in set(old_rules) ^ set(new_rules)}
+        kept_rules = [rule for rule in old_rules if rule in new_rules]
+        for left, right in combinations(kept_rules, 2):
+            if _can_fit_one_log(left[1], right[1]) and new_rules.index(left) > new_rules.index(right):
+                parents |= {left[0], right[0]}
+        for parent, event, _ in kept_rules:
+            old_events, new_events = (list_layouts(source, event) for source in self._get_sources(parent))
+            if old_events != new_events:
+                parents.add(parent)
+        return self._get_start_block(parents)
 
     def _list_order_changes(self) -> Iterator[Change]:
         """A log of several sources has the name of the first."""
@@ -105,13 +114,22 @@ def list_shared_events(first: Source, second: Source) -> list[Event]:
     ]
 
 
+def list_layouts(source: Source, event: Event) -> list[Event]:
+    """Return the events of `source` that decide how a log of `event` is decoded."""
+    return [other for other in source.events if _can_fit_one_log(event, other)]
+
+
+def _can_fit_one_log(left: Event, right: Event) -> bool:
+    shares_topic = left.anonymous or right.anonymous or left.topic0 == right.topic0
+    return shares_topic and left.topic_count == right.topic_count
+
+
 def _find_reordered_events(old: Source, new: Source) -> set[Event]:
     """Return the events whose order changed and that can fit one log, which belongs to the first."""
     indexes = {event: index for index, event in enumerate(new.events)}
     events: set[Event] = set()
     for left, right in combinations([event for event in old.events if event in indexes], 2):
-        shares_topic = left.anonymous or right.anonymous or left.topic0 == right.topic0
-        if shares_topic and left.topic_count == right.topic_count and indexes[left] > indexes[right]:
+        if _can_fit_one_log(left, right) and indexes[left] > indexes[right]:
             events |= {left, right}
     return events
 

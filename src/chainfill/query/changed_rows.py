@@ -12,6 +12,7 @@ from operator import attrgetter
 import msgspec
 
 from chainfill.metastore.change_feed import Scope
+from chainfill.metastore.config_changes import list_layouts
 from chainfill.metastore.manifest import Change, ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.model.config.model import ChainDefinition
@@ -83,6 +84,7 @@ def _list_names(definition: ChainDefinition, change: Change) -> list[object]:
             (
                 source.name,
                 [(definition.sources[r.parent_index].name, r.event, r.path) for r in source.factories],
+                [list_layouts(definition.sources[r.parent_index], r.event) for r in source.factories],
             )
             for source in sources
         ]

@@ -72,7 +72,9 @@ class _TableEncoder:
             if name in self._string_columns:
                 columns[name] = pyarrow.compute.replace_substring(text, "\0", "\ufffd")
             elif text is not column and text.null_count < len(text):
-                items = (item and _JSON_NUL_ESCAPE.sub(rb"\1\\ufffd", item) for item in text.to_pylist())
+                items = (
+                    item and _JSON_NUL_ESCAPE.sub("\\1\ufffd".encode(), item) for item in text.to_pylist()
+                )
                 columns[name] = pa.array(items, text.type)
             else:
                 columns[name] = text

@@ -13,6 +13,7 @@ _DEFAULT_PARAMETERS: dict[str, str | int] = {
     "connect_timeout": 10,
     "keepalives_idle": 4,
     "keepalives_interval": 2,
+    "tcp_user_timeout": 20_000,  # No keepalive is sent while data is unacknowledged.
 }
 _TEMPORARY_CLASSES = ("08", "40", "53", "55", "57", "58")
 """SQLSTATE classes: connection, rollback, resources, locks, operator intervention, system error."""

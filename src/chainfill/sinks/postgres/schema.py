@@ -30,9 +30,13 @@ SET LOCAL TimeZone = 'UTC';
 SET LOCAL DateStyle = 'ISO';
 SET LOCAL statement_timeout = 0;
 SET LOCAL tcp_keepalives_idle = 4;
-SET LOCAL tcp_keepalives_interval = 2
+SET LOCAL tcp_keepalives_interval = 2;
+SELECT set_config(name, '20000', true) FROM pg_settings WHERE name = 'tcp_user_timeout'
 """
-"""The server's keepalives release the locks of a sink whose machine has lost power."""
+"""The server's keepalives release the locks of a sink whose machine has lost power.
+
+PostgreSQL 11 has no `tcp_user_timeout`, which does the same while data is unacknowledged.
+"""
 _SETUP_STATEMENTS = """
 CREATE TABLE chainfill.cursors (
     chain text PRIMARY KEY,
