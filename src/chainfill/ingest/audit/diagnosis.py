@@ -1,8 +1,12 @@
 """Finds out which feature of a query makes an endpoint omit a log, by changing one feature at a time."""
 
+import asyncio
 import logging
+import random
+import time
 from collections.abc import Awaitable, Callable
 
+from chainfill.ingest.audit import index_lag
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import Query, build_filter_for_logs, is_beyond_logs
 from chainfill.ingest.audit.verdicts import find_missing_logs
@@ -16,6 +20,10 @@ from chainfill.rpc.validation import is_suspicious_count
 logger = logging.getLogger(__name__)
 
 TRIAL_ATTEMPT_COUNT = 4
+MAX_COMPARISON_COUNT = 240
+ACCEPTED_SCORE, REJECTED_SCORE, ORIGINAL_PASS_PENALTY = 20, -9, 3
+"""A sequential test. A variant that passes no more often than the original reaches 20 in 1 of 200,000."""
+LAG_POLL_SECONDS = 0.5
 
 
 async def bisect_boundary(good: int, bad: int, is_good: Callable[[int], Awaitable[bool]]) -> int:
@@ -31,11 +39,17 @@ async def bisect_boundary(good: int, bad: int, is_good: Callable[[int], Awaitabl
 
 
 async def diagnose_omission(
-    reader: AuditReader, query: Query, reference: LogBatch, missing: LogBatch, is_proven: bool
+    reader: AuditReader,
+    query: Query,
+    reference: LogBatch,
+    missing: LogBatch,
+    is_proven: bool,
+    awaits_index: bool = False,
 ) -> Omission | None:
     """Explain why `query` lacks the `missing` logs of `reference`. Return None if that does not repeat.
 
     `is_proven` tells that a completeness proof has accepted the response, so no hidden cap explains it.
+    With `awaits_index`, an omission that a trailing log index explains must outlast `MAX_LAG_SECONDS`.
     """
     row = len(missing) // 2
     log = missing.slice(row, row + 1)
@@ -47,7 +61,10 @@ async def diagnose_omission(
         if reader.has_found_omission:
             return None
         had_logs = not is_proven and len(missing) < len(reference)
-        omission = await _Diagnosis(reader, query, log, expected).find_omission(is_proven, had_logs)
+        is_recent = block > reader.client.limits.audit.audited_through - index_lag.MAX_RECENT_BLOCKS
+        lag_deadline = time.monotonic() + (index_lag.MAX_LAG_SECONDS if awaits_index and is_recent else 0)
+        diagnosis = _Diagnosis(reader, query, log, expected)
+        omission = await diagnosis.find_omission(is_proven, had_logs, lag_deadline)
         reader.has_found_omission = omission is not None
     if omission is not None:
         label = reader.client.endpoint.label
@@ -69,8 +86,12 @@ class _Diagnosis:
         """Both are of the last response that had logs."""
         self._faulty_log_count = 0
         """The most that the original query has returned without the omitted log."""
+        self._has_inner_omission = self._has_later_log = False
+        """Both are of the responses to the original query that lacked the log."""
+        self._depends_on_query = False
+        """A variant has passed significantly more often than the original query."""
 
-    async def find_omission(self, is_proven: bool, had_logs: bool) -> Omission | None:
+    async def find_omission(self, is_proven: bool, had_logs: bool, lag_deadline: float) -> Omission | None:
         """`had_logs` tells that the query has returned other logs."""
         query, block = self._query, self._block
         for _ in range(CONFIRMATION_COUNT):  # Some backends may lag.
@@ -83,14 +104,19 @@ class _Diagnosis:
         may_be_capped = not is_proven and self._may_be_capped
         narrow = range(max(query.blocks.start, block - 1), min(query.blocks.stop, block + 2))
         workaround: Workaround | None
-        if await self._is_served(Query(query.log_filter, narrow)):
+        is_served = self._is_served if may_be_capped else self._is_confirmed_variant
+        if await is_served(Query(query.log_filter, narrow)):
             if may_be_capped:
                 return None
             workaround = await self._restrict_range()
         elif not is_proven and self._may_be_capped:
             return None
         elif (workaround := await self._change_filter(narrow)) is None:
+            if self._is_intermittent and not self._has_inner_omission:
+                return None
             workaround = await self._read_block(samples[0])
+        if await self._wait_for_index(lag_deadline):
+            return None
         # An outage that has ended or begun during the search would pass for a fault of the original query.
         self._log_count = 0
         may_be_outage = had_logs and (workaround is None or workaround.reads_blocks)
@@ -139,7 +165,9 @@ class _Diagnosis:
             self._faulty_log_count = max(self._faulty_log_count, len(logs))
             blocks = logs.block_number
             inner_omission_count += bool((blocks < self._block).any() and (blocks > self._block).any())
+            self._has_later_log |= bool((blocks >= self._block).any())
         self._is_intermittent |= pass_count > 0
+        self._has_inner_omission |= inner_omission_count > 0
         return bool(inner_omission_count) or (omission_count > CONFIRMATION_COUNT // 2 and not pass_count)
 
     async def _fetch_logs(self, query: Query) -> LogBatch | None:
@@ -165,6 +193,37 @@ class _Diagnosis:
                     break
         return has_passed
 
+    async def _is_confirmed_variant(self, variant: Query) -> bool:
+        """Unlike `_is_served`, rule out that `variant` has only reached another backend than the original."""
+        if not await self._is_served(variant):
+            return False
+        if self._is_intermittent or self._depends_on_query:
+            return True
+        score = 0
+        for _ in range(MAX_COMPARISON_COUNT):
+            # In a fixed order, a round-robin balancer could send each query to its own backend.
+            for is_original in random.sample((True, False), 2):
+                if await self._has_expected_logs(self._query if is_original else variant):
+                    score += -ORIGINAL_PASS_PENALTY if is_original else 1
+                    self._is_intermittent |= is_original
+            self._depends_on_query = score >= ACCEPTED_SCORE
+            if self._depends_on_query or score <= REJECTED_SCORE:
+                break
+        # If the original has never passed, its fault is persistent, whether or not `variant` is reliable.
+        return self._depends_on_query or not self._is_intermittent or await self._is_served(variant)
+
+    async def _wait_for_index(self, lag_deadline: float) -> bool:
+        """Return whether the original query passes by `lag_deadline`, if a trailing index may explain it."""
+        while not (self._depends_on_query or self._has_later_log) and time.monotonic() < lag_deadline:
+            if await self._has_expected_logs(self._query):
+                return True
+            await asyncio.sleep(LAG_POLL_SECONDS)
+        return False
+
+    async def _has_expected_logs(self, query: Query) -> bool:
+        logs = (await self._reader.send_query(query)).logs
+        return logs is not None and not find_missing_logs(self._expected, logs)
+
     async def _change_filter(self, blocks: range) -> Workaround | None:
         log_filter = self._query.log_filter
         address_count, topic_count = log_filter.address_count, len(log_filter.topics or ())
@@ -173,7 +232,7 @@ class _Diagnosis:
             # A node may read only the first or only the last values of a list.
             for is_last in (True, False):
                 smaller = build_filter_for_logs(log_filter, self._log, addresses, topics, is_last)
-                if not await self._is_served(Query(smaller, blocks)):
+                if not await self._is_confirmed_variant(Query(smaller, blocks)):
                     return False
             return True
 
@@ -197,9 +256,9 @@ class _Diagnosis:
             Workaround(drops_topics=True, drops_addresses=True),
         ):
             wider = log_filter.apply_workaround(workaround)
-            if wider is not log_filter and await self._is_served(Query(wider, blocks)):
+            if wider is not log_filter and await self._is_confirmed_variant(Query(wider, blocks)):
                 return workaround
-        if not address_count and await self._is_served(
+        if not address_count and await self._is_confirmed_variant(
             Query(LogFilter(log_filter.topics, self._log.address), blocks)
         ):
             return Workaround(requires_address=True)

@@ -133,7 +133,7 @@ async def audit_contradiction(client: EndpointClient, query: Query, known: LogBa
     if (served := (await reader.send_query(query)).logs) is not None and (
         missing := find_missing_logs(known, served)
     ):
-        omission = await diagnose_omission(reader, query, known, missing, is_proven=False)
+        omission = await diagnose_omission(reader, query, known, missing, is_proven=False, awaits_index=True)
     client.report(audit=AuditReport(client.call_count, omission=omission))
     return omission is not None
 
