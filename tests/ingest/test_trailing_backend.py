@@ -38,7 +38,7 @@ async def diagnose_backends(fault, healthy_index, is_proven=False, awaits_index=
         logs = (await reader.send_query(QUERY)).logs
         node.corrupt = select_backend
         missing = logs.slice_blocks(OMITTED_BLOCK, OMITTED_BLOCK)
-        return await diagnose_omission(reader, QUERY, logs, missing, is_proven, awaits_index)
+        return await diagnose_omission(reader, QUERY, missing, missing, is_proven, awaits_index)
 
 
 @pytest.mark.parametrize("is_proven", [False, True])
