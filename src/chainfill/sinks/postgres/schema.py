@@ -228,7 +228,7 @@ class ChainSchema:
         }
 
     def read_time(self) -> datetime:
-        [(time,)] = self._connection.execute("SELECT now()")
+        [(time,)] = self._connection.execute("SELECT now()", binary=True)  # Text depends on DateStyle.
         return cast(datetime, time)
 
     def save_cursor(self, update: ChainUpdate) -> None:
