@@ -5,10 +5,13 @@ import asyncio
 import pytest
 
 from chainfill.ingest.audit import index_lag
+from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.sources.get_logs import filter_stream
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_range, open_nodes, refuse
 from tests.ingest.test_catch_up import AUDITED_BLOCK, HEAD_BLOCK, index_history
-from tests.rpc.fake_provider import list_batch_keys
+from tests.rpc.fake_provider import DEFINITION, list_batch_keys
 
 INDEXED_BLOCK, EVENT_BLOCK = 1_600, 1_657
 
@@ -139,3 +142,33 @@ async def test_index_that_advances_during_the_search_is_awaited_above_its_new_lo
     monkeypatch.setattr(index_lag._IndexSearch, "find_later_log", advance_index)
     catch_up_when_awaited(node, monkeypatch)
     await assert_exact_catch_up(node, first_block=INDEXED_BLOCK + 1)
+
+
+@pytest.mark.parametrize("header_answer", ["null", "error"])
+@pytest.mark.parametrize("indexed_block", [INDEXED_BLOCK, HEAD_BLOCK])
+async def test_absent_header_is_awaited_only_until_a_later_log(header_answer, indexed_block, monkeypatch):
+    def edit_header(header):
+        if int(header["number"], 16) != EVENT_BLOCK + 1:
+            return header
+        return None if header_answer == "null" else refuse("internal error")
+
+    node, last_block = TrailingNode(), EVENT_BLOCK + 2
+    node.other_blocks, node.edit_header = [*range(3, INDEXED_BLOCK, 7), HEAD_BLOCK - 5], edit_header
+    catch_up_when_awaited(node, monkeypatch)
+    async with open_nodes(node) as (client, permits), asyncio.timeout(20):
+        await index_history(node, client, permits)
+        await client.get_header("latest", 0)
+        node.indexed_block = indexed_block
+        logs = await fetch_logs(client, AUDITED_BLOCK + 1, last_block)
+    assert list_batch_keys(logs) == node.list_keys(AUDITED_BLOCK + 1, last_block)
+
+
+async def test_log_that_a_block_without_a_header_has_gained_is_missing():
+    node = TrailingNode()
+    node.edit_header = lambda header: None if int(header["number"], 16) == EVENT_BLOCK else header
+    async with open_nodes(node) as (client, _):
+        await client.get_header("latest", 0)
+        query = Query(build_head_filter(DEFINITION.sources), range(EVENT_BLOCK - 1, EVENT_BLOCK + 2))
+        node.other_blocks = [HEAD_BLOCK - 5]
+        found = await index_lag.find_unindexed_block(client.select_endpoint(0, 0), query, LogBatch.empty())
+    assert found.number == EVENT_BLOCK

@@ -94,12 +94,13 @@ class _IndexSearch:
             first_block = int(
                 known.block_number.max(initial=max(blocks[-STEP_BLOCK_COUNT:].start, lowest_block))
             )
-            headers = await self._read_headers(range(first_block, blocks.stop))
-            if isinstance(headers, UnindexedBlock):
-                return headers
-            if not (headers or known):
+            headers, absent = await self._read_headers(range(first_block, blocks.stop))
+            later_log = await self._check_absent_blocks(absent) if absent else None
+            if isinstance(later_log, UnindexedBlock):
+                return later_log
+            if not (headers or known or absent):
                 break  # The endpoint has no lower header either.
-            if result := await self._check_headers(headers, known):
+            if result := await self._check_headers(headers, known, later_log):
                 return result
             # The window may be too narrow, refused or always empty, so a log is also requested by address.
             active = [sampled for sampled in headers if sampled.header.has_transactions]
@@ -129,8 +130,8 @@ class _IndexSearch:
                 return logs
         return LogBatch.empty()
 
-    async def _read_headers(self, blocks: range) -> list[SampledHeader] | UnindexedBlock:
-        """A block without a header may have logs, unless the chain skips it or the headers start above it."""
+    async def _read_headers(self, blocks: range) -> tuple[list[SampledHeader], list[int]]:
+        """Also return the blocks without a header, unless the chain skips them or the headers start above."""
         headers: dict[int, SampledHeader] = {}
         absent, miss_count = list(blocks), 0
         while absent and miss_count < CONFIRMATION_COUNT:  # Some backends may lag or fail.
@@ -138,24 +139,41 @@ class _IndexSearch:
             headers |= {sampled.header.number: sampled for sampled in served}
             absent, miss_count = _list_absent_blocks(blocks, headers), 0 if served else miss_count + 1
         if absent:
-            try:
+            with contextlib.suppress(RpcError):
                 resolved = await self._client.get_headers(absent, raises_if_pruned=False)
-            except RpcError:
-                return UnindexedBlock(absent[-1])
-            headers |= {header.number: SampledHeader(header, []) for header in resolved if header}
-            first_block = min(headers, default=self._client.limits.audit.audited_through)
-            if absent := [number for number in absent if number not in headers and number > first_block]:
-                return UnindexedBlock(absent[-1])
-        return [headers[number] for number in sorted(headers)]
+                headers |= {header.number: SampledHeader(header, []) for header in resolved if header}
+                first_block = min([*headers, self._client.limits.audit.audited_through])
+                absent = [number for number in absent if number not in headers and number > first_block]
+        return [headers[number] for number in sorted(headers)], absent
 
-    async def _check_headers(self, headers: list[SampledHeader], known: LogBatch) -> IndexResult:
-        """Compare the blocks that may have events with the index, which has served the sorted `known`."""
+    async def _check_absent_blocks(self, numbers: list[int]) -> IndexResult:
+        """Without their headers, only a later log shows that the index has passed these blocks."""
+        if (later_log := await self.find_later_log(numbers[-1])) is None:
+            return UnindexedBlock(numbers[-1])
+        if self._logs is None:
+            return later_log
+        for number in numbers:  # The index may have passed them only after the task's responses.
+            blocks = range(number, number + 1)
+            if (logs := (await self._reader.send_query(Query(self._log_filter, blocks))).logs) is None:
+                return UnindexedBlock(number)
+            if find_missing_logs(expected := self._query.select_logs(logs), self._logs):
+                return UnindexedBlock(number, expected)
+        return None
+
+    async def _check_headers(
+        self, headers: list[SampledHeader], known: LogBatch, indexed_log: ReferenceLog | None
+    ) -> IndexResult:
+        """Compare the blocks that may have events with the index, which has served the sorted `known`.
+
+        The blocks below `indexed_log` need no comparison.
+        """
         candidates = [sampled for sampled in headers if self._may_match(sampled.header)]
         if any(sampled.header.logs_bloom is None for sampled in candidates):
             await self._has_receipts(known or self._logs)
         checks = await asyncio.gather(*(self._check_block(sampled, known) for sampled in candidates))
-        indexed_log = build_reference_log(known, len(known) - 1) if known else None
-        complete_stop = 0
+        complete_stop = indexed_log.block_number if indexed_log else 0
+        if known and indexed_log is None:
+            indexed_log = build_reference_log(known, len(known) - 1)
         for sampled, check in zip(candidates, checks, strict=True):
             if (number := sampled.header.number) < complete_stop:
                 continue
