@@ -172,3 +172,22 @@ async def test_log_that_a_block_without_a_header_has_gained_is_missing():
         node.other_blocks = [HEAD_BLOCK - 5]
         found = await index_lag.find_unindexed_block(client.select_endpoint(0, 0), query, LogBatch.empty())
     assert found.number == EVENT_BLOCK
+
+
+async def test_later_receipt_of_another_backend_clears_no_block():
+    """The first response with the receipts of a later block is the only one of a sound backend."""
+
+    def is_omitted(log, query):
+        if get_block(log) > EVENT_BLOCK and query is None and not sound_responses:
+            sound_responses.append(log)
+            return False
+        return get_block(log) > INDEXED_BLOCK
+
+    node, sound_responses = TrailingNode(), []
+    node.other_blocks, node.omits = [*range(3, INDEXED_BLOCK, 7), HEAD_BLOCK - 5], is_omitted
+    async with open_nodes(node) as (client, _):
+        await client.get_header("latest", 0)
+        query = Query(build_head_filter(DEFINITION.sources), range(INDEXED_BLOCK, EVENT_BLOCK + 5))
+        found = await index_lag.check_log_index(client.select_endpoint(0, 0), query, True)
+    assert sound_responses
+    assert found == index_lag.UnindexedBlock(EVENT_BLOCK)

@@ -183,10 +183,12 @@ class _IndexSearch:
                 # It vouches only for the blocks below it. The index may still lack the later candidates.
                 indexed_log, complete_stop = later_log, later_log.block_number
                 continue
-            if check.is_suspect and (later_log or await self._has_later_receipts(number)):
+            if later_log:
                 # The receipts may have caught up since the block was read.
                 logs = (await self._check_block(sampled, known)).logs
                 check = _BlockCheck(unite_logs(check.logs, logs), is_suspect=False)
+            elif check.is_suspect and (later_header := await self._find_later_receipts(number)):
+                check = await self._recheck_block(sampled, check.logs, later_header)
             expected = self._query.select_logs(check.logs)
             served = (known if self._logs is None else self._logs).slice_blocks(number, number)
             missing = find_missing_logs(expected, served)
@@ -250,20 +252,40 @@ class _IndexSearch:
             return _BlockCheck(served, is_suspect or is_unread)
         return _BlockCheck(unite_logs(served, logs or LogBatch.empty()), is_suspect)
 
-    async def _has_later_receipts(self, number: int) -> bool:
+    async def _find_later_receipts(self, number: int) -> BlockHeader | None:
         """A node stores receipts in block order too, so a later one shows that it has passed `number`."""
-        client = self._client
-        blocks = range(number + 1, client.limits.lowest_head + 1)
+        blocks = range(number + 1, self._client.limits.lowest_head + 1)
         numbers = sorted({*blocks[:STEP_BLOCK_COUNT], *blocks[-STEP_BLOCK_COUNT:]})
         sampled_headers = await self._reader.read_headers(numbers) if numbers else []
         headers = [sampled.header for sampled in sampled_headers if sampled.header.has_transactions]
         for header in headers[:1] + headers[1:][-1:]:
-            with contextlib.suppress(RpcError):
-                if (await fetch_block_receipts(client, header)).receipt_count:
-                    return True
-                if await fetch_transaction_logs(client, header, header.transaction_count or 0) is not None:
-                    return True
+            if await self._serves_receipts(header):
+                return header
+        return None
+
+    async def _serves_receipts(self, header: BlockHeader) -> bool:
+        with contextlib.suppress(RpcError):
+            if (await fetch_block_receipts(self._client, header)).receipt_count:
+                return True
+            last_index = header.transaction_count or 0
+            return await fetch_transaction_logs(self._client, header, last_index) is not None
         return False
+
+    async def _recheck_block(
+        self, sampled: SampledHeader, logs: LogBatch, later_header: BlockHeader
+    ) -> _BlockCheck:
+        """Read a suspect block and the receipts of `later_header` in turn, since backends may differ.
+
+        Whatever their shares, one backend is unlikely to get all reads of one and none of the other.
+        """
+        for _ in range(CONFIRMATION_COUNT):
+            check = await self._check_block(sampled, logs)
+            logs = unite_logs(logs, check.logs)
+            if not check.is_suspect:
+                break
+            if not await self._serves_receipts(later_header):
+                return _BlockCheck(logs, is_suspect=True)
+        return _BlockCheck(logs, is_suspect=False)
 
 
 def _list_absent_blocks(blocks: range, headers: dict[int, SampledHeader]) -> list[int]:
