@@ -9,6 +9,8 @@ On a sparse chain a block has one transaction, so a block is either whole or abs
 
 **Cost.** Up to 32 headers and 16 blocks' receipts for each filter of such a task.
 
+That [missed a source without a later log](bug-catch-up-check-reads-only-tail.md).
+
 **Remains.** A fault that spares those blocks is left to the samples and the [block check](bug-faults-between-samples.md).
 
 **Test.** `test_new_blocks_that_every_query_omits_are_found_without_a_random_sample`.

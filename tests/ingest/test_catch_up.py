@@ -39,10 +39,13 @@ async def test_filter_that_omits_logs_only_in_new_blocks_is_found():
         )
 
 
-async def test_new_blocks_that_every_query_omits_are_found_without_a_random_sample(monkeypatch):
+@pytest.mark.parametrize("last_log_block", [HEAD_BLOCK, HEAD_BLOCK - 2, HEAD_BLOCK - 50])
+async def test_new_blocks_that_every_query_omits_are_found_without_a_random_sample(
+    monkeypatch, last_log_block
+):
     monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
     node, first_block = FaultyNode(3, head_block=HEAD_BLOCK), HEAD_BLOCK - 100
-    node.blocks = [*node.blocks, HEAD_BLOCK]
+    node.blocks = [*(number for number in node.blocks if number <= last_log_block), last_log_block]
     node.omits = lambda log, query: query is not None and get_block(log) > first_block and get_block(log) % 2
     async with open_nodes(node) as (client, permits), asyncio.timeout(60):
         await index_history(node, client, permits)
@@ -51,6 +54,22 @@ async def test_new_blocks_that_every_query_omits_are_found_without_a_random_samp
         assert suspect_blocks and suspect_blocks[0] <= first_block < suspect_blocks[1]
         logs = await fetch_logs(client, first_block, HEAD_BLOCK)
     assert list_batch_keys(logs) == node.list_keys(first_block, HEAD_BLOCK)
+
+
+@pytest.mark.parametrize("max_range", [None, 800])
+async def test_address_filter_that_omits_logs_is_found_in_a_catch_up_of_few_queries(monkeypatch, max_range):
+    node = FaultyNode(3, 3, head_block=HEAD_BLOCK)
+    node.max_range = max_range
+    node.omits = lambda log, query: (
+        "address" in (query or {})
+        and AUDITED_BLOCK + 50 < get_block(log) < HEAD_BLOCK - 450
+        and get_block(log) % 3
+    )
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
+        logs = await fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK)
+    assert list_batch_keys(logs) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
 
 
 def test_unexplained_omission_brings_the_next_samples_closer():

@@ -6,18 +6,20 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
+from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_checked_window, read_sample
 from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.index_lag import may_have_events
 from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, unite_logs
 from chainfill.ingest.audit.sampling import (
     EDGE_SPACINGS,
+    STRATUM_COUNT,
     SURPRISING_GAP_SPACINGS,
     GapTracker,
     Query,
     choose_edge_blocks,
     count_edge_headers,
+    divide_blocks,
     draw_window,
     find_widest_gap,
 )
@@ -36,7 +38,7 @@ GAP_SHARE_WITHOUT_CREDIT = 0.04
 LONG_GAP_BLOCK_COUNT = 10_000
 MAX_EDGE_HEADER_COUNT = 32
 CATCH_UP_BLOCK_COUNT = 16
-"""Of the last `MAX_EDGE_HEADER_COUNT` blocks of a catch-up, this many are compared with their receipts."""
+"""Of the `tail_blocks` of a range, this many are compared with their receipts."""
 NARROW_WINDOW_LOG_COUNT = 12
 
 
@@ -56,8 +58,16 @@ class ServedRange(NamedTuple):
     gaps: GapTracker
     unindexed_logs: LogBatch | None = None
     """Of a block that has lacked some of them for longer than a log index lags."""
-    ends_catch_up: bool = False
-    """It is the last range of a task above the audited history."""
+    tail_blocks: Sequence[int] = ()
+    """Those of `list_tail_blocks`, if the range ends above the audited history."""
+    needs_windows: bool = False
+    """It is the first or one of the last such ranges of its task, which may be too few for a sample."""
+
+
+def list_tail_blocks(blocks: range, *last_blocks: int | None) -> list[int]:
+    """Return those of `blocks` that lie at or shortly below one of `last_blocks`."""
+    windows = (range(last + 1 - MAX_EDGE_HEADER_COUNT, last + 1) for last in last_blocks if last is not None)
+    return sorted({number for window in windows for number in window if number in blocks})
 
 
 async def audit_range(client: ChainClient, served: ServedRange) -> bool:
@@ -95,7 +105,7 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, header_count)]
     if served.unindexed_logs:
         edge_blocks = gap = range(0)
-    elif not (sample_count or new_shapes or edge_blocks or gap or served.ends_catch_up):
+    elif not (sample_count or new_shapes or edge_blocks or gap or served.tail_blocks or served.needs_windows):
         return True
 
     audit = _RangeAudit(client, served, target)
@@ -190,8 +200,10 @@ class _RangeAudit:
             if (bloom := sampled.header.logs_bloom) and served.log_filter.may_match_bloom(bloom)
         ][-1:]:
             await sample.add_block(reader, sampled)
-        if served.ends_catch_up:
+        if served.tail_blocks:
             await self._add_last_blocks(sample)
+        if served.needs_windows:
+            await self._add_windows(sample)
 
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
         if reference:
@@ -220,12 +232,25 @@ class _RangeAudit:
         """A fault that has begun since the history audit affects the newest blocks."""
         headers = [
             sampled
-            for sampled in await self.reader.read_headers(self._served.blocks[-MAX_EDGE_HEADER_COUNT:])
+            for sampled in await self.reader.read_headers(self._served.tail_blocks)
             if may_have_events(sampled.header, self._served.log_filter)
         ]
         reads = (self.reader.read_block(sampled, sample.logs) for sampled in headers[-CATCH_UP_BLOCK_COUNT:])
         for reading in await asyncio.gather(*reads):
             sample.logs = unite_logs(sample.logs, reading.logs)
+
+    async def _add_windows(self, sample: Sample) -> None:
+        """Read each part of the range with a wider filter."""
+        reader, blocks = self.reference_reader, self._served.blocks
+        for log_filter, density in self._list_routes((len(self._served.logs) + 1) / len(blocks), 0):
+            width = reader.get_window_width(density)
+            parts = divide_blocks(blocks, min(math.ceil(len(blocks) / width), STRATUM_COUNT))
+            reads = (
+                read_checked_window(reader, log_filter, draw_window(part, width), self._served.logs)
+                for part in parts
+            )
+            for window in await asyncio.gather(*reads):
+                sample.logs = unite_logs(sample.logs, window.logs or LogBatch.empty())
 
     async def _drop_malformed_logs(self, missing: LogBatch) -> LogBatch:
         if missing:

@@ -12,6 +12,7 @@ from chainfill.ingest.audit.ranges import (
     ServedRange,
     audit_contradiction,
     audit_range,
+    list_tail_blocks,
 )
 from chainfill.ingest.audit.sampling import GapTracker, Query
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, read_response
@@ -86,6 +87,7 @@ class FilterStream:
         self.sizer = sizer
         self.next_block = first_block
         """The first block that `fetch_next` has not returned."""
+        self._first_block = first_block
         self._client = client
         self._sentinels = sentinels
         self._numbering = numbering
@@ -136,6 +138,8 @@ class FilterStream:
         self._cursor.proof.indexed_logs = self._indexed_logs
         self._queries: list[ServedQuery] = []
         """Those that no audit has seen."""
+        self._earlier_queries: list[ServedQuery] = []
+        """Of the last range that had any."""
 
     async def fetch_next(self) -> LogBatch:
         """Return the logs of the next blocks, and advance `next_block`.
@@ -155,6 +159,7 @@ class FilterStream:
                 if await self._audit_range(ServedRange(self.log_filter, blocks, logs, queries, self._gaps)):
                     break
                 self._restart()
+        self._earlier_queries = queries or self._earlier_queries
         for index, limits in self._client.limits.items() if proof.has_weak_gap else ():
             if not limits.has_omitted_logs:
                 self._client.report(index, unconfirmed_blocks=(blocks[0], blocks[-1]))
@@ -179,7 +184,29 @@ class FilterStream:
                 served = served._replace(unindexed_logs=found.known_logs)
             elif client.has_skipped_calls:
                 return False
-        return await audit_range(self._client, served._replace(ends_catch_up=is_new and is_last))
+        if is_new:
+            served = self._add_tail_blocks(served)
+            is_first = blocks.start <= max(self._first_block, client.limits.audit.audited_through + 1)
+            served = served._replace(needs_windows=is_first or bool(served.tail_blocks))
+        return await audit_range(self._client, served)
+
+    def _add_tail_blocks(self, served: ServedRange) -> ServedRange:
+        """Add the blocks up to the task's end and up to its last log, which several ranges may share."""
+        task_end, log_block = self._bounds.get_last_block(), None
+        sent = (*self._earlier_queries, *served.queries, *self._queries)
+        if any(entry.query.blocks.stop > task_end for entry in sent):
+            log_block = self._cursor.buffer.find_last_block(task_end)
+            if log_block is None and served.logs:
+                log_block = served.logs.block_number.item(-1)
+        if not (tail_blocks := list_tail_blocks(served.blocks, task_end, log_block)):
+            return served
+        # A query belongs to the range that has its first block.
+        queries = served.queries or [
+            entry._replace(is_sampled=False)
+            for entry in self._earlier_queries
+            if entry.query.blocks.stop > served.blocks.start
+        ]
+        return served._replace(tail_blocks=tail_blocks, queries=queries)
 
     def _needs_index_check(self, context: RequestContext, batch: Batch) -> bool:
         """A header above a gap does not show that the log index has reached it, as a log does."""
