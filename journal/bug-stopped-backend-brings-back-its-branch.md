@@ -12,10 +12,10 @@ sends 16 more requests for the head, since one poll of the stopped backend would
 
 24 chains with random forks, and 30 to 70% of the requests on the stopped backend, were read for 36 s. Before the fix 12 of them served abandoned events over 5 s after the reorg, some until the end.
 
-**Wrong guesses.** A rival that expires after 10 s lets a long series of polls of the stopped backend through, so only failed probes end it. Eight requests miss a backend with 30% of the traffic
+**Wrong guesses.** A rival that expires after 10 s lets a long series of polls of the stopped backend through, and probes alone miss it behind a gateway that sends reads by number to the stopped one. So both must fail. Eight requests miss a backend with 30% of the traffic
 in 6% of the tries. A catch-up was rolled back again and again by a stopped head between the tip and the right head.
 
-**Cost.** `latest` is refused until the next block while two backends are on different branches and the stopped one is not lower. 16 calls for each endpoint after a start, one more for a reorg
+**Cost.** `latest` is refused until the next block while two backends are on different branches and the stopped one is not lower, and for 10 s after a head that vanished before it was stored. 16 calls for each endpoint after a start, one more for a reorg
 that follows another, and up to 32 for a return to an abandoned branch.
 
 **Limits.** The follower knows of a reorg only once a poll reaches a backend that has it. A stopped backend with a longer branch of which no block was ever stored looks like a reorg until the other one grows.

@@ -377,6 +377,7 @@ def test_abandoned_branch_is_not_appended_again_before_the_new_one(poller, unsee
 def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):
     old = poller.world.chain.blocks
     poller.poll(0, poller.fork(old, 3, 4))
+    assert not poller.poll(0, old, seconds=9)
     assert poller.poll(0, old, seconds=2)
     assert poller.is_on(old)
 

@@ -12,12 +12,12 @@ TIMEOUT_SECONDS = 60
 
 
 def route_most_requests(chain, stopped):
-    """Send two of three polls to `stopped`, and every other request that it can answer."""
+    """Send five of six polls to `stopped`, and every other request that it can answer."""
     counter = itertools.count()
 
     def is_routed(request):
         if request.get("params", [])[:1] == ["latest"]:
-            return next(counter) % 3 < 2
+            return next(counter) % 6 < 5
         return stopped.answer(request).get("result") is not None
 
     return LoadBalancer(chain, stopped, is_routed)

@@ -63,7 +63,7 @@ PROBE_COUNT = 8
 THOROUGH_PROBE_ROUNDS = 4
 SAMPLE_COUNT = 16
 SAMPLE_TIMEOUT_SECONDS = 1.0
-"""How long a poll that has its head waits for those of the other backends."""
+"""After this time, a poll that has half of its samples does not wait for the others."""
 ANCHOR_RETRY_DELAYS = (0.5, 1.0, 2.0, 4.0)
 """A gateway may answer `latest` from a node that is seconds ahead of those that serve blocks by number."""
 STALL_SECONDS = 5.0
@@ -459,10 +459,12 @@ class HeadDriver:
             return []
         tasks = [
             self._prefetcher.start_task(self._client.get_header("latest", endpoint_index))
-            for _ in range(SAMPLE_COUNT)
+            for _ in range(min(SAMPLE_COUNT, math.ceil(2 * self._get_rate(endpoint_index))))
         ]
-        timeout = SAMPLE_TIMEOUT_SECONDS + 2 * self._schedules[endpoint_index].latency
-        finished, pending = await asyncio.wait(tasks, timeout=timeout)
+        pending = set(tasks)
+        while 2 * len(pending) > len(tasks):
+            _, pending = await asyncio.wait(pending, timeout=SAMPLE_TIMEOUT_SECONDS)
+        finished = [task for task in tasks if task not in pending]
         for task in pending:
             task.cancel()
         return [head, *filter(None, (task.result() for task in finished if task.exception() is None))]

@@ -162,6 +162,9 @@ def _is_served(rival: _PolledHead, own: _PolledHead) -> Steps[bool]:
     now = own.last_time
     if rival.endpoint_index != own.endpoint_index:
         return now - rival.served_time < CONTEST_SECONDS
+    # Polls that alternate need no probe, which a gateway may send to the stopped backend every time.
+    if rival.last_time >= own.first_time and now - rival.last_time < CONTEST_SECONDS:
+        return True
     if rival.served_time < own.first_time or now - rival.served_time >= PROBE_INTERVAL_SECONDS:
         is_found = yield ProbeBlock(BlockId(rival.head.number, rival.head.hash), is_thorough=True)
         rival.served_time = now if is_found else None
