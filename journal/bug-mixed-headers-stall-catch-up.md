@@ -5,6 +5,7 @@
 **Cause.** Each header came from either branch, so a run of 20 almost never linked, and the verification started again at the tip.
 
 **Fix.** Once polls have shown a backend that keeps another head, the follower reads the unlinked numbers again, up to 16 times, and links them downward from a block that this backend lacks.
+It also repeats the reads of stored headers, which precede their logs. Without that the seed took 135 s. With it, three runs took 67 s, 77 s and over 90 s.
 
 **Cost.** None behind a URL whose polls never return to an earlier head. Otherwise up to 64 more headers in each round.
 

@@ -19,6 +19,7 @@ import contextlib
 from collections.abc import Sequence
 
 from chainfill.coordinator.head.block_search import (
+    MAX_RELINK_ROUNDS,
     BlockUnchangedError,
     confirm_ancestors,
     fetch_block_hash,
@@ -29,6 +30,7 @@ from chainfill.coordinator.head.block_search import (
 from chainfill.coordinator.head.commands import (
     Commit,
     FetchAncestors,
+    FetchHeaders,
     InconsistentEndpointError,
     IndexBlocks,
     Observation,
@@ -479,13 +481,23 @@ class HeadFollower:
             if header.hash == state.get_block_hash(header.number)
         } | {header.number: header for header in new_headers}
         self._deferred_headers = [header for header in known.values() if header.number > gap.last_block]
-        stored = yield from fetch_headers([number for number in numbers if number not in known])
-        if any(header.hash != state.get_block_hash(header.number) for header in stored):
-            raise InconsistentEndpointError(f"blocks from {gap.first_block} changed during the poll")
-        known |= {header.number: header for header in stored}
+        known |= yield from self._fetch_stored_headers([number for number in numbers if number not in known])
         headers = [known[number] for number in numbers]
         records: list[ManifestEntry] = yield IndexBlocks(definition, gap, headers)
         return [Append(record, context, is_head=True) for record in records]
+
+    def _fetch_stored_headers(self, numbers: list[int]) -> Steps[dict[int, BlockHeader]]:
+        """Ask again for those that a stopped backend has answered for another branch, or with null."""
+        headers: dict[int, BlockHeader] = {}
+        has_stopped_backend = self._rivals.get_stopped_block(MAX_BLOCK) >= min(numbers, default=0)
+        for _ in range(MAX_RELINK_ROUNDS if has_stopped_backend else 1):
+            found: list[BlockHeader | None] = (yield FetchHeaders(numbers)) if numbers else []
+            for header in filter(None, found) if has_stopped_backend else require_headers(numbers, found):
+                if header.hash == self._state.get_block_hash(header.number):
+                    headers[header.number] = header
+            if not (numbers := [number for number in numbers if number not in headers]):
+                return headers
+        raise InconsistentEndpointError(f"blocks from {numbers[0]} changed during the poll")
 
     def _finalize_blocks(
         self, head: BlockHeader, finality: Finality, new_hashes: dict[int, bytes]
