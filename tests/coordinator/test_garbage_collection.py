@@ -204,3 +204,18 @@ async def test_inherited_prune_deletes_the_objects_written_after_the_backup(tmp_
         assert await restored.collect_garbage(3) == {saved_key, pinned_key, later_key}
         await restored.collector.collect_inherited_objects()
         assert await restored.collect_garbage(0) == {saved_key, pinned_key}
+
+
+async def test_inherited_prune_works_after_two_restores_of_an_exclusive_store(tmp_path):
+    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    backup = None
+    for name in ("first", "second", "third"):
+        async with create_metadata_store(SqliteLocation(tmp_path / f"{name}.sqlite")) as store:
+            if backup is not None:
+                await restore_backup(store, backup)
+            deployment = await Deployment(store, objects).start_term(sets_namespace=False)
+            await deployment.collector.pin_removed_chain()
+            await deployment.collector.collect_inherited_objects()
+            assert not await deployment.collect_garbage(0)
+            backup = await create_backup(store)
+            await deployment.add_record(name)

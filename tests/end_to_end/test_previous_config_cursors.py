@@ -1,5 +1,8 @@
 """A cursor whose range the previous config can never finish gets a rollback, not 503."""
 
+import os
+import shutil
+
 import pytest
 
 from chainfill.testbed.http import HttpError, request_json
@@ -68,4 +71,27 @@ factories = [{{ source = "Factory", event = "{layouts[0]}", parameter = "child" 
 
     with pytest.raises(HttpError) as raised:
         request_json(url, {"cursor": page["poll_cursor"], "timeout": 10})
+    assert raised.value.status == 409
+
+
+def test_cursor_gets_a_rollback_if_the_segments_of_its_config_are_lost(testbed):
+    chain = testbed.start_scripted_chain(head_block=HEAD_BLOCK, finality_depth=10)
+    for number in range(1, 21):
+        chain.add_log(number, build_log(TOKEN, "Note(bytes)", types=["bytes"], values=[os.urandom(40_000)]))
+    config = chain.format_config("main")
+    indexer = testbed.start_indexer(testbed.write_config(config + format_source("Token", TOKEN, "main")))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    url = f"{indexer.api.chain_url}/events"
+    cursor = request_json(url, {"timeout": 10})["poll_cursor"]
+    keys = list((indexer.data_directory / "objects").rglob("*.parquet"))
+    apply_config(testbed, indexer, config + format_source("Oracle", ORACLE, "main"), "--wait")
+    indexer.stop()
+    assert keys
+    for path in keys:
+        path.unlink()
+    shutil.rmtree(indexer.data_directory / "cache", ignore_errors=True)
+    indexer.start()
+
+    with pytest.raises(HttpError) as raised:
+        request_json(url, {"cursor": cursor, "timeout": 10})
     assert raised.value.status == 409

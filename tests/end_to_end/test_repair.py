@@ -4,13 +4,16 @@ import asyncio
 import itertools
 import json
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from http.client import IncompleteRead
 
 import pytest
 
 from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.metastore.replica import ChainReplica
 from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.http import HttpError
@@ -222,3 +225,33 @@ def test_blocks_that_are_known_to_lack_logs_are_refused_until_their_repair_ends(
 
     chain.answer = answer
     assert len(indexer.api.list_events(from_block=201, to_block=202, timeout=55)) == 105
+
+
+def test_repair_accepts_saved_blocks_above_a_lowered_watermark(testbed):
+    chain = testbed.start_scripted_chain(head_block=500, finality_depth=10)
+    chain.add_log(20, build_log(FACTORY, "Created(address)", [CHILD]))
+    [ping_topic] = chain.add_log(300, build_log(LATE_CHILD, "Ping()"))["topics"]
+    indexer = testbed.start_indexer(testbed.write_config(CONFIG.format(url=chain.url, factory=FACTORY)))
+    indexer.wait_for_head()
+    get_logs, is_released = chain._eth_getlogs, threading.Event()
+
+    def get_logs_after_release(log_filter):
+        if ping_topic in str(log_filter) and (indexer.api.get_status()["watermark"] or 0) < 100:
+            is_released.wait(60)
+        return get_logs(log_filter)
+
+    async def count_requests():
+        async with await open_metadata_store(read_store_locations(indexer.data_directory).metadata) as store:
+            return sum(request.first_block == 200 for request in await list_repair_requests(store))
+
+    chain._eth_getlogs = get_logs_after_release
+    chain.add_log(100, build_log(FACTORY, "Created(address)", [LATE_CHILD]))
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(run_repair, indexer, "main", 100, 100)
+        indexer.wait_for_status(lambda status: (status["watermark"] or 0) < 100, "the lowered watermark")
+        second = executor.submit(run_repair, indexer, "main", 200, 201)
+        wait_until(lambda: second.done() or asyncio.run(count_requests()), "the second request")
+        is_released.set()
+
+    assert [(item.result().returncode, item.result().stderr) for item in (first, second)] == [(0, "")] * 2
+    assert [event["block_number"] for event in indexer.api.list_events(timeout=10)] == [20, 100, 300]

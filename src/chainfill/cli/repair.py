@@ -34,13 +34,14 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
     replica = await open_replica(store, chain_name)
     definition = replica.state.definition
     watermark = None if definition is None else replica.state.get_watermark(definition)
-    # A stall reason names whole records, which may lie above a lowered watermark.
+    # A finding may have lowered the watermark below saved blocks, and a stall reason names whole records.
     end_block = last_block if definition is None or definition.end_block is None else definition.end_block
-    ends_record = any(
-        record.last_block == last_block and max(record.first_block, first_block) <= end_block
+    is_saved = any(
+        record.first_block <= last_block <= record.last_block
+        and max(record.first_block, first_block) <= end_block
         for record in replica.state.records.values()
     )
-    if definition is None or not (ends_record or (watermark is not None and last_block <= watermark)):
+    if definition is None or not (is_saved or (watermark is not None and last_block <= watermark)):
         raise ChainfillError(f"--to-block {last_block} is above the watermark {watermark} of {chain_name}")
     required_block = watermark or 0
     request = RepairRequest(definition.key, None, first_block, last_block, command_id=secrets.token_hex(8))

@@ -57,4 +57,5 @@ def are_inherited_owners_known(state: ChainState) -> bool:
     restore_count = sum(
         lost.reason is ChangeReason.RESTORE and lost.backup_epoch >= 0 for lost in state.feed.lost_epochs
     )
-    return restore_count <= 1 or bool(state.objects.history.foreign_keys)
+    history = state.objects.history
+    return restore_count <= 1 or bool(history.foreign_keys or history.original_namespace)

@@ -377,10 +377,12 @@ class ChainReader:
         scope = get_covered_scope(state, cursor, selection, definition)
         snapshots = [state.get_snapshot(previous), state.get_snapshot(definition)]
         async with self.guard_reads():
-            changes = [
-                await narrow_change(self._scanner, snapshots, selection, scope, change)
-                for change in filter(scope.is_affected_by, find_row_changes(state, previous, definition))
-            ]
+            changes = list(filter(scope.is_affected_by, find_row_changes(state, previous, definition)))
+            # Nothing replaces a lost segment that only `previous` reads, so the rollback stays as deep.
+            with contextlib.suppress(MissingObjectError, CorruptObjectError):
+                changes = [
+                    await narrow_change(self._scanner, snapshots, selection, scope, item) for item in changes
+                ]
         selection.config_changes = {(previous.version, definition.cache_key): changes}
 
     def _try_pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
