@@ -58,8 +58,7 @@ class SqlCatalog:
 
         `definitions` has the one that answers each of `selections`. `chains` are all that the query sees.
         """
-        qualifiers = _DEFAULT_QUALIFIERS - {chain.name.lower() for chain in chains}
-        names = {name for qualifier, name in references.tables if qualifier in qualifiers}
+        names = _list_union_names(references, chains)
         if not references.reads_rows:
             return
         first_tables: dict[str, EventTable] = {}
@@ -73,21 +72,32 @@ class SqlCatalog:
                             "both chains have the new config. Name the chain of each table, or retry then."
                         )
 
-        def find_names(chain: Chain, definition: ChainDefinition) -> set[str]:
-            tables = names.intersection(map(str.lower, self.get_tables(definition)))
-            return tables | (
-                selections[chain].find_declared_items(definition) if "events" in names else set()
-            )
+    def check_removed_names(
+        self,
+        chain: Chain,
+        definition: ChainDefinition,
+        selection: TableSelection,
+        references: References,
+        chains: Collection[Chain],
+    ) -> None:
+        """Raise `UnavailableError` if a table over several `chains` reads a name that `chain` is to drop.
 
-        # A chain that lacks a name may have dropped it already, so only the cluster's config can tell.
-        served_names = {chain: find_names(chain, definition) for chain, definition in definitions.items()}
-        for chain, served in served_names.items():
-            for name in served - find_names(chain, chain.reader.configured_definition):
-                if any(name not in served_names.get(other, ()) for other in chains):
-                    raise UnavailableError(
-                        f"Chain {chain.name} has {name!r} under only one of two configs, and other chains "
-                        "may use the other config. Name the chain of each table, or retry after the switch."
-                    )
+        Any other chain may have gained or dropped the name already, which its definition does not show.
+        """
+        configured = chain.reader.configured_definition
+        if len(chains) == 1 or definition.version == configured.version:
+            return
+        names = _list_union_names(references, chains)
+
+        def find_names(definition: ChainDefinition) -> set[str]:
+            tables = names.intersection(map(str.lower, self.get_tables(definition)))
+            return tables | (selection.find_declared_items(definition) if "events" in names else set())
+
+        if removed_names := find_names(definition) - find_names(configured):
+            raise UnavailableError(
+                f"Chain {chain.name} has {min(removed_names)!r} under only one of two configs, and other "
+                "chains may use the other config. Name the chain of each table, or retry after the switch."
+            )
 
     def get_tables(self, definition: ChainDefinition) -> dict[str, Table]:
         key = definition.name, definition.version
@@ -121,3 +131,9 @@ class SqlCatalog:
         names = references.texts.union(*(re.findall(r"\w+", text) for text in references.texts))
         addresses = [name for name in names if re.fullmatch("0x[0-9a-fA-F]{40}", name)]
         return Selection(find_tables, addresses=addresses, possible_names=names)
+
+
+def _list_union_names(references: References, chains: Collection[Chain]) -> set[str]:
+    """Return the names of the tables that the query does not qualify with one of `chains`."""
+    qualifiers = _DEFAULT_QUALIFIERS - {chain.name.lower() for chain in chains}
+    return {name for qualifier, name in references.tables if qualifier in qualifiers}

@@ -54,6 +54,8 @@ class SqlSession:
         self._catalog = catalog
         self._range_requests = range_requests
         self._limits = get_sql_limits(context.api_config)
+        self._references: messages.References
+        """The engine sends them before any other call."""
         self._selections: dict[Chain, TableSelection] = {}
         self._definitions: dict[Chain, ChainDefinition] = {}
         """Those from which the engine has its schemas."""
@@ -138,6 +140,7 @@ class SqlSession:
         return {chain.name: chain for chain in self._selections}[name]
 
     async def _resolve_references(self, references: messages.References) -> list[messages.TableSchema]:
+        self._references = references
         self._selections = self._catalog.select_tables(self._range_requests, references)
         are_all_needed = not references.may_exclude_chains or len(self._selections) == 1
         tables: list[Table] = []
@@ -164,7 +167,16 @@ class SqlSession:
                 if error.http_status != UnavailableError.http_status:
                     raise
                 raise ChainNotReadyError(chain, error) from None
+            self._check_pinned_definitions()
         return self.pins[chain]
+
+    def _check_pinned_definitions(self) -> None:
+        """A chain that a predicate excludes is never pinned. The config may change between two pins."""
+        for chain, pinned in self.pins.items():
+            definition, selection = pinned.snapshot.definition, self._selections[chain]
+            self._catalog.check_removed_names(
+                chain, definition, selection, self._references, self._range_requests
+            )
 
     async def _open_scan(self, message: messages.OpenScan) -> None:
         await self._close_scans(message.closed_scan_ids)
