@@ -13,7 +13,7 @@ A review found that DuckDB also converts constants implicitly while it binds, as
 offset that leaves no trace in the plan is now refused unless the query also binds with it as a VARCHAR.
 
 **Cost.** `block_timestamp = a || b` needs a cast, and so does a constant with an offset in `date_diff('day', '…+02', now()) + 1`, which was right.
-A computed string with a space before its offset is an error, or null with `TRY_CAST`. A query that casts
+A computed string with a space before its offset became unreadable, until [a later fix](bug-sql-time-with-spaced-offset.md). A query that casts
 anything but a constant to TIMESTAMP is printed and parsed once more.
 
 **Limit.** `=`, `from_json` and `cast_to_type` are not seen if all their operands are constants and DuckDB evaluates them while it binds, as the

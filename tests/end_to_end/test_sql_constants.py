@@ -19,6 +19,7 @@ def test_constants_keep_their_case_and_offset(testbed):
     for predicate in (
         f"""s."x y" = '{MIXED_CASE_ADDRESS}'""",
         "due::TIMESTAMP = '2024-04-30 22:30:00'",
+        "TRY_CAST(replace(due, '+', ' +') AS TIMESTAMP) = '2024-04-30 22:30:00'",
         "block_timestamp = (block_timestamp + INTERVAL 9 HOUR || '+09:00')::TIMESTAMP",
     ):
         query = f"SELECT count(*) FROM (SELECT *, {{'x y': memo}} AS s FROM Token_Sent) WHERE {predicate}"

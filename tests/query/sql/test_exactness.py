@@ -141,6 +141,7 @@ def test_time_constant_is_converted_on_every_path_to_its_cast(evaluate_expressio
         "list_transform([{}], lambda t: t::TIMESTAMP)[1]",
         "({{'t': {}}}::STRUCT(t TIMESTAMP)).t",
         "{}::VARIANT::TIMESTAMP",
+        "(FROM unnest([{}::TIMESTAMP_NS::TIMESTAMP]))",
         "('[2024-05-01 00:30:00+02:00]'::TIMESTAMP[])[1]",
     ],
 )
@@ -196,10 +197,62 @@ def test_conversion_of_a_computed_time_during_binding_is_exact_or_refused(evalua
         assert evaluate_expression(f"hour({time})") == 22
 
 
-@pytest.mark.parametrize("suffix", [" +0200", " CEST"])
-def test_computed_time_with_an_unreadable_offset_is_an_error(evaluate_expression, suffix):
+def test_computed_time_with_an_unknown_zone_is_an_error(evaluate_expression):
     with pytest.raises(duckdb.Error):
-        evaluate_expression(f"('2024-05-01 00:30:00' || '{suffix}')::TIMESTAMP")
+        evaluate_expression("('2024-05-01 00:30:00' || ' CEST')::TIMESTAMP")
+
+
+@pytest.mark.parametrize("cast", ["CAST", "TRY_CAST"])
+@pytest.mark.parametrize(
+    "operand",
+    ["s", "s || ''", "(SELECT s)", "max(s)", "max(s) OVER ()", "unnest([s])", "to_json(s)", "s::VARIANT"],
+)
+def test_time_beside_a_computed_one_keeps_an_offset_that_follows_a_space(evaluate_expression, cast, operand):
+    expression = f"{cast}({operand} AS TIMESTAMP), ('2024-05' || '-01')::TIMESTAMP"
+    for text in ("2024-04-30 22:30:00 +0000", "2024-04-30 22:30:00 Z", "2024-05-01 00:30:00 +02:00"):
+        assert evaluate_expression(expression, f", (SELECT '{text}' AS s)") == "2024-04-30 22:30:00"
+
+
+def test_time_zone_of_one_row_does_not_apply_to_the_next(evaluate_expression):
+    texts = ["2024-05-01 00:30 CET", "2024-04-30 22:30", "2024-05-01 00:30 +02", "2024-04-30 22:30", "never"]
+    times = evaluate_expression("list(TRY_CAST(trim(s) AS TIMESTAMP))", f", unnest({texts}) AS t(s)")
+    assert times == [*["2024-04-30 22:30:00"] * 4, None]
+
+
+def test_unreadable_time_within_a_list_is_an_error_and_not_null(evaluate_expression):
+    with pytest.raises(duckdb.Error):
+        evaluate_expression("TRY_CAST(['2024-05-01 00:30:00' || ' +0000'] AS TIMESTAMP[])")
+
+
+def test_scalar_subquery_of_a_time_constant_needs_no_cast(evaluate_expression):
+    for text in (LOCAL_TIME, "'2024-04-30 22:30'"):
+        query = f"(WITH p AS (SELECT {text} AS s) SELECT TIMESTAMP '2024-04-30 22:30' = (SELECT s FROM p))"
+        assert evaluate_expression(query) is True
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM (SELECT {time} AS h) PIVOT (count(*) FOR h IN ({value}))",
+        "PIVOT (SELECT {time} AS h) ON h IN ({value}) USING count(*)",
+        "PIVOT (SELECT {time} AS h, 1 AS n) ON n IN (1), h IN ({value} AS x) USING count(*)",
+    ],
+)
+def test_pivot_value_with_an_offset_needs_a_cast_unless_it_is_text(evaluate_expression, query):
+    time = "TIMESTAMP '2024-04-30 22:30:00'"
+    with pytest.raises(InvalidRequestError, match="PIVOT"):
+        evaluate_expression(f"({query.format(time=time, value=LOCAL_TIME)})")
+    for text in (LOCAL_TIME, "('2024-05-01 00:30' || ' +02')"):
+        assert evaluate_expression(f"({query.format(time=time, value=f'{text}::TIMESTAMP')})") == 1
+    assert evaluate_expression(f"({query.format(time=LOCAL_TIME, value=LOCAL_TIME)})") == 1
+
+
+@pytest.mark.parametrize("operand", [LOCAL_TIME, "label"])
+def test_folded_time_constant_is_refused_beside_a_label_with_its_text(evaluate_expression, operand):
+    time = f"greatest(make_timestamp(2020, 1, 1, 0, 0, 0), {operand})"
+    with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
+        evaluate_expression(f"{LOCAL_TIME} AS label, date_trunc('hour', {time})")
+    assert evaluate_expression(f"now() > {operand}", f", (SELECT {LOCAL_TIME}::TIMESTAMPTZ AS label)") is True
 
 
 def test_casts_of_other_types_keep_their_values_beside_a_computed_time(evaluate_expression):

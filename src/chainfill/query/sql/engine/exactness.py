@@ -10,7 +10,12 @@ from decimal import Decimal
 
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.hex_literals import TextFields, list_lowered_literals
-from chainfill.query.sql.engine.plan_checks import PlanFindings, check_plan, list_texts
+from chainfill.query.sql.engine.plan_checks import (
+    PlanFindings,
+    check_plan,
+    list_converted_constants,
+    list_texts,
+)
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import (
     Location,
@@ -36,6 +41,8 @@ MARKER_MACROS = {
 
 _TIMESTAMP_TYPES = frozenset({"datetime", *(f"timestamp{unit}" for unit in ("", "_s", "_ms", "_us", "_ns"))})
 _ZONED_TYPES = frozenset({"timestamptz", "timestamptz_ns", "timestamp with time zone"})
+_JOINED_OFFSET = r"regexp_replace({}, ' +([-+][\d:]+|Z) *$', '\1')"
+"""Removes the space before an offset, which a cast to TIMESTAMPTZ does not accept."""
 
 Edit = tuple[Node, Node]
 """An expression of the syntax tree, and the fields to set in it."""
@@ -45,8 +52,10 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
     """Make constants and `abs` calls exact, and return whether any was not. Raises `InvalidRequestError`."""
     original_text, has_changed = statement.text, _convert_cast_times(parser, statement.tree)
     # DuckDB evaluates these while it binds the query, so the plan does not show their casts.
-    pivots = [node["pivots"] for node in find_nodes(statement.tree, "PIVOT")]
-    has_changed |= _add_zoned_casts([find_nodes(statement.tree, "TABLE_FUNCTION"), pivots])
+    pivots = _list_pivots(statement.tree)
+    entries = [pivot["entries"] for pivot in pivots]
+    has_changed |= _add_zoned_casts(parser, entries, allows_lambda=False)
+    has_changed |= _add_zoned_casts(parser, [find_nodes(statement.tree, "TABLE_FUNCTION"), pivots])
     utc_times = _convert_times_to_utc(parser, statement.tree)
     for _ in range(MAX_PASSES):
         has_changed |= _cast_large_integers(parser, statement.tree)
@@ -57,7 +66,7 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
         findings = check_plan(plan, lineage := PlanLineage(plan))
         if _has_unconverted_time(tree, findings, utc_times):
             _remove_markers(tree)
-            if not _add_zoned_casts(tree):
+            if not _add_zoned_casts(parser, tree):
                 raise InvalidRequestError(
                     "A conversion to TIMESTAMP would drop the offset of a computed string. Use TIMESTAMPTZ."
                 )
@@ -75,8 +84,9 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
         ]
         for node, fields in [*edits, *_edit_copies(tree, edits, use_counts)]:
             node.update(fields)
-        if not edits:
-            _check_folded_times(parser, tree, plan, utc_times, use_counts)
+        if utc_times and not edits:
+            _check_folded_times(parser, copy_tree(tree), plan, utc_times)
+            _check_pivot_times(parser, copy_tree(tree), utc_times)
         _remove_markers(tree)
         if not edits:
             if findings.errors:
@@ -104,7 +114,7 @@ def _convert_times_to_utc(parser: Parser, tree: Node) -> dict[str, str]:
     It is empty for an unknown time zone. A cast to TIMESTAMP ignores whatever follows a space.
     """
     texts = list({constant["literal"]["text"] for constant in _find_literals(tree, "STRING")})
-    utc_time = r"TRY(regexp_replace(text, ' +([-+][\d:]+|Z) *$', '\1')::TIMESTAMPTZ::TIMESTAMP)::VARCHAR"
+    utc_time = f"TRY({_JOINED_OFFSET.format('text')}::TIMESTAMPTZ::TIMESTAMP)::VARCHAR"
     expression = f"[[{utc_time}, TRY_CAST(text AS TIMESTAMP)::VARCHAR] FOR text IN $1]"
     times = parser.evaluate_expression(expression, texts) if texts else []
     return {text: utc or "" for text, (utc, local) in zip(texts, times, strict=True) if utc != local}
@@ -144,50 +154,96 @@ def _has_unconverted_time(tree: Node, findings: PlanFindings, utc_times: dict[st
     )
 
 
-def _check_folded_times(
-    parser: Parser, tree: Node, plan: Node, utc_times: dict[str, str], use_counts: Counter[Location]
-) -> None:
+def _check_folded_times(parser: Parser, tree: Node, plan: Node, utc_times: dict[str, str]) -> None:
     """Raise `InvalidRequestError` if DuckDB converted a constant with an offset while it bound the query.
 
-    The plan then lacks the constant, and a VARCHAR in its place does not bind.
+    The plan then lacks the conversion, and a VARCHAR in the constant's place does not bind. Edits `tree`.
     """
-    if not utc_times or not (texts := utc_times.keys() - list_texts(plan)):
-        return
-    tree = copy_tree(tree)
+    converted_locations = set(map(get_location, list_converted_constants(plan)))
     # A query that is only described has no values, and no plan.
     descriptions = [node for node in find_nodes(tree, "SHOW_REF") if node["show_type"] != "SUMMARY"]
     described_ids = set(map(id, find_nodes(descriptions, "CONSTANT")))
     constants = [
         constant
-        for constant in _find_literals(tree, "STRING")
-        if constant["literal"]["text"] in texts
-        and not use_counts[get_location(constant)]
-        and id(constant) not in described_ids
+        for constant in _find_offset_constants(tree, utc_times)
+        if get_location(constant) not in converted_locations and id(constant) not in described_ids
     ]
     if not constants:
         return
     text = constants[0]["literal"]["text"]
     for constant in constants:
         replace_node(constant, parser.parse_expression("$1::VARCHAR", constant))
+    message = f"An implicit cast may drop the offset of a constant such as {text!r}. Cast it to TIMESTAMPTZ."
+    _check_binding(parser, tree, message)
+
+
+def _check_pivot_times(parser: Parser, tree: Node, utc_times: dict[str, str]) -> None:
+    """Raise `InvalidRequestError` if a PIVOT lists a string with an offset for a column that is no text.
+
+    DuckDB compares both as text, so no time would match. Edits `tree`.
+    """
+    columns = [
+        expression
+        for pivot in _list_pivots(tree)
+        if _find_offset_constants(pivot["entries"], utc_times)
+        for expression in pivot["pivot_expressions"]
+    ]
+    for column in columns:
+        replace_node(column, parser.parse_expression("lower($1)", column))
+    if columns:
+        _check_binding(
+            parser, tree, "PIVOT compares its values as text. Cast each time to its column's type."
+        )
+
+
+def _list_pivots(tree: Node) -> list[Node]:
+    return [pivot for node in find_nodes(tree, "PIVOT") for pivot in node["pivots"]]
+
+
+def _find_offset_constants(tree: object, utc_times: dict[str, str]) -> list[Node]:
+    """Return the string constants with an offset that are not the operand of an explicit cast."""
+    operand_ids = {id(cast["child"]) for cast in find_nodes(tree, "CAST")}
+    return [
+        constant
+        for constant in _find_literals(tree, "STRING")
+        if constant["literal"]["text"] in utc_times and id(constant) not in operand_ids
+    ]
+
+
+def _check_binding(parser: Parser, tree: Node, message: str) -> None:
     try:
         parser.bind_query(parser.format_query(tree))
     except InvalidRequestError:
-        raise InvalidRequestError(
-            f"An implicit cast may drop the offset of a constant such as {text!r}. Cast it to TIMESTAMPTZ."
-        ) from None
+        raise InvalidRequestError(message) from None
 
 
-def _add_zoned_casts(tree: object) -> bool:
+def _add_zoned_casts(parser: Parser, tree: object, allows_lambda: bool = True) -> bool:
     """Cast to TIMESTAMPTZ first, which applies an offset. Return whether any cast did not do so."""
     casts = list(filter(_may_drop_offset, find_nodes(tree, "CAST")))
-    for cast in {id(cast): cast for cast in casts}.values():
+    for cast in {id(cast): cast for cast in reversed(casts)}.values():
         zoned_type = copy_tree(cast["type_expr"])
         for node in find_nodes(zoned_type, "TYPE"):
             if (name := node["type_name"].lower()) in _TIMESTAMP_TYPES:
                 name = "TIMESTAMPTZ_NS" if name == "timestamp_ns" else "TIMESTAMPTZ"
                 node |= {"type_name": name, "qualified_name": {"path": [name]}, "children": []}
-        cast["child"] = cast | {"alias": "", "type_expr": zoned_type}
+        child = cast["child"]
+        if zoned_type["type_name"].lower() in _ZONED_TYPES:
+            template = _format_zoned_conversion(zoned_type["type_name"], cast["try_cast"], allows_lambda)
+            child = copy_tree(parser.parse_expression(template, child))
+        # Within a list or a struct, TRY_CAST would give null for a valid time with a space before its offset.
+        cast["child"] = cast | {"alias": "", "type_expr": zoned_type, "child": child, "try_cast": False}
     return bool(casts)
+
+
+def _format_zoned_conversion(type_name: str, is_try_cast: bool, allows_lambda: bool) -> str:
+    """Return an expression that converts $1, of any type. With a lambda, it evaluates $1 only once."""
+    value = "_time" if allows_lambda else "$1"
+    text = _JOINED_OFFSET.format(f"""trim({value}::VARCHAR, if(typeof({value}) = 'JSON', '"', ''))""")
+    attempts = [f"TRY_CAST({value} AS {type_name})", f"TRY_CAST({text} AS {type_name})"]
+    if not is_try_cast:
+        attempts.append(f"CAST({value} AS {type_name})")
+    conversion = f"coalesce({', '.join(attempts)})"
+    return f"list_transform([$1], lambda {value}: {conversion})[1]" if allows_lambda else conversion
 
 
 def _may_drop_offset(cast: Node) -> bool:
@@ -230,7 +286,7 @@ def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
     return bool(markers)
 
 
-def _find_literals(tree: Node, kind: str) -> list[Node]:
+def _find_literals(tree: object, kind: str) -> list[Node]:
     return [node for node in find_nodes(tree, "CONSTANT") if node["literal"]["kind"] == kind]
 
 

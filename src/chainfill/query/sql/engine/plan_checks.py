@@ -217,11 +217,13 @@ def _has_only_time_constants(cast: Node, lineage: PlanLineage) -> bool:
     if _get_depth(source) != _get_depth(target) or (source["type_info"] or {}).get("alias") == "JSON":
         return False
     leaves = [leaf for leaf in _list_sources(cast["children"], lineage) if not lineage.get_origins(leaf)]
-    return all(leaf["type"] == "VALUE_CONSTANT" or _is_null_cast(leaf) for leaf in leaves)
+    return all(leaf["type"] == "VALUE_CONSTANT" or _has_no_value(leaf) for leaf in leaves)
 
 
-def _is_null_cast(node: Node) -> bool:
-    return _is_cast(node) and _get_type(node["children"][0])["id"] == "NULL"
+def _has_no_value(node: Node) -> bool:
+    """A scalar subquery calls `error` if it has several rows."""
+    is_null = _is_cast(node) and _get_type(node["children"][0])["id"] == "NULL"
+    return is_null or get_function_name(node) == "error"
 
 
 def _get_depth(type_: Node) -> int:
@@ -236,6 +238,18 @@ def list_value_operands(node: Node, lineage: PlanLineage) -> list[Node]:
         *(check["then_expr"] for check in node.get("case_checks", ())),
         *filter(None, map(node.get, ("child", "else_expr", "input", "lower", "upper"))),
     ]
+
+
+def list_converted_constants(plan: Node) -> list[Node]:
+    """Return the constants that are no text, or that are the operand of a cast."""
+    nodes = [node for node in walk_nodes(plan) if "expression_class" in node]
+    operands = [
+        node["children"][0] for node in nodes if _is_cast(node) and _get_type(node)["id"] != "VARCHAR"
+    ]
+    constants = [
+        node for node in nodes if node["type"] == "VALUE_CONSTANT" and _get_type(node)["id"] != "VARCHAR"
+    ]
+    return constants + [node for node in operands if node["type"] == "VALUE_CONSTANT"]
 
 
 def list_texts(tree: object) -> list[str]:
