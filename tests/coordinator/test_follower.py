@@ -18,7 +18,7 @@ from chainfill.coordinator.head.commands import (
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
-from chainfill.metastore.manifest import ActivateDefinition, ProposeDefinition
+from chainfill.metastore.manifest import ActivateDefinition, AppendBlocks, ProposeDefinition
 from chainfill.model.config import parse_config
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
 from tests.coordinator.model import CONFIG, DEFINITION, FINALITY_DEPTH, Block, World
@@ -398,11 +398,7 @@ def test_unseen_blocks_of_an_abandoned_branch_cause_no_rollback_while_a_backend_
         assert poller.poll(0, new)
 
 
-@pytest.mark.parametrize("new_length", [60, 2_000])
-def test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_backend(poller, new_length):
-    old = poller.world.chain.blocks
-    stopped, new = poller.fork(old, 0, 30), poller.fork(old, 0, new_length)
-    add_backends(poller, stopped, new)
+def route_headers_at_random(poller, stopped, new):
     rng, execute = random.Random(1), poller.world.execute
 
     def execute_on_either_backend(command):
@@ -412,10 +408,35 @@ def test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_
         return [blocks[number].header for blocks, number in zip(backends, command.blocks, strict=True)]
 
     poller.world.execute = execute_on_either_backend
+
+
+@pytest.mark.parametrize("new_length", [60, 2_000])
+def test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_backend(poller, new_length):
+    old = poller.world.chain.blocks
+    stopped, new = poller.fork(old, 0, 30), poller.fork(old, 0, new_length)
+    add_backends(poller, stopped, new)
+    route_headers_at_random(poller, stopped, new)
     for _ in range(30):
         poller.poll(0, new)
         assert not poller.poll(0, stopped)
     assert poller.is_on(new)
+
+
+def test_stored_headers_are_read_again_if_half_of_them_come_from_a_stopped_backend(poller):
+    """A step whose logs fail leaves hashes stored, and a later one needs their headers again."""
+    old = poller.world.chain.blocks
+    stopped, new = poller.fork(old, 0, 30), poller.fork(old, 0, 70)
+    add_backends(poller, stopped, new)
+    poller.poll(0, new)
+    poller.poll(0, stopped)
+    tip_number = poller.state.tip.number
+    poller.world.commit([AppendBlocks(tuple(block.header.hash for block in new[tip_number + 1 :]))])
+    assert poller.state.get_watermark(DEFINITION) < len(stopped) - 10
+    route_headers_at_random(poller, stopped, new)
+    for _ in range(10):
+        poller.poll(0, new)
+        poller.poll(0, stopped)
+    assert poller.state.get_watermark(DEFINITION) == len(new) - 1
 
 
 def test_workers_get_no_block_that_a_stopped_backend_has_on_another_branch(poller):

@@ -72,3 +72,37 @@ def route_old_headers(chain, stopped, splits_batches=False):
         return number is not None and number <= stopped.head_block
 
     return LoadBalancer(chain, stopped, is_routed, splits_batches)
+
+
+def route_fork_reads(chain, stopped, is_poll_routed):
+    """Split batches, and send `stopped` the headers that it has and the log ranges that start in its blocks.
+
+    It answers those through its head. `is_poll_routed()` decides each call for `latest`.
+    """
+    get_logs = stopped._eth_getlogs
+    stopped._eth_getlogs = lambda log_filter: get_logs(
+        log_filter | {"toBlock": hex(min(int(log_filter["toBlock"], 16), stopped.head_block))}
+    )
+
+    def is_routed(request):
+        number = get_header_number(request)
+        if request["method"] == "eth_getLogs" and (first_block := request["params"][0].get("fromBlock")):
+            number = int(first_block, 16)
+        if request.get("params", [])[:1] == ["latest"]:
+            return is_poll_routed()
+        return number is not None and number <= stopped.head_block
+
+    return LoadBalancer(chain, stopped, is_routed, splits_batches=True)
+
+
+def build_forked_history(is_poll_routed, fork_length=20):
+    """Return a chain of 3,000 blocks with a backend that has stopped on a fork at block 1,000.
+
+    Only that backend has logs above the fork's ancestor.
+    """
+    chain = IrregularChain(head_block=1_000)
+    stopped = copy_chain(chain)
+    chain.reorganize(1_000 - fork_length)
+    chain.head_block = 3_000
+    route_fork_reads(chain, stopped, is_poll_routed)
+    return chain
