@@ -291,6 +291,41 @@ def test_constant_gets_the_case_of_a_field_that_has_moved(bridge_chain, run_quer
     assert run_query(query, bridge_chain) == [[True]]
 
 
+@pytest.mark.parametrize("field", ["owner", "target"])
+@pytest.mark.parametrize(
+    "operand",
+    [
+        "to_json(route)::VARCHAR->>'{}'",
+        "route::JSON->>'{}'",
+        "(to_json(route)::STRUCT(target VARCHAR, owner VARCHAR)).{}",
+        """from_json(to_json(route), '{{"target": "VARCHAR", "owner": "VARCHAR"}}').{}""",
+        "list_last([route]).{}",
+        "list_transform([route], lambda r: r.{})[1]",
+        "list_transform([route], lambda r: {{'x': r}})[1].x.{}",
+        "list_transform([[route]], lambda l: list_transform(l, lambda r: r.{}))[1][1]",
+    ],
+)
+def test_constant_gets_the_case_of_a_field_that_keeps_its_name(bridge_chain, run_query, operand, field):
+    query = f"SELECT ({operand.format(field)}) = '{MIXED_CASE_ADDRESS}' FROM Bridge_Sent"
+    assert run_query(query, bridge_chain) == [[True]]
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "to_json({{'a': sender, 'b': memo}})::STRUCT(b VARCHAR, a VARCHAR) = ('{0}', sender)",
+        "(to_json(({{'b': {{'c': memo}}}}, 1))->0)::STRUCT(b STRUCT(c VARCHAR)) = {{'b': {{'c': '{0}'}}}}",
+        "(to_json([route, route])::TUPLE(JSON, JSON))[1]->>'target' = '{0}'",
+        "list_transform([route], lambda r: {{'owner': r.target}})[1].owner = '{0}'",
+        "list_transform([1], lambda n: route)[1].target = '{0}'",
+    ],
+)
+def test_string_in_a_converted_field_is_matched_or_refused(bridge_chain, run_query, predicate):
+    with suppress(InvalidRequestError):
+        query = f"SELECT {predicate.format(MIXED_CASE_ADDRESS)} FROM Bridge_Sent"
+        assert run_query(query, bridge_chain) == [[True]]
+
+
 def test_string_behind_a_computed_key_is_matched_or_refused(bridge_chain, run_query):
     operand = "args->('rou' || 'te' || repeat('x', log_index::INT))->>'target'"
     with suppress(InvalidRequestError):

@@ -247,6 +247,13 @@ def test_pivot_value_with_an_offset_needs_a_cast_unless_it_is_text(evaluate_expr
     assert evaluate_expression(f"({query.format(time=LOCAL_TIME, value=LOCAL_TIME)})") == 1
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-sql-bound-time-constant.md")
+def test_pivot_value_in_utc_is_matched_or_refused(evaluate_expression):
+    query = "PIVOT (SELECT TIMESTAMP '2024-05-01' AS h) ON h IN ('2024-05-01 00:00:00Z') USING count(*)"
+    with suppress(InvalidRequestError):
+        assert evaluate_expression(f"({query})") == 1
+
+
 @pytest.mark.parametrize("operand", [LOCAL_TIME, "label"])
 def test_folded_time_constant_is_refused_beside_a_label_with_its_text(evaluate_expression, operand):
     time = f"greatest(make_timestamp(2020, 1, 1, 0, 0, 0), {operand})"

@@ -7,7 +7,7 @@ its value is compared with that of a `string` argument, through any expressions,
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import permutations, product
+from itertools import permutations, product, takewhile
 from typing import NamedTuple
 
 from chainfill.query.errors import InvalidRequestError
@@ -17,6 +17,7 @@ from chainfill.query.sql.engine.plan_checks import (
     list_constant_texts,
     list_texts,
     list_value_operands,
+    matches_fields_by_name,
 )
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import Location, Node, find_nodes, get_location, walk_nodes
@@ -34,6 +35,8 @@ _PATH_PRESERVING_FUNCTION = re.compile(
 _COMBINATION = re.compile(r"\|\||concat(_ws)?|format|printf|list_value|map|json_(object|array)")
 """They put their arguments together. Every other function may compare them."""
 _ARGUMENT_OF_EXTREME = re.compile(r"arg_?(min|max)\w*|(min|max)_by")
+_LIST_AGGREGATION = re.compile(r"(list|array)_aggr(egate)?")
+_LIST_TRANSFORMATION = re.compile(r"(list|array)_(transform|apply)")
 _KEEPS_CASE_BY_FUNCTION = {"lower": False, "lcase": False, "upper": True, "ucase": True}
 
 TextFields = Mapping[str, Sequence[TextField]]
@@ -145,7 +148,13 @@ class _Tracer:
         origins = self.trace_operands(
             operands[: 1 if _ARGUMENT_OF_EXTREME.fullmatch(name) else None], not is_combination
         )
-        if _FIELD_ACCESS.fullmatch(name):
+        if _LIST_AGGREGATION.fullmatch(name):
+            name = " ".join(list_constant_texts(operands[1:], self._lineage)) or name
+        if _LIST_TRANSFORMATION.fullmatch(name) and (body := operands[1].get("lambda_expr")):
+            origins = self.trace_value(body)
+        elif matches_fields_by_name(node):
+            origins = set(map(_erase_positions, origins))
+        elif _FIELD_ACCESS.fullmatch(name):
             origins = self._select_fields(origins, operands, is_json=name.startswith(("->", "json")))
         elif name and not _PATH_PRESERVING_FUNCTION.fullmatch(name):
             origins = _erase_paths(origins)
@@ -245,3 +254,9 @@ def _select_json_path(origins: set[_Origin], key: str) -> set[_Origin]:
 
 def _erase_paths(origins: Iterable[_Origin]) -> set[_Origin]:
     return {_Origin(origin.value) for origin in origins}
+
+
+def _erase_positions(origin: _Origin) -> _Origin:
+    """Keep the path down to its first unnamed field, with only the names."""
+    names = takewhile(bool, (field.name for field in origin.path))
+    return origin._replace(path=tuple(map(_Field, names)))

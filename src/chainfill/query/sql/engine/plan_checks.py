@@ -272,6 +272,15 @@ def _passes_operands(node: Node) -> bool:
     )
 
 
+def matches_fields_by_name(node: Node) -> bool:
+    """Tell whether an expression converts to or from text or JSON, which has the names of the fields."""
+    if not (_is_cast(node) or _JSON_CONVERSION.fullmatch(get_function_name(node))):
+        return False
+    source, target = _get_type(node["children"][0]), _get_type(node)
+    is_positional = any(item.get("id") == "TUPLE" for item in walk_nodes(target))
+    return "VARCHAR" in (source["id"], target["id"]) and not is_positional
+
+
 def _is_exact_call(call: Node) -> bool:
     name = get_function_name(call)
     # With bins, `histogram` drops the values above the last one, since BIGNUM has no maximum.
