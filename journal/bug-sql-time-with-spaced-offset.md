@@ -10,7 +10,8 @@ A scalar subquery counted as computed, because its plan has a call of `error` fo
 **Fix.** A value that does not parse is parsed again without the space, by the expression that constants use. `error` counts as having no value.
 Within a list or a struct the space stays, so that cast is strict even under `TRY_CAST`: it fails instead of giving null.
 
-**Cost.** `TRY_CAST` of a list or struct with a computed, unreadable time is an error.
+**Cost.** `TRY_CAST` of a list or struct with a computed, unreadable time is an error. A query that casts a million computed strings takes 0.63 to 0.64 s
+instead of 0.52 to 0.55 s (three runs each).
 
 **Wrong guesses.** A macro with one overload for VARCHAR and one for other types is ambiguous for aggregates, `unnest` and aliases. A lambda binds
 its operand once, but the value list of `PIVOT` allows none, so the constant operand is repeated there.

@@ -45,6 +45,7 @@ def evaluate_expression():
         (f"1{'_000' * 15}_001::BIGNUM", str(10**48 + 1)),
         ("TIMESTAMP '2024-05-01 10:00:00' = '2024-05-01T12:00:00+02:00'", True),
         ("TIMESTAMP '2024-05-01 12:00:00-02'", "2024-05-01 14:00:00"),
+        ("TIMESTAMP '9999-05-01 12:00:00-02'", "9999-05-01 14:00:00"),
         ("(NULL::VARCHAR)::TIMESTAMP IS NULL AND 'epoch'::TIMESTAMP = '1970-01-01T00:00:00Z'", True),
         ("a::BIGINT * 1e18", 1e36),
         ("a / 1e18", 1.0),
@@ -150,8 +151,9 @@ def test_computed_time_keeps_its_offset(evaluate_expression, expression):
         assert evaluate_expression(expression.format(text)) == "2024-04-30 22:30:00"
 
 
-def test_computed_time_keeps_its_nanoseconds(evaluate_expression):
-    expression = "('2024-05-01 00:30:00.123456789' || '+02')::TIMESTAMP_NS"
+@pytest.mark.parametrize("offset", ["' || '+02", "+02"], ids=["computed", "constant"])
+def test_time_keeps_its_nanoseconds(evaluate_expression, offset):
+    expression = f"('2024-05-01 00:30:00.123456789{offset}')::TIMESTAMP_NS"
     assert evaluate_expression(expression) == "2024-04-30 22:30:00.123456789"
 
 

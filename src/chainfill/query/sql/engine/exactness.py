@@ -114,8 +114,11 @@ def _convert_times_to_utc(parser: Parser, tree: Node) -> dict[str, str]:
     It is empty for an unknown time zone. A cast to TIMESTAMP ignores whatever follows a space.
     """
     texts = list({constant["literal"]["text"] for constant in _find_literals(tree, "STRING")})
-    utc_time = f"TRY({_JOINED_OFFSET.format('text')}::TIMESTAMPTZ::TIMESTAMP)::VARCHAR"
-    expression = f"[[{utc_time}, TRY_CAST(text AS TIMESTAMP)::VARCHAR] FOR text IN $1]"
+    # TIMESTAMP_NS keeps every digit, but has only the years 1677 to 2262.
+    zoned_text, units = _JOINED_OFFSET.format("text"), ("_NS", "")
+    utc_forms = ", ".join(f"TRY({zoned_text}::TIMESTAMPTZ{unit}::TIMESTAMP{unit})::VARCHAR" for unit in units)
+    local_forms = ", ".join(f"TRY(text::TIMESTAMP{unit})::VARCHAR" for unit in units)
+    expression = f"[[coalesce({utc_forms}), coalesce({local_forms})] FOR text IN $1]"
     times = parser.evaluate_expression(expression, texts) if texts else []
     return {text: utc or "" for text, (utc, local) in zip(texts, times, strict=True) if utc != local}
 
