@@ -153,7 +153,8 @@ class EndpointCaps:
             self._set_field(field, limit.size, now)
             values.accepted_address_count = min(values.accepted_address_count, values.max_addresses)
 
-    def record_success(self, report: CallReport) -> None:
+    def record_success(self, report: CallReport, may_omit_logs: bool = False) -> None:
+        """With `may_omit_logs`, a refused query may have passed only because its response was smaller."""
         values, query = self.values, report.query
         if report.batch_size > values.accepted_batch_size:
             values.accepted_batch_size = report.batch_size
@@ -162,7 +163,7 @@ class EndpointCaps:
         values.max_log_count = max(values.max_log_count, report.log_count)
         if query is None:
             return
-        if (signature := self._unexplained.pop(query, None)) is not None:
+        if (signature := self._unexplained.pop(query, None)) is not None and not may_omit_logs:
             self._record_transient(signature)
         values.accepted_address_count = max(values.accepted_address_count, query.address_count)
         if query.block_count > values.accepted_range:
@@ -183,6 +184,7 @@ class EndpointCaps:
             if (
                 report.outcome is Outcome.UNKNOWN_ERROR
                 and report.batch_size <= self.values.accepted_batch_size
+                and not report.has_log_call  # A later query of the batch may have exceeded a cap.
             ):
                 self._record_transient(report.error_signature)
         elif report.outcome is Outcome.RANGE_TOO_WIDE:

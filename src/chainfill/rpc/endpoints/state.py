@@ -202,7 +202,7 @@ class EndpointState:
             return
 
         if outcome is Outcome.SUCCESS:
-            self.caps.record_success(report)
+            self.caps.record_success(report, may_omit_logs=self.trust.omission_count > 0)
             if report.query is not None:
                 self.trust.audit.add_credit(report.call_count)
             self._record_success(report, now)
