@@ -23,7 +23,6 @@ after a restore would lose a rotated key and a source that was added after the b
 **Cost.** These now take an `apply`: a removal at the first start after a restore; a removal or revert on a new directory of a node that has ever kept one across an
 edit; and, in a store that began in format 1 or 2, a removal by an ephemeral node until another of its edits has taken effect.
 
-**Still open.** A node that was never edited in place cannot be told from an ephemeral one. A file that the cluster never had counts on its replacement, and
-makes it ephemeral (`test_outdated_file_that_was_never_published_does_not_count_on_a_replacement`).
+**Left open.** A node that was never edited in place could not be told from an ephemeral one. [A later fix](bug-ephemeral-status-removes-sources.md) removed that status.
 
 **Tests.** In `tests/supervisor/test_edit_order.py`, from `test_replacement_removes_nothing_that_the_previous_release_added` on.

@@ -205,13 +205,6 @@ async def assert_stored_config(store, text):
 
 
 @EDITS
-async def test_node_with_an_ephemeral_directory_makes_and_reverts_edits(store, original, edited):
-    for text in (original, edited) * 2:
-        await publish_file(store, SECRET, "a", parse_config(text, Path()).chains, is_new_directory=True)
-        await assert_stored_config(store, text)
-
-
-@EDITS
 @pytest.mark.parametrize("rollout_order", ["ab", "ba"])
 async def test_edit_is_rolled_out_after_its_rollback_on_one_node(store, original, edited, rollout_order):
     for node, text in zip("abaa", (original, original, edited, original), strict=True):

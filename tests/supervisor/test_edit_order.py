@@ -8,9 +8,8 @@ from pathlib import Path
 import pytest
 
 from chainfill.cli.backup import back_up_metadata, restore_metadata
-from chainfill.metastore.backup import create_backup, restore_backup
+from chainfill.metastore.backup import Backup, create_backup, restore_backup
 from chainfill.metastore.connect import create_metadata_store
-from chainfill.metastore.store import get_prefix_range
 from chainfill.metastore.stored_config import (
     CONFIG_KEY,
     apply_config,
@@ -23,14 +22,25 @@ from chainfill.settings import SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import get_embedded_locations, hash_config_file, load_local_secret
 from chainfill.supervisor.file_observer import OBSERVATION_PREFIX, FileObservation
-from chainfill.supervisor.joining import PERSISTENT_NODE_PREFIX, publish_file
+from chainfill.supervisor.joining import publish_file
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from tests.end_to_end.test_key_rotation import SOURCE
+from tests.fixtures.config_0_1_0 import create_backups
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.harness.waiting import wait_until_async
 from tests.supervisor import nodes
 from tests.supervisor.test_config_edits import EDITS, assert_stored_config, remove_revisions
-from tests.supervisor.test_joining import EDITED_CONFIG, OLD_URL, OTHER_CHAIN, apply_text, start_node
+from tests.supervisor.test_joining import (
+    EDITED_CONFIG,
+    NEW_URL,
+    OLD_URL,
+    OTHER_CHAIN,
+    ROTATED_CONFIG,
+    apply_text,
+    read_chain,
+    read_sources_and_urls,
+    start_node,
+)
 
 NODE_KEY = derive_config_key(nodes.SECRET)
 VARIABLE_CONFIG = FILE_CONFIG.replace("old-key", "${PROVIDER_KEY}")
@@ -282,7 +292,6 @@ async def test_replacement_removes_nothing_that_the_previous_release_added(store
     for text in (FILE_CONFIG, FILE_CONFIG + addition):
         await start_node(store, "a", text)
     await remove_revisions(store, SECRET)
-    await store.transact({}, {}, [get_prefix_range(PERSISTENT_NODE_PREFIX)])
     if is_upgraded:
         await start_node(store, "a", FILE_CONFIG + addition)
     await start_replacement(store, FILE_CONFIG)
@@ -305,7 +314,7 @@ async def test_replacement_adds_no_source_that_the_previous_release_removed(test
 
 
 @REMOVALS
-async def test_replacement_with_the_current_file_does_not_make_a_node_ephemeral(store, addition):
+async def test_replacement_with_the_current_file_does_not_let_the_next_one_remove(store, addition):
     await start_node(store, "a", FILE_CONFIG)
     for text in (EDITED_CONFIG, EDITED_CONFIG + addition):
         await apply_text(store, text)
@@ -338,8 +347,8 @@ async def test_only_the_first_start_after_a_restore_removes_nothing(store, addit
             await start_with_file(text)
             await assert_stored_config(store, FILE_CONFIG + addition)
     await restore_in_place(store)
-    for text in (FILE_CONFIG + addition, FILE_CONFIG):
-        await start_with_file(text)
+    await start_with_file(FILE_CONFIG + addition)
+    await start_node(store, "a", FILE_CONFIG)
     await assert_stored_config(store, FILE_CONFIG)
 
 
@@ -375,3 +384,121 @@ async def test_skipped_chain_id_contributes_no_urls(store):
     await restore_in_place(store)
     await start_node(store, "a", FILE_CONFIG.replace("= 1", "= 2").replace(OLD_URL, "https://b.invalid"))
     await assert_stored_config(store, FILE_CONFIG)
+
+
+@REMOVALS
+async def test_replacement_with_a_rotated_key_does_not_let_the_next_one_remove(store, addition):
+    await start_node(store, "a", FILE_CONFIG)
+    await apply_text(store, FILE_CONFIG + addition)
+    await start_replacement(store, ROTATED_CONFIG + addition)
+    await start_node(store, "a", ROTATED_CONFIG + addition)
+    await start_replacement(store, FILE_CONFIG)
+    await assert_stored_config(store, ROTATED_CONFIG + addition)
+
+
+async def test_outdated_file_that_was_never_published_does_not_count_on_a_replacement(store):
+    for text in (EDITED_CONFIG, FILE_CONFIG):
+        await start_replacement(store, text)
+    await assert_stored_config(store, EDITED_CONFIG)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_new_directories_add_sources_before_and_after_an_applied_removal(store, is_upgraded):
+    def format_config(names):
+        return FILE_CONFIG + "".join(map(SOURCE.format, names))
+
+    await start_replacement(store, format_config("A"))
+    if is_upgraded:
+        await remove_revisions(store, SECRET)
+    for names in ("AB", "A"):
+        await start_replacement(store, format_config(names))
+        await assert_stored_config(store, format_config("AB"))
+    await apply_text(store, format_config("A"))
+    for names in ("A", "AC", "ACD"):
+        await start_replacement(store, format_config(names))
+        await assert_stored_config(store, format_config(names))
+
+
+@pytest.mark.parametrize("node", ["a", "b"])
+async def test_chain_id_that_was_skipped_is_later_published_with_its_urls(store, node):
+    moved_text = FILE_CONFIG.replace("= 1", "= 2").replace(OLD_URL, "https://b.invalid")
+    for name in "ab":
+        await start_node(store, name, FILE_CONFIG)
+    await apply_text(store, APPLIED_CONFIG)
+    await restore_in_place(store)
+    await start_node(store, "b", FILE_CONFIG)
+    await start_node(store, "a", moved_text)
+    await start_node(store, node, moved_text + SOURCE.format("Added"))
+    await assert_stored_config(store, moved_text + SOURCE.format("Added"))
+
+
+async def test_endpoint_removal_that_a_new_directory_has_skipped_counts_on_another_node(store):
+    first, second, third = (FILE_CONFIG.replace("a.invalid", f"{host}.invalid") for host in "abc")
+    for node in "ab":
+        await start_node(store, node, first)
+    await apply_text(store, second)
+    for text in (second, third):
+        await start_replacement(store, text)
+        await start_node(store, "b", text)
+    await assert_stored_config(store, third)
+
+
+@pytest.mark.parametrize("key_field", ["url", "header"])
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_key_that_may_predate_the_history_replaces_no_applied_key(
+    store, caplog, key_field, is_restored
+):
+    def format_config(*keys):
+        template = {
+            "url": '"https://a.invalid/KEY"',
+            "header": '{ url = "https://a.invalid", headers = { x-key = "KEY" } }',
+        }[key_field]
+        return FILE_CONFIG.replace(f'"{OLD_URL}"', ", ".join(template.replace("KEY", key) for key in keys))
+
+    for key in ("revoked", "valid"):
+        await start_node(store, "a", format_config(key))
+    await apply_text(store, format_config("valid"))
+    await remove_revisions(store, SECRET)
+    if is_restored:
+        await restore_in_place(store)
+    await publish_file(
+        store, SECRET, "a", parse_config(format_config("revoked"), Path()).chains, not is_restored
+    )
+    await assert_stored_config(store, format_config("valid", "revoked"))
+    assert "main in the file of a is skipped" in caplog.text
+    await start_node(store, "a", format_config("valid"))
+    await assert_stored_config(store, format_config("valid"))
+
+
+async def test_key_that_a_new_directory_has_added_replaces_the_old_one_on_another_node(store):
+    await start_node(store, "a", FILE_CONFIG)
+    await apply_text(store, FILE_CONFIG)
+    await remove_revisions(store, SECRET)
+    await start_node(store, "b", FILE_CONFIG)
+    await start_replacement(store, ROTATED_CONFIG)
+    assert await read_sources_and_urls(store) == (["First"], [OLD_URL, NEW_URL])
+    await start_node(store, "b", ROTATED_CONFIG)
+    await assert_stored_config(store, ROTATED_CONFIG)
+
+
+async def test_renamed_variable_does_not_restore_a_replaced_key(testbed):
+    path = testbed.write_config(VARIABLE_CONFIG)
+    [node] = nodes.NodeCluster(testbed, peer_count=1, config_path=path).peers
+    node.environment["PROVIDER_KEY"] = "first"
+    await start_real_node(node)
+    async with create_metadata_store(node.stores.metadata) as store:
+        for provider_key in ("second", "third"):
+            await apply_and_wait(store, FILE_CONFIG.replace("old-key", provider_key))
+        node.kill()
+        del node.environment["PROVIDER_KEY"]
+        node.environment["RENAMED_KEY"] = "second"
+        path.write_text(VARIABLE_CONFIG.replace("PROVIDER_KEY", "RENAMED_KEY"))
+        await start_real_node(node)
+        await assert_node_config(store, FILE_CONFIG.replace("old-key", "third"))
+
+
+async def test_start_after_the_restore_of_a_first_release_backup_removes_nothing(store):
+    content = Path(create_backups.__file__).with_name("started.backup").read_bytes()
+    await restore_backup(store, Backup.decode(content))
+    await start_node(store, "a", EDITED_CONFIG)
+    assert [source.name for source in (await read_chain(store)).definition.sources] == ["First"]

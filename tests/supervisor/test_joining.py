@@ -7,9 +7,10 @@ from pathlib import Path
 import psutil
 import pytest
 
-from chainfill.metastore.backup import Backup, restore_backup
+from chainfill.metastore.backup import Backup
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.election import HEARTBEAT_KEY, LEADER_KEY
+from chainfill.metastore.store import FORMAT_VERSION_KEY
 from chainfill.metastore.stored_config import CONFIG_KEY, apply_config, decode_config, read_definitions
 from chainfill.model.config.loader import parse_config
 from chainfill.runtime.errors import ChainfillError
@@ -143,7 +144,7 @@ async def test_edit_counts_only_on_the_first_node_that_restarts_with_it(store):
 )
 async def test_config_of_the_first_release_is_migrated(store, backup_name, text, expected):
     path = Path(create_backups.__file__).with_name(f"{backup_name}.backup")
-    await restore_backup(store, Backup.decode(path.read_bytes()))
+    await store.transact({}, {**Backup.decode(path.read_bytes()).items, FORMAT_VERSION_KEY: b"1"})
     for node in "aba":
         await start_node(store, node, text)
         assert await read_sources_and_urls(store) == expected

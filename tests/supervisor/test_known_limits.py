@@ -1,18 +1,25 @@
 """States in which the stored metadata lacks the evidence for the right decision."""
 
-from pathlib import Path
-
 import pytest
 
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.store import get_prefix_range
 from chainfill.metastore.stored_config import CONFIG_KEY, build_config_value, decode_config
-from chainfill.model.config.loader import parse_config
 from chainfill.settings import SqliteLocation
-from chainfill.supervisor.joining import FILE_REVISION_PREFIX, publish_file
+from chainfill.supervisor.joining import FILE_REVISION_PREFIX
+from tests.end_to_end.test_key_rotation import SOURCE
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
-from tests.supervisor.test_config_edits import assert_stored_config
-from tests.supervisor.test_joining import EDITED_CONFIG, KEY, ROTATED_CONFIG, apply_text, start_node
+from tests.supervisor.test_config_edits import EDITS, assert_stored_config, remove_revisions
+from tests.supervisor.test_edit_order import start_replacement
+from tests.supervisor.test_joining import (
+    EDITED_CONFIG,
+    KEY,
+    OLD_URL,
+    ROTATED_CONFIG,
+    apply_text,
+    read_sources_and_urls,
+    start_node,
+)
 
 
 def mark_known_limit(reason):
@@ -47,8 +54,50 @@ async def test_edit_counts_after_its_config_was_applied_and_undone_during_a_down
     await assert_stored_config(store, EDITED_CONFIG)
 
 
-@mark_known_limit("the replacement cannot be told from a node with an ephemeral directory")
-async def test_outdated_file_that_was_never_published_does_not_count_on_a_replacement(store):
-    for text in (EDITED_CONFIG, FILE_CONFIG):
-        await publish_file(store, SECRET, "a", parse_config(text, Path()).chains, is_new_directory=True)
-    await assert_stored_config(store, EDITED_CONFIG)
+@mark_known_limit(
+    "a node with an ephemeral directory cannot be told from a replacement with an outdated file"
+)
+@EDITS
+async def test_node_with_an_ephemeral_directory_makes_and_reverts_edits(store, original, edited):
+    for text in (original, edited) * 2:
+        await start_replacement(store, text)
+        await assert_stored_config(store, text)
+
+
+@mark_known_limit("a chain's definition is merged as a whole")
+async def test_new_directory_adds_a_source_beside_a_skipped_removal(store):
+    for text in (FILE_CONFIG + SOURCE.format("Removed"), FILE_CONFIG + SOURCE.format("Added")):
+        await start_replacement(store, text)
+    assert "Added" in (await read_sources_and_urls(store))[0]
+
+
+@mark_known_limit("store format 2 has no record of replaced keys, so the rotated key may be a revoked one")
+async def test_new_directory_replaces_an_applied_key_after_the_upgrade(store):
+    await start_node(store, "a", FILE_CONFIG)
+    await apply_text(store, FILE_CONFIG)
+    await remove_revisions(store, SECRET)
+    await start_replacement(store, ROTATED_CONFIG)
+    await assert_stored_config(store, ROTATED_CONFIG)
+
+
+@mark_known_limit("a key that the cluster never had cannot be told from a rotated one")
+async def test_outdated_key_that_was_never_published_does_not_count_on_a_replacement(store):
+    await start_node(store, "a", ROTATED_CONFIG)
+    await apply_text(store, ROTATED_CONFIG)
+    await start_replacement(store, FILE_CONFIG)
+    await assert_stored_config(store, ROTATED_CONFIG)
+
+
+@mark_known_limit("the history of an endpoint's fields is kept by host")
+async def test_option_that_was_replaced_on_one_endpoint_counts_on_another_of_its_host(store):
+    def format_config(*rates):
+        tables = (
+            f'{{ url = "https://a.invalid/{index}", max_requests_per_second = {rate} }}'
+            for index, rate in enumerate(rates)
+        )
+        return FILE_CONFIG.replace(f'"{OLD_URL}"', ", ".join(tables))
+
+    await start_node(store, "a", format_config(5, 20))
+    await apply_text(store, format_config(10, 20))
+    await start_node(store, "a", format_config(10, 5))
+    await assert_stored_config(store, format_config(10, 5))

@@ -14,7 +14,6 @@ CHECKED_ITEM_PREFIXES = (
     "api_keys/records/",
     "config/files/",
     "config_observed/",
-    "config_persistent/",
     "config_revisions/",
     "endpoints",
     "prunes/",

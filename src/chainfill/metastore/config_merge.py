@@ -46,12 +46,14 @@ def merge_file(
     file_revision: int,
     observed: ObservedState | None = None,
     protected_chains: Container[str] = (),
+    keeps_applied_endpoints: bool = False,
 ) -> set[str]:
     """Update `stored` with the differences between `previous_file` and `chains`.
 
     An edit counts only once, since a later config may have replaced it. So it is skipped if it was
     published or replaced after `file_revision`, the last revision that is known to precede it.
     The revision of `observed` precedes all values that it lacks. The definitions of `protected_chains` stay.
+    With `keeps_applied_endpoints`, an edited URL or header adds an endpoint beside the applied one.
     Return the names of the chains with a skipped edit.
     """
     skipped_chains: set[str] = set()
@@ -60,9 +62,8 @@ def merge_file(
         revision = file_revision
         if observed is not None and not observed.has_value(chain_name, value, previous_file.get(chain_name)):
             revision = max(revision, observed.revision)
-        is_protected = chain_name in protected_chains and isinstance(
-            value, str | None
-        )  # A version or a removal.
+        is_definition = isinstance(value, str | None)  # A version or a removal.
+        is_protected = is_definition and chain_name in protected_chains
         if is_skipped := is_protected or stored.providers.is_published_after(revision, chain_name, value):
             skipped_chains.add(chain_name)
         return is_skipped
@@ -87,9 +88,11 @@ def merge_file(
             providers.endpoints.pop(name, None)
             providers.applied_chains.discard(name)
         else:
-            _merge_chain(
-                stored, chains[name], previous, [chain for chain in known if chain is not None], is_superseded
-            )
+            known_chains = [chain for chain in known if chain is not None]
+            if _merge_chain(
+                stored, chains[name], previous, known_chains, is_superseded, keeps_applied_endpoints
+            ):
+                skipped_chains.add(name)
         if replaced_values := [value for value in old_values if value not in stored.list_values(name)]:
             endpoint_values = list_replaced_values(old_endpoints, providers.endpoints.get(name, ()))
             providers.record_values(name, *endpoint_values, *replaced_values)
@@ -102,8 +105,12 @@ def _merge_chain(
     previous: FileChain | None,
     known: Sequence[FileChain],
     is_superseded: Callable[[str, object], bool],
-) -> None:
-    """`known` holds the states of the chain that are no edit, with the cluster's last edit at its end."""
+    keeps_applied_endpoints: bool,
+) -> bool:
+    """Return whether only a part of the endpoints' edit was merged.
+
+    `known` holds the states of the chain that are no edit, with the cluster's last edit at its end.
+    """
     name, providers = chain.definition.name, stored.providers
     has_new_definition = all(other.version != chain.definition.version for other in known)
     has_new_endpoints = all(other.endpoints != chain.endpoints for other in known)
@@ -117,16 +124,20 @@ def _merge_chain(
     providers.last_edits[name] = FileChain(last_version, last_endpoints)
     if has_new_definition:
         providers.record_values(name, chain.definition.version)
+        if stored.definitions.get(name, chain.definition).key != chain.definition.key:
+            # The stored endpoints serve another `chain_id`.
+            providers.endpoints.pop(name, None)
+            providers.endpoint_layouts.pop(name, None)
+            providers.applied_chains.discard(name)
         stored.definitions[name] = chain.definition
     if name not in stored.definitions or stored.definitions[name].key != chain.definition.key:
-        return
-    endpoints = providers.endpoints.get(name, chain.endpoints)
-    if has_new_endpoints:
-        providers.record_values(name, chain.endpoints)
+        return False
+    endpoints, is_partial = providers.endpoints.get(name, chain.endpoints), False
     if has_new_endpoints and previous is not None and name in providers.applied_chains:
-        endpoints = _merge_endpoints(
-            endpoints, previous.endpoints, chain.endpoints, functools.partial(is_superseded, name)
-        )
+        merge_edits = functools.partial(_merge_endpoints, endpoints, previous.endpoints, chain.endpoints)
+        merged = merge_edits(functools.partial(is_superseded, name))
+        endpoints = _normalize_endpoints([*endpoints, *merged]) if keeps_applied_endpoints else merged
+        is_partial = endpoints != merge_edits(lambda _: False)
     elif has_new_endpoints:
         layouts = providers.endpoint_layouts.pop(name, {})
         if previous is not None:
@@ -135,8 +146,13 @@ def _merge_chain(
             )
         endpoints = chain.endpoints
     providers.endpoints[name] = endpoints
+    if is_partial:
+        providers.last_edits[name] = FileChain(last_version, ())
+    elif has_new_endpoints:
+        providers.record_values(name, chain.endpoints)
     if has_new_definition and endpoints == chain.endpoints:
         providers.applied_chains.discard(name)
+    return is_partial
 
 
 def _update_layouts(
@@ -205,7 +221,12 @@ def _merge_endpoints(
             merged.append(endpoint)
     merged_urls = {endpoint.url for endpoint in merged}
     merged += (item for item in added if item not in repeated or item.url in stored_urls - merged_urls)
-    unique = list({endpoint.url: endpoint for endpoint in merged or current}.values())
+    return _normalize_endpoints(merged or current)
+
+
+def _normalize_endpoints(endpoints: Sequence[Endpoint]) -> tuple[Endpoint, ...]:
+    """Keep the last endpoint of each URL and headers, at the index of the first, and renumber the labels."""
+    unique = list({(endpoint.url, endpoint.headers): endpoint for endpoint in endpoints}.values())
     hosts = [get_host(endpoint) for endpoint in unique]
     return tuple(
         dataclasses.replace(endpoint, label=f"{host}#{hosts[: index + 1].count(host)}".removesuffix("#1"))

@@ -18,8 +18,9 @@ from chainfill.metastore.config_merge import ObservedState
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.metastore.stored_config import CONFIG_KEY, FileChain, decode_config, encrypt_value
+from chainfill.model.config.endpoints import get_variable
 from chainfill.model.config.errors import ConfigError
-from chainfill.model.config.loader import parse_config, parse_endpoints
+from chainfill.model.config.loader import parse_config, parse_endpoints, parse_variables
 from chainfill.model.config.model import Endpoint
 from chainfill.runtime.files import write_file
 from chainfill.supervisor.credentials import derive_config_key
@@ -52,12 +53,23 @@ class ObservedFile(Struct, frozen=True):
         return ObservedState(observation.revision, chains)
 
 
-def load_observed_file(directory: Path) -> ObservedFile | None:
-    """Return None if the copy in `directory` is missing or invalid."""
-    if (text := read_config_file(directory / OBSERVED_CONFIG_FILE)) is not None:
+def load_observed_file(directory: Path, path: Path) -> ObservedFile | None:
+    """Return None if the copy in `directory` or the current file at `path` is missing or invalid."""
+    observed, current = read_config_file(directory / OBSERVED_CONFIG_FILE), read_config_file(path)
+    if observed is not None and current is not None:
         with contextlib.suppress(ConfigError, UnicodeDecodeError):
-            return ObservedFile(hash_config_content(text), parse_endpoints(text.decode("utf-8-sig")))
+            endpoints = _parse_observed_endpoints(observed.decode("utf-8-sig"), current.decode("utf-8-sig"))
+            return ObservedFile(hash_config_content(observed), endpoints)
     return None
+
+
+def _parse_observed_endpoints(observed_text: str, current_text: str) -> dict[str, tuple[Endpoint, ...]]:
+    """A new variable may be an unset one under another name, so its chain's endpoints count as observed."""
+    endpoints, current_variables = parse_endpoints(observed_text), parse_variables(current_text)
+    for name, variables in parse_variables(observed_text).items():
+        if current_variables.get(name, set()) - variables and not all(map(get_variable, variables)):
+            endpoints[name] = parse_endpoints(current_text)[name]
+    return endpoints
 
 
 def _compute_versions(text: bytes, abi_directory: Path) -> dict[str, str]:

@@ -52,11 +52,6 @@ logger = logging.getLogger(__name__)
 
 FILE_REVISION_PREFIX = "config_revisions/"
 """By node, the `ProviderConfig.revision` after its last start."""
-PERSISTENT_NODE_PREFIX = "config_persistent/"
-"""By node, b"1" once its file has changed on an existing data directory.
-
-Until then b"0" (ephemeral), once its file has changed the stored config from a new directory.
-"""
 
 
 async def wait_for_initialization(store: MetadataStore, reason: str) -> None:
@@ -172,17 +167,21 @@ async def _merge_edits(
     """Merge into `stored` those differences from `previous_file` that the node's `items` show to be edits.
 
     After a restore or on a new directory, nothing shows that `chains` is newer than `stored`, so it only adds
-    what the cluster never had. The exception is an ephemeral node, which has a new directory at every edit.
-    Its first edit may remove something too, if `value_revisions` proves that it restores no earlier config.
+    what the cluster never had. It replaces an applied key only if `value_revisions` proves its own to be new.
     """
-    revision, persistence = items[FILE_REVISION_PREFIX + node], items[PERSISTENT_NODE_PREFIX + node]
+    revision = items[FILE_REVISION_PREFIX + node]
     is_restored = items[RESTORED_NODE_PREFIX + node] is not None
     if revision is None:
         await _record_earlier_applies(store, stored, previous_file, chains)
-    if previous_file and (is_restored or (is_new_directory and persistence != b"0")):
-        may_remove = not is_restored and persistence is None and stored.providers.has_complete_history
-        protected_chains = () if may_remove else await _find_protected_chains(store, stored, chains)
-        skipped_chains = merge_file(stored, previous_file, chains, 0, None, protected_chains)
+    if previous_file and (is_restored or is_new_directory):
+        skipped_chains = merge_file(
+            stored,
+            previous_file,
+            chains,
+            file_revision=0,
+            protected_chains=await _find_protected_chains(store, stored, chains),
+            keeps_applied_endpoints=not stored.providers.has_complete_history,
+        )
         event = "the store was restored" if is_restored else "the node has a new data directory"
         reason = f"{event}, so the file may be outdated"
     else:
@@ -214,20 +213,11 @@ async def publish_file(
     """
     key, file_key, digest_key = derive_config_key(secret), FILE_KEY_PREFIX + node, LEGACY_DIGEST_PREFIX + node
     current_file, revision_key = summarize_file(chains), FILE_REVISION_PREFIX + node
-    persistent_key = PERSISTENT_NODE_PREFIX + node
     observation_key, restored_key = OBSERVATION_PREFIX + node, RESTORED_NODE_PREFIX + node
     while True:
         items = {
             name: await store.get(name)
-            for name in (
-                CONFIG_KEY,
-                file_key,
-                revision_key,
-                persistent_key,
-                restored_key,
-                LEGACY_CONFIG_KEY,
-                digest_key,
-            )
+            for name in (CONFIG_KEY, file_key, revision_key, restored_key, LEGACY_CONFIG_KEY, digest_key)
         }
         stored = decode_config(key, items[CONFIG_KEY])
         previous_file = decrypt_value(key, items[file_key], dict[str, FileChain])
@@ -258,14 +248,8 @@ async def publish_file(
             observation = decrypt_value(key, await store.get(observation_key), FileObservation)
             observed = observed_file.build_state(observation) if observed_file else None
             await _merge_edits(store, stored, node, items, previous_file, chains, is_new_directory, observed)
-        has_edited = stored.chains != previous_chains
         stored.add_missing_endpoints(chains)
         puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
-        if is_changed and items[restored_key] is None:
-            if not is_new_directory:
-                puts[persistent_key] = b"1"
-            elif has_edited and items[persistent_key] is None:
-                puts[persistent_key] = b"0"
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.
         if stored != decode_config(key, items[CONFIG_KEY]):
             puts[CONFIG_KEY] = await build_config_value(store, key, stored)

@@ -157,7 +157,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             checks.create_task(check_replication_factor(plans[0]))
         from chainfill.supervisor.file_observer import load_observed_file, run_file_observer
 
-        observed_file = load_observed_file(directory)
+        observed_file = load_observed_file(directory, options.config_path)
         await _join_cluster(deployment, forks.config, observed_file, new_marker, empty_store_reason)
         record_metadata(plans[0].directory)
         if file_digest is not None:

@@ -60,6 +60,16 @@ def build_endpoints(
     return tuple(endpoints.values())
 
 
+def list_variables(entries: Sequence[object] | str) -> set[str]:
+    """Return the names of the environment variables in the value of `rpc_urls`."""
+    return set(_VARIABLE.findall(str(entries)))
+
+
+def get_variable(name: str) -> str:
+    """Return an empty string for an unset variable."""
+    return os.environ.get(name, "").strip()
+
+
 def build_log_redactions(config: Config) -> dict[str, str]:
     """Map each URL and header value to its replacement in the log."""
     endpoints = [endpoint for chain in config.chains.values() for endpoint in chain.endpoints]
@@ -102,7 +112,7 @@ def _build_headers(table: dict[str, str], key: str, allows_unset: bool) -> tuple
 
 def _expand_variables(text: str, key: str, allows_unset: bool) -> str:
     def read_variable(match: re.Match[str]) -> str:
-        if value := os.environ.get(match[1], "").strip():
+        if value := get_variable(match[1]):
             return value
         if not allows_unset:
             raise ConfigError(f"{key}: the environment variable {match[1]} is not set, or is empty")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from chainfill.model.config.endpoints import build_endpoints
+from chainfill.model.config.endpoints import build_endpoints, list_variables
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.graph import build_definition
 from chainfill.model.config.model import ApiConfig, ChainConfig, Config, Endpoint
@@ -72,6 +72,12 @@ def parse_endpoints(text: str) -> dict[str, tuple[Endpoint, ...]]:
         name: build_endpoints(table.rpc_urls, f"chains.{name}.rpc_urls", allows_unset=True)
         for name, table in _convert_chain_tables(_parse_root(text)).items()
     }
+
+
+def parse_variables(text: str) -> dict[str, set[str]]:
+    """Return the names of the environment variables in each chain's `rpc_urls`."""
+    tables = _convert_chain_tables(_parse_root(text))
+    return {name: list_variables(table.rpc_urls) for name, table in tables.items()}
 
 
 def _parse_root(text: str) -> RootTable:
