@@ -29,7 +29,12 @@ from tests.fixtures.config_0_1_0 import create_backups
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.harness.waiting import wait_until_async
 from tests.supervisor import nodes
-from tests.supervisor.test_config_edits import EDITS, assert_stored_config, remove_revisions
+from tests.supervisor.test_config_edits import (
+    EDITS,
+    assert_stored_config,
+    read_active_chain,
+    remove_revisions,
+)
 from tests.supervisor.test_joining import (
     EDITED_CONFIG,
     NEW_URL,
@@ -502,3 +507,11 @@ async def test_start_after_the_restore_of_a_first_release_backup_removes_nothing
     await restore_backup(store, Backup.decode(content))
     await start_node(store, "a", EDITED_CONFIG)
     assert [source.name for source in (await read_chain(store)).definition.sources] == ["First"]
+
+
+async def test_upgrade_with_the_applied_file_keeps_the_applied_urls_in_use(store):
+    await start_node(store, "a", ROTATED_CONFIG)
+    await apply_text(store, applied_text := ROTATED_CONFIG + SOURCE.format("Added"))
+    await start_node(store, await remove_revisions(store, SECRET), applied_text)
+    await start_replacement(store, FILE_CONFIG)
+    assert "a.invalid/new-key" in (await read_active_chain(store, FILE_CONFIG))[1]

@@ -118,7 +118,7 @@ async def _record_earlier_applies(
     previous_file: dict[str, FileChain],
     chains: dict[str, ChainConfig],
 ) -> None:
-    """Record the edits in `chains` that an `apply` of store format 2 has replaced, from the commit logs.
+    """Record the edits in `chains` that an `apply` of store format 2 has published, from the commit logs.
 
     They have no removals, so a chain that was applied stays.
     """
@@ -130,11 +130,10 @@ async def _record_earlier_applies(
             continue
         await (replica := ChainReplica(store, definition.key)).synchronize()
         versions = list(replica.state.previous_definitions)
-        current_version = stored.definitions[name].version
         versions += [item.version for item in replica.state.query_definitions]
         if previous is not None and previous.version in versions:
             versions = versions[versions.index(previous.version) :]
-        if definition.version in versions and definition.version != current_version:
+        if definition.version in (*versions, stored.definitions[name].version):
             stored.providers.record_values(name, definition.version)
 
 
