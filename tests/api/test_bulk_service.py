@@ -5,6 +5,8 @@ import contextlib
 import io
 import json
 import shutil
+import socket
+import time
 
 import aiohttp
 import psutil
@@ -115,6 +117,25 @@ async def test_export_outlasts_its_service(large_server, leader, monkeypatch):
         content += await response.content.read()
     assert list(map(json.loads, content.splitlines())) == leader.list_events()
     assert find_bulk_service() != service
+
+
+async def test_export_outlasts_a_listener_that_its_dying_service_still_holds(
+    large_server, leader, monkeypatch
+):
+    open_connection, times = launcher.open_connection, []
+
+    def open_closed_connection(settings, role):
+        times.append(time.monotonic())
+        if times[-1] - times[0] < 0.5:
+            connection, peer = socket.socketpair()
+            peer.close()
+            return connection
+        return open_connection(settings, role)
+
+    monkeypatch.setattr(launcher, "open_connection", open_closed_connection)
+    async with large_server.request("events", format="ndjson", timeout=30) as response:
+        content = await response.content.read()
+    assert times and list(map(json.loads, content.splitlines())) == leader.list_events()
 
 
 async def test_aborted_export_is_an_error_for_a_client_without_chunked_encoding(large_server, leader):

@@ -172,7 +172,8 @@ async def test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_p
                 await deployment.append_mutation(RemoveRecords(("production", "staging")))
                 await deployment.collect_garbage(3)
                 expected_keys = {keys[0], keys[2]}
-                if format_version == 2:  # Its checkpoints lack the field, so no owner is known.
-                    deployment.state.objects.history.foreign_keys, expected_keys = frozenset(), set(keys)
+                if format_version == 2:  # Its checkpoints lack the fields, so no owner is known.
+                    history, expected_keys = deployment.state.objects.history, set(keys)
+                    history.foreign_keys, history.original_namespace = frozenset(), ""
                 await deployment.collector.collect_inherited_objects()
                 assert await deployment.collect_garbage(0) == expected_keys

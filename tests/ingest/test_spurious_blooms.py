@@ -46,7 +46,18 @@ class SpuriousBloomNode(FaultyNode):
 
 @pytest.mark.parametrize(
     ("spurious_blocks", "skips_index", "is_pruned"),
-    [(range(HEAD_BLOCK), False, False), (range(HEAD_BLOCK), True, True), (OLD_BLOCKS, False, True)],
+    [
+        pytest.param(
+            range(HEAD_BLOCK),
+            False,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="It looks like a node that omits single logs and renumbers"
+            ),
+        ),
+        (range(HEAD_BLOCK), True, True),
+        (OLD_BLOCKS, False, True),
+    ],
 )
 async def test_extra_bits_are_no_pruning_if_complete_recent_blocks_have_them(
     spurious_blocks, skips_index, is_pruned

@@ -86,7 +86,6 @@ class AuditReader:
         self._malformed_logs: set[tuple[object, ...]] = set()
         """The block number, the address and the first topic, each None if it is unreadable."""
         self._empty_data_keys: set[EventKey] = set()
-        self._are_blooms_spurious: bool | None = None
         self._searched_regions: list[range] = []
         self._batch_size = REGION_BATCH_SIZE
         self._max_log_count = 0
@@ -273,36 +272,11 @@ class AuditReader:
         """Return a verdict against the endpoint only if every reading gives one."""
         for _ in range(CONFIRMATION_COUNT):
             verdict = self.judge_block(reading := await self.read_block(sample, known_logs))
-            is_bloom_only = reading.has_contiguous_logs and not reading.lacks_transaction_receipt
-            if verdict is Verdict.INCOMPLETE and is_bloom_only and await self._has_spurious_blooms():
-                return Verdict.UNKNOWN
             if verdict in (Verdict.COMPLETE, Verdict.UNKNOWN) or (
                 verdict is Verdict.LACKS_RECEIPTS and reading.logs
             ):
                 break
         return verdict
-
-    async def _has_spurious_blooms(self) -> bool:
-        if self._are_blooms_spurious is None:
-            self._are_blooms_spurious = await self._find_spurious_blooms()
-        return self._are_blooms_spurious
-
-    async def _find_spurious_blooms(self) -> bool:
-        """Tell whether recent blooms have extra bits although every transaction has logs, with no gap."""
-        numbers, count = range(self.client.limits.lowest_head, 0, -1)[:REGION_BLOCK_COUNT], 0
-        for offset in range(0, len(numbers), REGION_BATCH_SIZE):
-            for sample in await self.read_headers(numbers[offset : offset + REGION_BATCH_SIZE]):
-                if sample.header.logs_bloom is None:
-                    continue
-                reading = await self.read_block(sample, LogBatch.empty())
-                count += (
-                    reading.has_contiguous_logs
-                    and len(np.unique(reading.logs.transaction_index)) == sample.header.transaction_count
-                    and self._has_unexplained_bloom(reading)
-                )
-                if count >= MIN_INCOMPLETE_COUNT:
-                    return True
-        return False
 
     async def search_region(self, block_number: int, bounds: range) -> Omission | None:
         """Return a block whose logs are proven to be pruned, among those of `bounds` near `block_number`."""

@@ -60,14 +60,6 @@ class BlockReading:
         bloom = self.header.logs_bloom
         return bloom is not None and int.from_bytes(bloom) == self.rebuilt_bloom
 
-    @property
-    def has_contiguous_logs(self) -> bool:
-        """The log indexes skip no value from 0 on, and the last transaction has a log."""
-        last_transaction = (self.header.transaction_count or 0) - 1
-        return last_transaction in self.logs.transaction_index and np.array_equal(
-            np.sort(self.logs.log_index), np.arange(len(self.logs))
-        )
-
     def has_unexplained_bloom(self, has_exact_blooms: bool) -> bool:
         """`has_exact_blooms` tells whether any bloom of the chain has equaled that of its logs."""
         bloom = self.header.logs_bloom

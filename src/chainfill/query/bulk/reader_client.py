@@ -38,6 +38,8 @@ WORK_UNIT_BYTES = 16 << 20
 """Of segments. A task is expected to take `WORK_UNIT_SECONDS` for each, until some have been timed."""
 WORK_UNIT_SECONDS = 0.1
 REPLY_TIMEOUT_SECONDS = 300
+SERVICE_EXIT_SECONDS = 1.0
+"""The listener of a killed service accepts connections until the last of its processes has exited."""
 RANGES_PER_TIME_SLICE = 32
 
 Result = TypeVar("Result")
@@ -196,8 +198,10 @@ class ReaderClient:
             raise HolderError(f"{holder.node.name} did not run a task: {error!r}") from None
 
     async def _run_locally(self, task: HolderTask[Result]) -> Result:
-        """The second attempt replaces a reader, or a whole service, that was killed."""
-        for _ in range(2):
+        """A further attempt replaces a reader, or a whole service, that was killed."""
+        for attempt_index in range(3):
+            if attempt_index == 2:
+                await asyncio.sleep(SERVICE_EXIT_SECONDS)
             try:
                 _, connection = await asyncio.get_running_loop().create_unix_connection(
                     TaskConnection, sock=await asyncio.to_thread(self._connect, Role.READER)
