@@ -265,6 +265,8 @@ class ChainLeader:
                 self._saved_repair_progress[request] = progress
 
     async def _save_all_repair_progress(self) -> None:
+        while unsaved_requests := self.scheduler.repairs.unsaved_requests:
+            self._start_repair(unsaved_requests.pop())
         await self.committer.commit(self._decide_maintenance)
         for request in list(self._saved_repair_progress):
             await self._save_repair_progress(request)

@@ -249,6 +249,8 @@ class RepairProgress(Struct, frozen=True):
     """The source fingerprint and block of each creation event outside the request that it has to fetch."""
     is_object_replaced: bool = False
     """Only removed sources still refer to the damaged object."""
+    creation_changes: tuple[tuple[int, int], ...] = ()
+    """The block ranges in which it has found other creation events or children than were saved."""
 
 
 class SuspectRange(Struct, frozen=True, array_like=True):
@@ -263,7 +265,7 @@ class SetSuspectRanges(Struct, frozen=True, array_like=True, tag=33):
 
     ranges: frozenset[SuspectRange] = frozenset()
     first_pending_block: int = MAX_BLOCK
-    """Of the incomplete ranges. The watermark stays below it."""
+    """Of the incomplete ranges, and of repairs with `creation_changes`. The watermark stays below it."""
     progress: dict[tuple[int, int], RepairProgress] = {}
     """By the first and last block of a range."""
 

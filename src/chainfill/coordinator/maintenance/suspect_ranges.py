@@ -68,12 +68,16 @@ class SuspectRanges:
         if not (added := {blocks for _, blocks in self._uncommitted}):
             return []
         saved = self._state.suspect_ranges
-        first_block = min(saved.first_pending_block, self._get_first_incomplete_block(added))
+        first_block = min(
+            saved.first_pending_block,
+            self._get_first_incomplete_block(added),
+            self._tracker.get_first_inconsistent_block(),
+        )
         ranges = saved.ranges | added
         return [SetSuspectRanges(ranges, first_block, self._export_progress(ranges, restarted=added))]
 
     def decide_progress(self) -> list[Operation]:
-        """Return the operations that raise the watermark over the repaired blocks."""
+        """Return the operations that move the watermark with the progress of the repairs."""
         saved = self._state.suspect_ranges
         ranges = set(saved.ranges)
         prunes: Sequence[Operation] = []
@@ -84,6 +88,7 @@ class SuspectRanges:
                 ranges.remove(blocks)
         # A new leader may repeat some work, which is no reason to lower the watermark.
         first_block = max(saved.first_pending_block, self._get_first_incomplete_block(ranges))
+        first_block = min(first_block, self._tracker.get_first_inconsistent_block())
         update = SetSuspectRanges(frozenset(ranges), first_block, self._export_progress(ranges))
         return [] if update == saved else [*prunes, update]
 
@@ -130,7 +135,7 @@ class SuspectRanges:
                 for bounds, item in progress.items()
             }
         for bounds in map(_get_bounds, restarted):
-            progress[bounds] = RepairProgress(added_blocks=progress[bounds].added_blocks)
+            progress[bounds] = _select_creation_events(progress[bounds])
         return _exclude_empty_progress(progress)
 
 
@@ -140,9 +145,12 @@ def _get_bounds(blocks: SuspectRange) -> BlockRange:
 
 def _keep_creation_events(earlier: RepairProgress, current: RepairProgress) -> RepairProgress:
     """The repaired blocks of `earlier` may include a creation event that was added since."""
-    if earlier.added_blocks == current.added_blocks:
-        return earlier
-    return RepairProgress(added_blocks=current.added_blocks)
+    selected = _select_creation_events(current)
+    return earlier if _select_creation_events(earlier) == selected else selected
+
+
+def _select_creation_events(progress: RepairProgress) -> RepairProgress:
+    return RepairProgress(added_blocks=progress.added_blocks, creation_changes=progress.creation_changes)
 
 
 def _exclude_empty_progress(progress: dict[BlockRange, RepairProgress]) -> dict[BlockRange, RepairProgress]:

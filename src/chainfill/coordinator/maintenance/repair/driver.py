@@ -3,11 +3,12 @@
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from functools import partial
 
 from chainfill.coordinator.committer import CommitCallback, Committer
 from chainfill.coordinator.maintenance.repair.child_digests import maintain_child_digests
+from chainfill.coordinator.maintenance.repair.creation_changes import list_creation_changes
 from chainfill.coordinator.maintenance.repair.retimed_rows import HeaderFetcher, add_retimed_rows
 from chainfill.coordinator.maintenance.repair.tracker import RepairTarget
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher, select_window
@@ -16,7 +17,7 @@ from chainfill.coordinator.scheduling.scheduler import Scheduler
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.operations import ChildSetChange, FetchContext, Operation, Repair
-from chainfill.metastore.preconditions import Rejection
+from chainfill.metastore.preconditions import Rejection, build_entry
 from chainfill.metastore.preconditions.records import CHANGED_CHILDREN
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.store import MetadataUnavailableError
@@ -102,6 +103,7 @@ class RepairDriver:
         self._jobs.put_nowait(partial(self._invalidate_sources, late_child.change, late_child.branch_epoch))
 
     async def _commit_repair(self, attempt_id: str, repair: Repair) -> Rejection | None:
+        creation_changes = list_creation_changes(self._state, repair.difference.changes)
         try:
             repair = await add_retimed_rows(
                 repair, self._state.timestamps, self._timestamps, self._fetch_headers
@@ -112,7 +114,8 @@ class RepairDriver:
         if (attempt := self._tracker.attempts.get(attempt_id)) is None:
             return Rejection("the repair task has lost its lease")
         repair = self._tracker.add_evidence(attempt, repair)
-        rejection = await self._committer.commit_operation(repair)
+        rejection = await self._prepare_replacement(repair, creation_changes)
+        rejection = rejection or await self._committer.commit_operation(repair)
         if rejection is None:
             self._tracker.record_success(attempt, repair.record)
         elif rejection is CHANGED_CHILDREN:
@@ -125,20 +128,42 @@ class RepairDriver:
             ):
                 rejection = Rejection(f"object {children.key} cannot be read, and is not known to be lost")
             else:
-                rejection = await self._invalidate_sources(change, repair.context.branch_epoch)
+                rejection = await self._invalidate_sources(
+                    change, repair.context.branch_epoch, creation_changes
+                )
         if rejection is not None:
             self._tracker.record_failure(attempt_id, *rejection)
         return rejection
 
-    async def _invalidate_sources(self, change: ChildSetChange, branch_epoch: int) -> Rejection | None:
+    async def _prepare_replacement(
+        self, repair: Repair, creation_changes: list[tuple[int, int]]
+    ) -> Rejection | None:
+        if not creation_changes:
+            return None
+        if isinstance(entry := build_entry(self._state, [repair]), Rejection):
+            return entry  # Rows that no second fetch has confirmed must not lower the watermark.
+        try:
+            await self._save_creation_changes(creation_changes)
+        except MetadataUnavailableError as error:
+            return Rejection(str(error))
+        return None
+
+    async def _save_creation_changes(self, creation_changes: Iterable[tuple[int, int]]) -> None:
+        """Saved before the commit, which removes the difference that names the blocks."""
+        for blocks in creation_changes:
+            self._tracker.add_creation_change(*blocks)
+        await self._save_progress()
+
+    async def _invalidate_sources(
+        self, change: ChildSetChange, branch_epoch: int, creation_changes: Iterable[tuple[int, int]] = ()
+    ) -> Rejection | None:
         try:
             invalidation = await prepare_invalidation(
                 self._state, self._blobs, self._fetch_block_hash, change, branch_epoch
             )
             if change.description != LOST_CHILDREN_DESCRIPTION:
-                # Saved first, since the invalidation removes the difference that names the block.
                 self._tracker.add_creation_events(change)
-                await self._save_progress()
+            await self._save_creation_changes([*creation_changes, (change.block_number, change.block_number)])
         except (RpcError, ObjectStoreError, MetadataUnavailableError) as error:
             logger.warning("Cannot discard the blocks from %d on: %s", change.block_number, error)
             return Rejection(str(error))

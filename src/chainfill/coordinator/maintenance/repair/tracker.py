@@ -7,6 +7,8 @@ Rules:
 - Likewise, a task may hold wrong rows for blocks that have no record yet, so a request waits for those.
 - Changed rows are committed only once two attempts have fetched the same.
 - A record whose attempt has failed is retried with exponential backoff.
+- A creation shows in several records, which are replaced one by one. So once a request finds a changed one,
+  it includes them all, and from that block on the watermark stays below the blocks that it has yet to fetch.
 - A new leader continues a request from its `RepairProgress`.
 """
 
@@ -16,6 +18,7 @@ from dataclasses import dataclass, replace
 from itertools import product
 from typing import NamedTuple
 
+from chainfill.coordinator.maintenance.repair.creation_changes import list_creation_keys
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_gate_mask
 from chainfill.metastore.manifest import (
@@ -69,12 +72,15 @@ class RepairTracker:
         self.attempts: dict[str, RepairAttempt] = {}
         self.committing_ids: set[str] = set()
         """The attempts that have sent their rows. Adopted, one would resend them as its own second fetch."""
+        self.unsaved_requests: set[RepairRequest] = set()
+        """Those that `add_creation_change` has started. The caller saves them and clears the set."""
         self._state = state
         self._pending: dict[RepairRequest, Coverage] = {}
         self._failures: dict[str, _Failure] = {}
         """By record id."""
         self._repaired: dict[RepairRequest, defaultdict[tuple[RecordKind, str], BlockSet]] = {}
         self._added_blocks: defaultdict[RepairRequest, set[tuple[str, int]]] = defaultdict(set)
+        self._creation_changes: dict[RepairRequest, BlockSet] = {}
         self._inherited_attempt_ids: dict[RepairRequest, frozenset[str]] = {}
 
     @property
@@ -104,6 +110,8 @@ class RepairTracker:
         self._pending[request], self._repaired[request] = pending, defaultdict(BlockSet)
         for fingerprint, block_number in list(self._added_blocks[request]):
             self._add_event_block(request, fingerprint, block_number)
+        for blocks in self._creation_changes.pop(request, BlockSet()):
+            self._add_creation_blocks(request, *blocks)
         self._inherited_attempt_ids.pop(request, None)
         for key, attempt in self.attempts.items():
             self.attempts[key] = attempt._replace(requests=tuple(set(attempt.requests) - {request}))
@@ -123,12 +131,15 @@ class RepairTracker:
             },
             added_blocks=frozenset(self._added_blocks[request]),
             is_object_replaced=request.object_key is not None and self.is_complete(request),
+            creation_changes=tuple(self._creation_changes.get(request, ())),
         )
 
     def import_progress(self, request: RepairRequest, progress: RepairProgress) -> None:
         """Call after `add_request`."""
         for fingerprint, block_number in progress.added_blocks:
             self._add_event_block(request, fingerprint, block_number)
+        for blocks in progress.creation_changes:
+            self._add_creation_blocks(request, *blocks)
         for kind, fingerprint, ranges in progress.repaired_blocks:
             self._repaired[request][kind, fingerprint] = BlockSet(ranges)
             for blocks in ranges:
@@ -151,6 +162,7 @@ class RepairTracker:
         self._pending.pop(request, None)
         self._repaired.pop(request, None)
         self._added_blocks.pop(request, None)
+        self._creation_changes.pop(request, None)
         self._inherited_attempt_ids.pop(request, None)
 
     def is_complete(self, request: RepairRequest) -> bool:
@@ -160,6 +172,14 @@ class RepairTracker:
         """Return `MAX_BLOCK` if `request` is complete."""
         ranges = self._iterate_ranges(self._pending[request], RecordKind)
         return min((first_block for _, (first_block, _) in ranges), default=MAX_BLOCK)
+
+    def get_first_inconsistent_block(self) -> int:
+        """Return the lowest block from which answers could mix old and new creations, or `MAX_BLOCK`."""
+        blocks = [
+            max(changes.find_first_present(0), self.get_first_pending_block(request))
+            for request, changes in self._creation_changes.items()
+        ]
+        return min([MAX_BLOCK, *blocks])
 
     def finish_request(self, request: RepairRequest) -> list[Prune]:
         """Forget `request`, and return the operation that drops the sources that it could not repair.
@@ -267,6 +287,9 @@ class RepairTracker:
         """Blocks that lose their records are fetched under a new branch epoch, so they need no repair."""
         if isinstance(operation, InvalidateSources):
             self._failures.clear()  # The records that it has cut keep their ids, but not their rows.
+        if isinstance(operation, Reorg):
+            for changes in self._creation_changes.values():
+                changes.remove(operation.ancestor.number + 1, MAX_BLOCK)
         for pending in self._pending.values():
             match operation:
                 case Reorg(ancestor=ancestor):
@@ -288,6 +311,31 @@ class RepairTracker:
         for request, fingerprint in product(self._pending, parents):
             if not request.first_block <= change.block_number <= request.last_block:
                 self._add_event_block(request, fingerprint, change.block_number)
+
+    def add_creation_change(self, first_block: int, last_block: int) -> None:
+        """Call, and save the progress, before a commit changes creation events or children of the blocks."""
+        state = self._state
+        records = [item for kind in RecordKind for item in state.get_records(kind, first_block, last_block)]
+        requests = [key for key, pending in self._pending.items() if any(map(pending.overlaps, records))]
+        range_requests = [request for request in requests if request.object_key is None]
+        if requests and not range_requests:
+            # The request for an object ends with that object, before the other records are repaired.
+            range_requests.append(
+                request := RepairRequest(requests[0].chain_key, None, first_block, last_block)
+            )
+            self.add_request(request)
+            self.unsaved_requests.add(request)
+        for request in range_requests:
+            self._add_creation_blocks(request, first_block, last_block)
+
+    def _add_creation_blocks(self, request: RepairRequest, first_block: int, last_block: int) -> None:
+        changes = self._creation_changes.setdefault(request, BlockSet())
+        for key, added in product(
+            list_creation_keys(self._state), changes.list_gaps(first_block, last_block)
+        ):
+            for blocks in self._repaired[request][key].list_gaps(*added):
+                self._pending[request].get_blocks(*key).add(*blocks)
+        changes.add(first_block, last_block)
 
     def _add_event_block(self, request: RepairRequest, fingerprint: str, block_number: int) -> None:
         self._pending[request].get_blocks(RecordKind.EVENTS, fingerprint).add(block_number, block_number)
