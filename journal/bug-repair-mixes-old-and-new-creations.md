@@ -21,7 +21,11 @@ creation may have moved there. The repair of an object ends with the object, so 
 them, also while it is stalled, and the PostgreSQL sink copies them again. A lost segment of a factory or of children that has no digest counts as changed,
 so all sources are fetched again for its blocks. Repairs that change only other events lower no watermark, and still take effect one record at a time.
 
-**Test.** `tests/end_to_end/test_repair_isolation.py`. All 7 cases fail without the fix.
+**Test.** `tests/end_to_end/test_repair_isolation.py`. All 7 cases fail without the fix. With the tester's fuzzer, reading more often and with kills and
+reorgs, 45 of 2,672 reads equalled neither state before the fix, and 0 of 5,695 after it, on the same seed. Two further runs that deleted segments had 0 of 6,974.
+
+**Not covered, by reading.** `backup` reads the repair requests before the log. If a creation changes between the two reads, the restored repair lacks
+that entry of `creation_changes`, and does not hold the watermark for it.
 
 **Wrong guesses.** The log lines "missed", "false", "missed" for one child looked like a repair that undoes itself; they name no part. A suspect range for
 the block would have needed no new field, but it fetches unrelated sources again and may not remove a false child.
