@@ -72,7 +72,7 @@ def test_longer_abandoned_branch_that_was_never_stored_is_not_served(testbed):
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswerError, reason="No response shows the second branch")
 def test_backfill_saves_no_event_of_a_stopped_backend_that_no_poll_reaches(testbed):
-    chain = build_forked_history(lambda: False)
+    chain, _ = build_forked_history(lambda: False)
     indexer = start_irregular_indexer(testbed, {"main": chain})
     indexer.wait_for_watermark(2_980, timeout=60)
     check_answer(list_event_keys(indexer, "main", 2_980), chain.list_event_keys())

@@ -11,6 +11,7 @@ from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import (
     LoadBalancer,
     UntimedChain,
+    build_forked_history,
     copy_chain,
     get_header_number,
     route_old_headers,
@@ -201,3 +202,18 @@ def test_timestamps_are_not_those_of_a_stopped_backend(testbed):
         events = indexer.get_clients(name)[0].list_events(from_block=901, to_block=1_000, timeout=20)
         expected = [chain.get_timestamp(number) for number in range(903, 1_001, 7)]
         assert [event["block_timestamp"] for event in events] == expected
+
+
+@pytest.mark.parametrize("fork_length", [20, 300])
+def test_backfill_saves_no_event_of_a_stopped_backend_behind_split_batches(testbed, fork_length):
+    """The backend answers a fifth of the polls, and every range and header that it can."""
+    counter = itertools.count()
+    chain, balancer = build_forked_history(lambda: next(counter) % 5 == 4, fork_length)
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+
+    def is_decided(status):
+        return "fetches blocks again" in indexer.log_path.read_text() or (status["watermark"] or 0) >= 1_000
+
+    indexer.wait_for_status(is_decided, "a record or its rejection", 60)
+    balancer.remove_stopped_backend()
+    assert_follows_chain(indexer, "main", chain)

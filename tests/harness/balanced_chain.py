@@ -96,7 +96,7 @@ def route_fork_reads(chain, stopped, is_poll_routed):
 
 
 def build_forked_history(is_poll_routed, fork_length=20):
-    """Return a chain of 3,000 blocks with a backend that has stopped on a fork at block 1,000.
+    """Return a chain of 3,000 blocks and its balancer, with a backend on a fork that ends at block 1,000.
 
     Only that backend has logs above the fork's ancestor.
     """
@@ -104,5 +104,4 @@ def build_forked_history(is_poll_routed, fork_length=20):
     stopped = copy_chain(chain)
     chain.reorganize(1_000 - fork_length)
     chain.head_block = 3_000
-    route_fork_reads(chain, stopped, is_poll_routed)
-    return chain
+    return chain, route_fork_reads(chain, stopped, is_poll_routed)

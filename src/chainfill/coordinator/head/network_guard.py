@@ -25,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 MISSING_BLOCK_ATTEMPTS = 8
 """A load balancer may send several requests in a row to a backend that lags."""
+SAMPLE_COUNT = 16
 
 
 class _VerifiedAnchor(NamedTuple):
@@ -89,6 +90,11 @@ class NetworkGuard:
 
     def is_endpoint_verified(self, endpoint_index: int) -> bool:
         return self._network.endpoints[endpoint_index].exclusion_reason is None
+
+    def get_sample_count(self, endpoint_index: int) -> int:
+        """Return how many calls for the head look for the other backends behind the endpoint's URL."""
+        rate = self._permits.describe_endpoints(self._name)[endpoint_index].requests_per_second
+        return min(SAMPLE_COUNT, math.ceil(2 * rate))
 
     def is_base_disputed(self) -> bool:
         """Whether every endpoint has lately shown another base, as one backend on a fork makes it do."""

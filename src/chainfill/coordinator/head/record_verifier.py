@@ -2,7 +2,8 @@
 
 The blocks are requested after `NetworkGuard` has seen the stored branch again. So a response of another
 network passes only if the endpoint is rerouted a second time, exactly for that request. Each request has an
-anchor, so a backend that has stopped on an abandoned branch cannot confirm its own logs.
+anchor, so a backend that has stopped on an abandoned branch cannot confirm its own logs. Behind a gateway
+that splits batches, `StoppedForks` prevents that.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.network_state import RETRY_SECONDS
+from chainfill.coordinator.head.stopped_forks import StoppedForks
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.protocol import CommitRequest
@@ -52,6 +54,10 @@ class RecordVerifier:
         self._clients = [client.select_endpoint(index, 0) for index in range(len(client.chain.endpoints))]
         self._client = client
         self._guard = guard
+        self._forks = [
+            StoppedForks(state, client, index, partial(guard.get_sample_count, index))
+            for index in range(len(self._clients))
+        ]
         self._verified_hashes: dict[bytes, _Verification] = {}
         self._queue: asyncio.Queue[_PendingRecord] = asyncio.Queue()
 
@@ -149,12 +155,14 @@ class RecordVerifier:
                     served = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index, 0)
                     if served is None:
                         continue
+                    served |= await self._forks[endpoint_index].fetch_linked_hashes(numbers, anchor)
                     hashes.update({number: served.get(number) for number in missing})
                     verdicts = await gather_or_cancel(
                         self._verify_block(endpoint_index, block, served.get(block.block_number), anchor)
                         for block in due
                     )
                     if False in verdicts:
+                        self._forks[endpoint_index].expire_sample()
                         number = due[verdicts.index(False)].block_number
                         return f"a response had block {number} of another network or branch"
                     verified = set(compress(due, verdicts))

@@ -66,7 +66,7 @@ class RivalHeads:
         recent = self._list_recent(index, now)
         highest_block, self._time = max((entry.head.number for entry in recent), default=0), now
         for entry in recent:
-            if entry.last_time == now and _is_far_below(entry.head, highest_block):
+            if entry.last_time == now and is_far_below(entry.head, highest_block):
                 entry.lag_time = now
 
     def _list_recent(self, endpoint_index: int, now: float) -> list[_PolledHead]:
@@ -143,7 +143,7 @@ class RivalHeads:
                 continue
             elif return_index >= 0:
                 rivals += [entry] if abandoned.get(other.hash, -1) < return_index else []
-            elif is_same_endpoint and other.hash not in abandoned and not _is_far_below(other, head.number):
+            elif is_same_endpoint and other.hash not in abandoned and not is_far_below(other, head.number):
                 is_newer = entry.first_time >= own.first_time
                 rivals += [entry] if is_contesting or is_newer or other.number >= head.number else []
         rivals = [rival for rival in rivals if not is_deep_reorg(state, rival.head.number - 1)]
@@ -152,7 +152,7 @@ class RivalHeads:
         return [rival for rival in rivals if not has_grown or rival.first_time >= own.first_time]
 
 
-def _is_far_below(head: BlockHeader, block_number: int) -> bool:
+def is_far_below(head: BlockHeader, block_number: int) -> bool:
     return head.number + MIN_LAG_BLOCKS <= block_number
 
 
