@@ -10,8 +10,9 @@ from chainfill.coordinator.maintenance import compaction
 from chainfill.metastore.preconditions import records, sources
 from tests.coordinator.operator_model import OperatedWorld
 
-STEP_COUNT = 340
-SEEDS_PER_TEST = 125
+STEP_COUNT = 300
+SEEDS_PER_TEST = 250
+MIN_OPERATION_COUNT = 22
 SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 1_000))
 
 
@@ -57,7 +58,9 @@ def test_invariants_hold_in_every_interleaving(first_seed, crosses_finality):
         "Finalize",
         "Prune",
     ]
-    assert all(counts[name] > 10 for name in [*operations, "rejections", "combined"]), counts
+    assert all(counts[name] >= MIN_OPERATION_COUNT for name in [*operations, "rejections", "combined"]), (
+        counts
+    )
 
 
 @pytest.mark.parametrize(

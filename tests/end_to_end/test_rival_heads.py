@@ -3,7 +3,7 @@
 import itertools
 import time
 
-from chainfill.coordinator.head.driver import SAMPLE_COUNT
+from chainfill.coordinator.head.network_guard import SAMPLE_COUNT
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 

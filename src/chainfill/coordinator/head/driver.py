@@ -61,7 +61,6 @@ IDLE_POLL_SECONDS = 2.0
 NEAR_HEAD_BLOCKS = 1_024
 PROBE_COUNT = 8
 THOROUGH_PROBE_ROUNDS = 4
-SAMPLE_COUNT = 16
 SAMPLE_TIMEOUT_SECONDS = 1.0
 """After this time, a poll that has half of its samples does not wait for the others."""
 ANCHOR_RETRY_DELAYS = (0.5, 1.0, 2.0, 4.0)
@@ -459,7 +458,7 @@ class HeadDriver:
             return []
         tasks = [
             self._prefetcher.start_task(self._client.get_header("latest", endpoint_index))
-            for _ in range(min(SAMPLE_COUNT, math.ceil(2 * self._get_rate(endpoint_index))))
+            for _ in range(self.network_guard.get_sample_count(endpoint_index))
         ]
         pending = set(tasks)
         while 2 * len(pending) > len(tasks):
