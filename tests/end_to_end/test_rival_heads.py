@@ -81,3 +81,26 @@ def test_stopped_backend_does_not_confirm_the_old_tip_after_a_downtime(testbed):
         balancer.remove_stopped_backend()
         chain.mine_through(111)
         assert_follows_chain(indexer, name, chain)
+
+
+def test_only_one_poll_samples_the_heads_after_a_restart_behind_a_slow_provider(testbed):
+    chain = IrregularChain(head_block=100, log_interval=1)
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    indexer.stop()
+    chain.mine_through(105)
+    answer, polls, poll_counts = chain.answer, [], []
+
+    def answer_slowly(request):
+        if request.get("params", [])[:1] == ["latest"]:
+            polls.append(request)
+            time.sleep(0.8)
+        elif request["method"] == "eth_getLogs":
+            time.sleep(1)
+            poll_counts.append(len(polls))
+        return answer(request)
+
+    chain.answer = answer_slowly
+    indexer.start()
+    assert_follows_chain(indexer, "main", chain)
+    assert SAMPLE_COUNT < poll_counts[0] < 3 * SAMPLE_COUNT

@@ -235,7 +235,8 @@ class HeadDriver:
         while True:
             is_following = self._is_following()
             interval, rate = self._get_poll_interval(endpoint_index), self._get_rate(endpoint_index)
-            delay = schedule.get_next_time(interval, is_following, rate) - time.monotonic()
+            may_overlap = is_following and not self._needs_samples(endpoint_index)
+            delay = schedule.get_next_time(interval, may_overlap, rate) - time.monotonic()
             if delay > 0:
                 if schedule.has_succeeded and not (is_following or schedule.pending_count):
                     self._success_time = time.monotonic()  # This interval may exceed `STALL_SECONDS`.
@@ -451,10 +452,14 @@ class HeadDriver:
         self._schedules[endpoint_index].latency = self._client.get_head_latency(endpoint_index)
         return head
 
+    def _needs_samples(self, endpoint_index: int) -> bool:
+        is_recent = time.monotonic() - self._schedules[endpoint_index].answer_time < CONTEST_SECONDS
+        has_readers = self._state.tip is not None and (self._is_following() or self._has_unfinalized_rows())
+        return has_readers and not is_recent
+
     async def _sample_heads(self, head: BlockHeader, endpoint_index: int) -> list[BlockHeader]:
         """After a time without polls, return `head` and the heads of any other backends behind the URL."""
-        is_recent = time.monotonic() - self._schedules[endpoint_index].answer_time < CONTEST_SECONDS
-        if is_recent or self._state.tip is None or not (self._is_following() or self._has_unfinalized_rows()):
+        if not self._needs_samples(endpoint_index):
             return []
         tasks = [
             self._prefetcher.start_task(self._client.get_header("latest", endpoint_index))

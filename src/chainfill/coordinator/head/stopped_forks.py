@@ -57,7 +57,7 @@ class StoppedForks:
         """Return the followed branch's hashes for those `numbers` that a fork may have. Raises `RpcError`."""
         hashes: dict[int, bytes] = {}
         async with self._lock:
-            await self._sample_heads(max(numbers))
+            await self._sample_heads(min(max(numbers), self._state.backfill_end_block or 0))
             for head in sorted(self._lagging_heads, key=lambda header: header.number):
                 due = [number for number in numbers if head.number - MAX_FORK_BLOCKS < number <= head.number]
                 if due and head.hash not in self._descendants:
@@ -106,8 +106,13 @@ class StoppedForks:
         if linked[-1].hash == head.hash:
             return None
         base_block = self._state.backfill_end_block or 0
-        base_hash = self._state.get_block_hash(base_block)
-        return BlockId(base_block, base_hash) if base_hash and base_block <= head.number else descendant
+        if head.number < base_block:
+            return descendant
+        if head.number - base_block >= MAX_FORK_BLOCKS:
+            return None
+        # Above the base, the anchor may be shared, and `descendant` may be the one on the abandoned branch.
+        linked = await self._link_headers(descendant, base_block)
+        return descendant if linked[-1].hash == self._state.get_block_hash(base_block) else None
 
     async def _link_headers(self, block: BlockId, first_block: int) -> list[BlockHeader]:
         """Return the headers of `block` and its ancestors, through the first one not above `first_block`."""
