@@ -8,3 +8,5 @@ and how long a task scans depends on a race with discovery. By their logs, the t
 **Wrong guess.** That the block check caused the first kind too. A pause of 52 s before the changes did not show it.
 
 **Fix.** The test was wrong to count either. Its provider now demands addresses, and the block check is off. Its limits are unchanged. Under the same load, 15 of 15 runs passed, with 25,586 to 25,643 events.
+
+The provider with scans by topics [runs again](loosened-tests.md#third-check) beside that one.

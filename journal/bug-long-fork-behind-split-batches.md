@@ -18,7 +18,7 @@ No bisection finds the backend's head, since a header does not show which backen
 **Cost.** Up to 512 headers plus the distance to finality, instead of 64, before a catch-up hands blocks to the workers.
 
 **Limits.** The links end at a header that is never served and at a link that never holds. A gateway that also sends the workers' `eth_getLogs` to the stopped
-backend, for a fork above the stored tip, passes the check of each record: to tell that from an honest node takes a header for every block of a backfill.
+backend, for a fork above the stored tip, passes the check of each record unless [a sample of heads](bug-split-batches-confirm-abandoned-logs.md) reaches it: to tell that from an honest node takes a header for every block of a backfill.
 
 **Unfinalized blocks.** A catch-up confirmed each step before it linked to the head, so the stopped backend's blocks were readable as unfinalized until 4 s after it had reached
 the broken link (`test_catch_up_confirms_no_block_of_a_stopped_backend`). It now confirms only the step that reaches the head or `end_block`. So unfinalized blocks are refused during a catch-up of

@@ -9,6 +9,6 @@ It also repeats the reads of stored headers, which precede their logs. Without t
 
 **Cost.** None behind a URL whose polls never return to an earlier head. Otherwise up to 64 more headers in each round.
 
-**Limits.** If 70% of the requests reach the stopped backend, the logs of a fork of 12 blocks can still fail in every step for over 30 s.
+**Limits.** If 70% of the requests reach the stopped backend, the logs of a fork of 12 blocks can still fail in every step for over 30 s: 11 of 12 chains had not passed it after 45 s (`test_stopped_backend_limits.py`).
 
-**Test.** `test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_backend`.
+**Tests.** `test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_backend` and `test_stored_headers_are_read_again_if_half_of_them_come_from_a_stopped_backend`.

@@ -56,3 +56,14 @@ A review (a model) that wrote none of these tests checked the tables above, and 
 | Expected failures that were rewritten with their fixes: founding tokens, a disk from before a restore, a revoked key, `blockHash`, the log offset after a restore | As strict. Their replacements run real processes |
 | `prune --inherited` of format 2 keeps an object that the expected failure required to be deleted | Justified: its owner is unknown |
 | The checker's exemptions | Narrower, but for one new one: during a planted log fault, the finalized block may fall with the watermark by any distance and without a `last_error`. Justified by P1. The epoch must still rise |
+
+## Third check
+
+A review (a model) that wrote none of these three changes checked them.
+
+| Change | Verdict |
+|---|---|
+| `test_simulation.py` ran 340 steps, from 300, after a group of seeds had only 10 rollbacks (335dade) | **Loosened.** The count is noise: a new command shifts the random numbers, and all 1,000 seeds had 141 rollbacks before and 137 after. But so few test little: with 300 steps, 500 seeds no longer detected the removal of `check_branch`. Each seed runs its 300 steps and its catch-up again, and then 100 more steps from the live state. That group has 132 rollbacks, and each operation must occur over 20 times instead of 10 |
+| `test_stopped_backends.py` waits for 16 more polls (af5365d) | As strict. The first poll after a start sends 16 samples, which the old count of 8 would have taken for polls. Timeouts and assertions are the same |
+| `test_extended_source.py` without the block check (7ce5f83) | Justified: the check reads saved blocks by design once a term has lasted a minute |
+| The same test with a provider that demands addresses | **Loosened.** It no longer covered scans by topics. Both providers run now. With scans, only exceeding the old bound on repeated events is an expected failure, after all other assertions have passed. That race is open |

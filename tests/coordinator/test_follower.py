@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from chainfill.coordinator.head.block_search import relink_headers
 from chainfill.coordinator.head.commands import (
     FetchAncestors,
     FetchBranchHashes,
@@ -21,6 +22,7 @@ from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
 from chainfill.metastore.manifest import ActivateDefinition, AppendBlocks, ProposeDefinition
 from chainfill.model.config import parse_config
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
+from chainfill.rpc.headers import build_skipped_header
 from tests.coordinator.model import CONFIG, DEFINITION, FINALITY_DEPTH, Block, World
 
 
@@ -437,6 +439,29 @@ def test_stored_headers_are_read_again_if_half_of_them_come_from_a_stopped_backe
         poller.poll(0, new)
         poller.poll(0, stopped)
     assert poller.state.get_watermark(DEFINITION) == len(new) - 1
+
+
+def test_unlinked_headers_above_the_head_of_a_stopped_backend_are_not_read_again(poller):
+    blocks = poller.world.chain.blocks
+    stopped = blocks[: poller.state.blocks[0].number - 1]
+    for _ in range(2):
+        poller.poll(0, stopped)
+        poller.poll(0, blocks)
+    new = poller.fork(blocks, 0, 4)
+    new[-2] = Block(replace(new[-2].header, parent_hash=bytes(32)), [])
+    commands, execute = [], poller.world.execute
+    poller.world.execute = lambda command: commands.append(command) or execute(command)
+    poller.poll(0, new)
+    assert [type(command) for command in commands] == [FetchAncestors]
+
+
+def test_headers_link_across_a_skipped_number_without_another_read(poller):
+    first, last = (block.header for block in poller.world.chain.blocks[-2:])
+    headers = [first, build_skipped_header(last.number, first.hash, first.timestamp)]
+    head = replace(last, number=last.number + 1)
+    with pytest.raises(StopIteration) as result:
+        next(relink_headers(headers, range(first.number, head.number), head, last.number))
+    assert result.value.value == headers
 
 
 def test_workers_get_no_block_that_a_stopped_backend_has_on_another_branch(poller):

@@ -11,8 +11,9 @@ from chainfill.metastore.preconditions import records, sources
 from tests.coordinator.operator_model import OperatedWorld
 
 STEP_COUNT = 300
-SEEDS_PER_TEST = 250
-MIN_OPERATION_COUNT = 22
+LIVE_STEP_COUNT = 100
+"""These follow the first catch-up, since few seeds have a rollback during their backfill."""
+SEEDS_PER_TEST = 125
 SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 1_000))
 
 
@@ -24,8 +25,14 @@ def merge_short_runs(monkeypatch):
 
 def run_seed(seed, crosses_finality=False):
     world = OperatedWorld(seed, crosses_finality)
+    for step_count in STEP_COUNT, LIVE_STEP_COUNT:
+        run_steps(world, step_count, crosses_finality)
+    return world.counts
+
+
+def run_steps(world, step_count, crosses_finality):
     checked_sequence = 0
-    for _ in range(STEP_COUNT):
+    for _ in range(step_count):
         world.run_random_step()
         if world.state.sequence != checked_sequence:
             checked_sequence = world.state.sequence
@@ -35,7 +42,6 @@ def run_seed(seed, crosses_finality=False):
                 world.check_events()
     world.run_until_live()
     world.check_events()
-    return world.counts
 
 
 @pytest.mark.parametrize("crosses_finality", [False, True])
@@ -58,9 +64,7 @@ def test_invariants_hold_in_every_interleaving(first_seed, crosses_finality):
         "Finalize",
         "Prune",
     ]
-    assert all(counts[name] >= MIN_OPERATION_COUNT for name in [*operations, "rejections", "combined"]), (
-        counts
-    )
+    assert all(counts[name] > 20 for name in [*operations, "rejections", "combined"]), counts
 
 
 @pytest.mark.parametrize(

@@ -96,18 +96,16 @@ def relink_headers(
     top_block = min(head.number, max(numbers[-1], stopped_block + 1))
     if top_block > numbers[-1] + MAX_RELINKED_EXTRA_BLOCKS:
         return headers
-    known = {header.hash: header for header in filter(None, headers)}
+    known = {(header.number, header.hash): header for header in filter(None, headers)}
     tops = [header for header in (head, *known.values()) if header.number == top_block]
     linked = tops[:1]
     for _ in range(MAX_RELINK_ROUNDS):
-        while linked and (parent := known.get(linked[-1].parent_hash)):
-            if parent.number != linked[-1].number - 1:
-                break
+        while linked and (parent := known.get((linked[-1].number - 1, linked[-1].parent_hash))):
             linked.append(parent)
         if not (missing := range(numbers[0], top_block + 1 - len(linked))):
             return [header for header in reversed(linked) if header.number in numbers]
         found: list[BlockHeader | None] = yield FetchHeaders(missing)
-        known |= {header.hash: header for header in filter(None, found)}
+        known |= {(header.number, header.hash): header for header in filter(None, found)}
         linked = linked or [*filter(None, found[-1:])]
     return headers
 

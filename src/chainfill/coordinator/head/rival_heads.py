@@ -102,7 +102,7 @@ class RivalHeads:
             if entry.is_recurring
             and entry.head.hash not in (head.hash, self._state.get_block_hash(entry.head.number))
         ]
-        if not (numbers and stopped_blocks):
+        if not numbers or max(stopped_blocks, default=-1) < numbers[0]:
             return headers
         return (yield from relink_headers(headers, numbers, head, max(stopped_blocks)))
 
