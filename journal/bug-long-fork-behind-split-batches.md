@@ -22,6 +22,7 @@ backend, for a fork above the stored tip, passes the check of each record unless
 
 **Unfinalized blocks.** A catch-up confirmed each step before it linked to the head, so the stopped backend's blocks were readable as unfinalized until 4 s after it had reached
 the broken link (`test_catch_up_confirms_no_block_of_a_stopped_backend`). It now confirms only the step that reaches the head or `end_block`. So unfinalized blocks are refused during a catch-up of
-over 4 s, and always behind a provider that is too slow for the follower to reach the head. Blocks below an `end_block`, and polls during a backfill, still rely on the anchor alone.
+over 4 s, and always behind a provider that is too slow for the follower to reach the head. An independent tester (a model) measured 34 s of refusals of `to_block=watermark` for 600 blocks at 25 calls a second, from 1 s.
+That stays: samples cannot prove that a URL has one backend, and a refusal is better than abandoned events. Blocks below an `end_block`, and polls during a backfill, still rely on the anchor alone.
 
 **Tests.** That one, and `test_tip_is_finalized_only_if_it_links_past_the_head_of_any_stopped_backend`.

@@ -352,6 +352,14 @@ def test_catch_up_confirms_no_block_of_a_stopped_backend(poller):
     assert not poller.poll(0, [*stopped, *new[len(stopped) :]])
 
 
+@pytest.mark.xfail(strict=True, reason="Until they link to the head, they look like a stopped backend's")
+def test_catch_up_confirms_the_unfinalized_blocks_of_a_single_node(poller):
+    poller.world.commit(
+        [ProposeDefinition(replace(DEFINITION, version="deep", finality_depth=1_000)), ActivateDefinition()]
+    )
+    assert poller.poll(0, poller.fork(poller.world.chain.blocks, 0, 200))
+
+
 def add_backends(poller, *backends):
     """Make the probes find the blocks of `backends`."""
     hashes, execute = {block.header.hash for blocks in backends for block in blocks}, poller.world.execute
