@@ -384,6 +384,18 @@ def test_abandoned_branch_is_not_appended_again_before_the_new_one(poller, unsee
     assert poller.is_on(new)
 
 
+def test_lagging_backend_does_not_bring_the_abandoned_branch_back_block_by_block(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 6, 7)
+    add_backends(poller, old, new)
+    poller.poll(0, new)
+    ancestor = poller.state.tip
+    for head_block in range(ancestor.number, len(old)):
+        poller.poll(0, old[: head_block + 1])
+        assert poller.state.tip == ancestor
+    assert poller.poll(0, new)
+
+
 def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):
     old = poller.world.chain.blocks
     poller.poll(0, poller.fork(old, 3, 4))

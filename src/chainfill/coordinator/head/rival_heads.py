@@ -149,7 +149,13 @@ class RivalHeads:
         rivals = [rival for rival in rivals if not is_deep_reorg(state, rival.head.number - 1)]
         # A backend that has shown an ancestor since the first rival appeared has not stopped before that.
         has_grown = any(rival.first_time < ancestor_time for rival in rivals)
-        return [rival for rival in rivals if not has_grown or rival.first_time >= own.first_time]
+        # A backend that lags also grows, along the abandoned blocks, so a return must reach the rival.
+        max_block = head.number if return_index >= 0 else math.inf
+        return [
+            rival
+            for rival in rivals
+            if not has_grown or rival.first_time >= own.first_time or rival.head.number > max_block
+        ]
 
 
 def is_far_below(head: BlockHeader, block_number: int) -> bool:
