@@ -58,6 +58,16 @@ async def store(tmp_path):
         yield store
 
 
+def format_endpoints(entries, first_option=""):
+    """`entries` has the form HOST/PATH#HEADER."""
+    tables = []
+    for entry in entries.split():
+        url, _, header = entry.replace("/", ".invalid/").partition("#")
+        options = f', headers = {{ x-key = "{header}" }}' * bool(header) + first_option * (not tables)
+        tables.append(f'{{ url = "https://{url}"{options} }}')
+    return FILE_CONFIG.replace(f'"{OLD_URL}"', ", ".join(tables))
+
+
 async def start_real_node(node):
     await asyncio.to_thread(node.start().wait_for_log, "Data directory: ")
 
@@ -274,21 +284,12 @@ async def test_applied_file_is_observed_after_applies_of_other_files(testbed):
 async def test_edited_option_does_not_repeat_an_applied_edit_of_the_endpoints(
     store, started, edited, applied
 ):
-    def format_config(entries, first_option=""):
-        """`entries` has the form HOST/PATH#HEADER."""
-        tables = []
-        for entry in entries.split():
-            url, _, header = entry.replace("/", ".invalid/").partition("#")
-            options = f', headers = {{ x-key = "{header}" }}' * bool(header) + first_option * (not tables)
-            tables.append(f'{{ url = "https://{url}"{options} }}')
-        return FILE_CONFIG.replace(f'"{OLD_URL}"', ", ".join(tables))
-
     option = ", max_requests_per_second = 50"
-    await start_node(store, "a", format_config(started))
+    await start_node(store, "a", format_endpoints(started))
     for entries in (edited, applied):
-        await apply_text(store, format_config(entries))
-    await start_node(store, "a", format_config(edited, option))
-    await assert_stored_config(store, format_config(applied, option))
+        await apply_text(store, format_endpoints(entries))
+    await start_node(store, "a", format_endpoints(edited, option))
+    await assert_stored_config(store, format_endpoints(applied, option))
 
 
 @REMOVALS
@@ -377,7 +378,7 @@ async def test_start_after_a_restore_widens_a_source_but_does_not_narrow_it(stor
     await start_node(store, "a", format_config(**narrow))
     for text in (
         format_config(**wide),
-        format_config(**narrow).replace("chain_id", "chunk_size = 500\nchain_id"),
+        format_config(**narrow) + SOURCE.format("Added"),
     ):
         await restore_in_place(store)
         await start_node(store, "a", text)
@@ -515,3 +516,77 @@ async def test_upgrade_with_the_applied_file_keeps_the_applied_urls_in_use(store
     await start_node(store, await remove_revisions(store, SECRET), applied_text)
     await start_replacement(store, FILE_CONFIG)
     assert "a.invalid/new-key" in (await read_active_chain(store, FILE_CONFIG))[1]
+
+
+@pytest.mark.parametrize("is_new_directory", [False, True])
+@pytest.mark.parametrize("provider_key", ["new-key", "third-key"])
+async def test_added_source_keeps_the_applied_urls_in_use(store, is_new_directory, provider_key):
+    for node in "ab":
+        await start_node(store, node, FILE_CONFIG)
+    await apply_text(store, ROTATED_CONFIG)
+    text = FILE_CONFIG.replace("old-key", provider_key) + SOURCE.format("Added")
+    await publish_file(store, SECRET, "a", parse_config(text, Path()).chains, is_new_directory)
+    assert await read_active_chain(store, FILE_CONFIG) == (["First", "Added"], f"a.invalid/{provider_key}")
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize(
+    ("applied", "outdated"),
+    [
+        (FILE_CONFIG.replace("chain_id", "finality_depth = 300\nchain_id"), FILE_CONFIG),
+        (FILE_CONFIG.replace("chain_id", "chunk_size = 500\nchain_id"), FILE_CONFIG),
+        (format_endpoints("a/0 a/1"), format_endpoints("a/0")),
+        (format_endpoints("a/0 b/0"), format_endpoints("b/0")),
+        (format_endpoints("a/0#key"), format_endpoints("a/0")),
+        (format_endpoints("a/0", ", max_requests_per_second = 5"), format_endpoints("a/0")),
+    ],
+    ids=["finality_depth", "chunk_size", "endpoint", "host", "headers", "rate limit"],
+)
+async def test_outdated_file_removes_no_option_or_applied_endpoint(
+    store, caplog, applied, outdated, is_restored
+):
+    for node in "ab":
+        await start_node(store, node, applied)
+    await apply_text(store, applied)
+    if is_restored:
+        await restore_in_place(store)
+    await publish_file(store, SECRET, "a", parse_config(outdated, Path()).chains, not is_restored)
+    await assert_stored_config(store, applied)
+    assert "main in the file of a is skipped" in caplog.text
+    for text in (applied, outdated):
+        await start_node(store, "b", text)
+    await assert_stored_config(store, outdated)
+
+
+@pytest.mark.parametrize(
+    ("applied", "current", "expected"),
+    [("a/0#key", "a/key", "a/key"), ("a/0 b/0", "a/1", "a/1 b/0"), ("a/0", "b/0", "a/0 b/0")],
+)
+async def test_new_directory_rotates_and_adds_applied_endpoints(store, applied, current, expected):
+    await start_node(store, "a", format_endpoints(applied))
+    await apply_text(store, format_endpoints(applied))
+    await start_replacement(store, format_endpoints(current))
+    await assert_stored_config(store, format_endpoints(expected))
+
+
+@pytest.mark.parametrize(
+    ("started", "applies", "edited", "expected"),
+    [
+        ("a/0#1 a/0#2", ["a/0#1 a/0#2"], "a/0#3 a/0#2", "a/0#3 a/0#2"),
+        ("a/0#1 a/0#2", ["a/0#1 a/0#2"], "a/0#1 a/0#3", "a/0#1 a/0#3"),
+        ("a/0#1 a/0#2", ["a/0#1 a/0#2"], "a/0#3 a/0#4", "a/0#3 a/0#4"),
+        ("a/0#1 a/0#2", ["a/0#1 a/0#2"], "a/1#1 a/1#2", "a/1#1 a/1#2"),
+        ("a/0#1 a/0#2", ["a/0#1 a/0#2"], "a/0#2", "a/0#2"),
+        ("a/0#1 a/0#2", ["a/0#1 a/0#3"], "a/0#4 a/0#2", "a/0#4 a/0#3"),
+        ("a/0#1", ["a/0#2 a/0#1"], "a/0#3", "a/0#2 a/0#3"),
+        ("a/0#1", ["a/0#1"], "a/0#1 a/0#2", "a/0#1 a/0#2"),
+        ("a/0#1", ["a/0#1 a/0#2", "a/0#1 b/0"], "a/0#1 a/0#2 c/0", "a/0#1 b/0 c/0"),
+        ("a/0#1", ["a/0#1 a/0#2", "a/0#1 a/0#3"], "a/0#1 a/0#2 c/0", "a/0#1 a/0#3 c/0"),
+    ],
+)
+async def test_endpoints_with_one_url_are_edited_separately(store, started, applies, edited, expected):
+    await start_node(store, "a", format_endpoints(started))
+    for entries in applies:
+        await apply_text(store, format_endpoints(entries))
+    await start_node(store, "a", format_endpoints(edited))
+    await assert_stored_config(store, format_endpoints(expected))

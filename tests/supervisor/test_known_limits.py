@@ -10,7 +10,7 @@ from chainfill.supervisor.joining import FILE_REVISION_PREFIX
 from tests.end_to_end.test_key_rotation import SOURCE
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.supervisor.test_config_edits import EDITS, assert_stored_config, remove_revisions
-from tests.supervisor.test_edit_order import start_replacement
+from tests.supervisor.test_edit_order import format_endpoints, start_replacement
 from tests.supervisor.test_joining import (
     EDITED_CONFIG,
     KEY,
@@ -101,3 +101,10 @@ async def test_option_that_was_replaced_on_one_endpoint_counts_on_another_of_its
     await apply_text(store, format_config(10, 20))
     await start_node(store, "a", format_config(10, 5))
     await assert_stored_config(store, format_config(10, 5))
+
+
+@mark_known_limit("without an apply, a file's rpc_urls replace the stored ones as a whole")
+async def test_new_directory_removes_no_endpoint_that_was_never_applied(store):
+    await start_node(store, "a", format_endpoints("a/0 b/0"))
+    await start_replacement(store, format_endpoints("a/0"))
+    await assert_stored_config(store, format_endpoints("a/0 b/0"))

@@ -6,7 +6,10 @@ bring back the rest of an outdated file.
 
 import dataclasses
 import functools
+import operator
 from collections.abc import Callable, Container, Mapping, Sequence
+
+from msgspec import UNSET
 
 from chainfill.metastore.stored_config import (
     ENDPOINT_FIELDS,
@@ -46,14 +49,15 @@ def merge_file(
     file_revision: int,
     observed: ObservedState | None = None,
     protected_chains: Container[str] = (),
-    keeps_applied_endpoints: bool = False,
+    may_be_outdated: bool = False,
 ) -> set[str]:
     """Update `stored` with the differences between `previous_file` and `chains`.
 
     An edit counts only once, since a later config may have replaced it. So it is skipped if it was
     published or replaced after `file_revision`, the last revision that is known to precede it.
     The revision of `observed` precedes all values that it lacks. The definitions of `protected_chains` stay.
-    With `keeps_applied_endpoints`, an edited URL or header adds an endpoint beside the applied one.
+    A file that `may_be_outdated` removes no applied endpoint or endpoint option. Without a complete history,
+    its edited URL or header adds an endpoint beside the applied one.
     Return the names of the chains with a skipped edit.
     """
     skipped_chains: set[str] = set()
@@ -89,9 +93,7 @@ def merge_file(
             providers.applied_chains.discard(name)
         else:
             known_chains = [chain for chain in known if chain is not None]
-            if _merge_chain(
-                stored, chains[name], previous, known_chains, is_superseded, keeps_applied_endpoints
-            ):
+            if _merge_chain(stored, chains[name], previous, known_chains, is_superseded, may_be_outdated):
                 skipped_chains.add(name)
         if replaced_values := [value for value in old_values if value not in stored.list_values(name)]:
             endpoint_values = list_replaced_values(old_endpoints, providers.endpoints.get(name, ()))
@@ -105,7 +107,7 @@ def _merge_chain(
     previous: FileChain | None,
     known: Sequence[FileChain],
     is_superseded: Callable[[str, object], bool],
-    keeps_applied_endpoints: bool,
+    may_be_outdated: bool,
 ) -> bool:
     """Return whether only a part of the endpoints' edit was merged.
 
@@ -135,7 +137,8 @@ def _merge_chain(
     endpoints, is_partial = providers.endpoints.get(name, chain.endpoints), False
     if has_new_endpoints and previous is not None and name in providers.applied_chains:
         merge_edits = functools.partial(_merge_endpoints, endpoints, previous.endpoints, chain.endpoints)
-        merged = merge_edits(functools.partial(is_superseded, name))
+        merged = merge_edits(functools.partial(is_superseded, name), skips_removals=may_be_outdated)
+        keeps_applied_endpoints = may_be_outdated and not providers.has_complete_history
         endpoints = _normalize_endpoints([*endpoints, *merged]) if keeps_applied_endpoints else merged
         is_partial = endpoints != merge_edits(lambda _: False)
     elif has_new_endpoints:
@@ -150,8 +153,6 @@ def _merge_chain(
         providers.last_edits[name] = FileChain(last_version, ())
     elif has_new_endpoints:
         providers.record_values(name, chain.endpoints)
-    if has_new_definition and endpoints == chain.endpoints:
-        providers.applied_chains.discard(name)
     return is_partial
 
 
@@ -165,7 +166,7 @@ def _update_layouts(
     if len(previous) == len(current):
         return layouts if len(current) == stored_count else {}
     pairs = pair_endpoints(current, previous)
-    indexes = [previous.index(pairs[item.url]) if item.url in pairs else None for item in current]
+    indexes = [previous.index(pairs[item]) if item in pairs else None for item in current]
     if len(previous) == stored_count:
         layouts = {
             count: [None if index is None else layout[index] for index in indexes]
@@ -176,14 +177,20 @@ def _update_layouts(
     return {**layouts, len(previous): indexes}
 
 
-def pair_endpoints(endpoints: Sequence[Endpoint], others: Sequence[Endpoint]) -> dict[str, Endpoint]:
-    """Map the URL of each of `endpoints` to its counterpart: the same URL, else the same host."""
-    unpaired = {other.url: other for other in others}
-    pairs = {endpoint.url: unpaired.pop(endpoint.url) for endpoint in endpoints if endpoint.url in unpaired}
-    for endpoint in endpoints:
-        candidates = [other for other in unpaired.values() if get_host(other) == get_host(endpoint)]
-        if endpoint.url not in pairs and candidates:
-            pairs[endpoint.url] = unpaired.pop(candidates[0].url)
+def _get_identity(endpoint: Endpoint) -> object:
+    return endpoint.url, endpoint.headers
+
+
+def pair_endpoints(endpoints: Sequence[Endpoint], others: Sequence[Endpoint]) -> dict[Endpoint, Endpoint]:
+    """Map each of `endpoints` to its counterpart: the same URL and headers, else URL, else host."""
+    pairs: dict[Endpoint, Endpoint] = {}
+    unpaired = list(others)
+    for get_key in (_get_identity, operator.attrgetter("url"), get_host):
+        for endpoint in endpoints:
+            candidates = [other for other in unpaired if get_key(other) == get_key(endpoint)]
+            if endpoint not in pairs and candidates:
+                pairs[endpoint] = candidates[0]
+                unpaired.remove(candidates[0])
     return pairs
 
 
@@ -192,6 +199,7 @@ def _merge_endpoints(
     previous: Sequence[Endpoint],
     current: Sequence[Endpoint],
     is_superseded: Callable[[object], bool],
+    skips_removals: bool = False,
 ) -> tuple[Endpoint, ...]:
     """Each field, addition and removal is an edit of its own, so a new one repeats no earlier one."""
 
@@ -202,6 +210,13 @@ def _merge_endpoints(
             if getattr(edited, name) not in (getattr(original, name), getattr(endpoint, name))
             and not is_superseded(get_field_value(edited, name))
         }
+        if skips_removals:
+            # A rotation may move the key from `headers` to `url`.
+            changes = {
+                name: value
+                for name, value in changes.items()
+                if value not in (None, UNSET) or (name == "headers" and "url" in changes)
+            }
         return dataclasses.replace(endpoint, **changes)
 
     originals, edits = pair_endpoints(stored, previous), pair_endpoints(previous, current)
@@ -210,23 +225,36 @@ def _merge_endpoints(
     repeated = [
         item for item in added if item.url in stored_urls or is_superseded(get_field_value(item, "url"))
     ]
-    repetitions = pair_endpoints([endpoint for endpoint in stored if endpoint.url not in originals], repeated)
+    repetitions = pair_endpoints([endpoint for endpoint in stored if endpoint not in originals], repeated)
     merged = []
     for endpoint in stored:
-        if (original := originals.get(endpoint.url)) is None:
-            merged.append(merge_fields(endpoint, endpoint, repetitions.get(endpoint.url, endpoint)))
-        elif (edited := edits.get(original.url)) is not None:
+        if (original := originals.get(endpoint)) is None:
+            merged.append(merge_fields(endpoint, endpoint, repetitions.get(endpoint, endpoint)))
+        elif (edited := edits.get(original)) is not None:
             merged.append(merge_fields(endpoint, original, edited))
-        elif is_superseded(get_count_value(current, get_host(original))):
+        elif skips_removals or is_superseded(get_count_value(current, get_host(original))):
             merged.append(endpoint)
-    merged_urls = {endpoint.url for endpoint in merged}
-    merged += (item for item in added if item not in repeated or item.url in stored_urls - merged_urls)
+    merged_urls, merged_identities = {item.url for item in merged}, set(map(_get_identity, merged))
+
+    def has_new_headers(endpoint: Endpoint) -> bool:
+        return (
+            endpoint not in repetitions.values()
+            and _get_identity(endpoint) not in merged_identities
+            and not is_superseded(get_field_value(endpoint, "headers"))
+        )
+
+    merged += (
+        item
+        for item in added
+        if item not in repeated
+        or (item.url in stored_urls and (item.url not in merged_urls or has_new_headers(item)))
+    )
     return _normalize_endpoints(merged or current)
 
 
 def _normalize_endpoints(endpoints: Sequence[Endpoint]) -> tuple[Endpoint, ...]:
     """Keep the last endpoint of each URL and headers, at the index of the first, and renumber the labels."""
-    unique = list({(endpoint.url, endpoint.headers): endpoint for endpoint in endpoints}.values())
+    unique = list({_get_identity(endpoint): endpoint for endpoint in endpoints}.values())
     hosts = [get_host(endpoint) for endpoint in unique]
     return tuple(
         dataclasses.replace(endpoint, label=f"{host}#{hosts[: index + 1].count(host)}".removesuffix("#1"))

@@ -56,7 +56,7 @@ def infer_previous_file(
     for name, chain in chains.items():
         pairs = pair_endpoints(chain.endpoints, stored.providers.endpoints.get(name, ()))
         endpoints = (
-            Endpoint(pairs.get(item.url, item).url, item.label, item.max_requests_per_second, item.account)
+            Endpoint(pairs.get(item, item).url, item.label, item.max_requests_per_second, item.account)
             for item in chain.endpoints
         )
         previous_file[name] = FileChain(chain.definition.version, tuple(endpoints))

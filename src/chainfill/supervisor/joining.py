@@ -179,7 +179,7 @@ async def _merge_edits(
             chains,
             file_revision=0,
             protected_chains=await _find_protected_chains(store, stored, chains),
-            keeps_applied_endpoints=not stored.providers.has_complete_history,
+            may_be_outdated=True,
         )
         event = "the store was restored" if is_restored else "the node has a new data directory"
         reason = f"{event}, so the file may be outdated"

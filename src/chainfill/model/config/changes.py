@@ -19,7 +19,7 @@ def describe_changes(
 
 
 def is_extension(old: ChainDefinition, new: ChainDefinition) -> bool:
-    """Tell whether `new` has every source of `old`, with all its events, contracts and blocks."""
+    """Tell whether `new` has the options and every source of `old`, with all events, contracts and blocks."""
 
     def list_rules(definition: ChainDefinition, source: Source) -> list[object]:
         return [
@@ -28,7 +28,8 @@ def is_extension(old: ChainDefinition, new: ChainDefinition) -> bool:
 
     new_sources = {source.name: source for source in new.sources}
     old_end, new_end = (MAX_BLOCK if item.end_block is None else item.end_block for item in (old, new))
-    if (old.key, old.block_timestamps) != (new.key, new.block_timestamps) or new_end < old_end:
+    fixed_fields = ("key", "block_timestamps", "finality_depth", "chunk_size")
+    if any(getattr(old, name) != getattr(new, name) for name in fixed_fields) or new_end < old_end:
         return False
     return all(
         (other := new_sources.get(source.name)) is not None
