@@ -177,3 +177,22 @@ async def test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_p
                     history.foreign_keys, history.original_namespace = frozenset(), ""
                 await deployment.collector.collect_inherited_objects()
                 assert await deployment.collect_garbage(0) == expected_keys
+
+
+async def test_inherited_prune_keeps_the_objects_that_a_copy_on_its_own_disk_had_adopted(tmp_path):
+    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    backup, keys = None, []
+    for name in ("production", "copy", "staging"):
+        objects.is_exclusive = name == "copy"
+        async with create_metadata_store(SqliteLocation(tmp_path / f"{name}.sqlite")) as store:
+            if backup is not None:
+                await restore_backup(store, backup)
+            deployment = await Deployment(store, objects).start_term(sets_namespace=False)
+            await deployment.collector.pin_removed_chain()
+            keys.append(await deployment.add_record(name))
+            backup = await create_backup(store)
+            if name == "staging":
+                await deployment.append_mutation(RemoveRecords(("production", "copy")))
+                await deployment.collect_garbage(3)
+                await deployment.collector.collect_inherited_objects()
+                assert await deployment.collect_garbage(0) == {keys[0], keys[2]}

@@ -95,3 +95,29 @@ def test_cursor_gets_a_rollback_if_the_segments_of_its_config_are_lost(testbed):
     with pytest.raises(HttpError) as raised:
         request_json(url, {"cursor": cursor, "timeout": 10})
     assert raised.value.status == 409
+
+
+def test_children_cursor_gets_a_rollback_if_a_factory_moves_to_another_parent(testbed):
+    factory, other = build_address("factory"), build_address("other")
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    chain.add_log(5, build_log(factory, "Made(address)", [TOKEN]))
+
+    def format_config(*addresses):
+        text, rules = chain.format_config("main"), []
+        for name, address in zip("AB", addresses, strict=True):
+            text += f'[sources.{name}]\nevents = ["Made(address indexed child)"]\n'
+            text += f'chains.main.addresses = ["{address}"]\n'
+            rules.append(f'{{ source = "{name}", event = "Made", parameter = "child" }}')
+        return f'{text}[sources.Pool]\nevents = ["Ping()"]\nfactories = [{", ".join(rules)}]\n'
+
+    indexer = testbed.start_indexer(testbed.write_config(format_config(factory, other)))
+    indexer.wait_for_watermark(100)
+    url = f"{indexer.api.chain_url}/children"
+    page = request_json(url, {"timeout": 10})
+    assert page["children"][0]["parent_source"] == "A"
+
+    apply_config(testbed, indexer, format_config(other, factory), "--wait")
+
+    with pytest.raises(HttpError) as raised:
+        request_json(url, {"cursor": page["poll_cursor"], "timeout": 10})
+    assert raised.value.status == 409

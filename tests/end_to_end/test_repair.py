@@ -20,6 +20,7 @@ from chainfill.testbed.http import HttpError
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.verification import GroundTruthMismatchError
 from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_apply import apply_config
 from tests.harness.ground_truth import assert_matches_ground_truth
 from tests.harness.scripted_chain import RpcError, build_address, build_log
 
@@ -255,3 +256,16 @@ def test_repair_accepts_saved_blocks_above_a_lowered_watermark(testbed):
 
     assert [(item.result().returncode, item.result().stderr) for item in (first, second)] == [(0, "")] * 2
     assert [event["block_number"] for event in indexer.api.list_events(timeout=10)] == [20, 100, 300]
+
+
+def test_repair_refuses_saved_blocks_above_the_end_block(testbed):
+    chain = testbed.start_scripted_chain(head_block=500, finality_depth=10)
+    chain.add_log(20, build_log(CHILD, "Ping()"))
+    config = chain.format_config("main")
+    indexer = testbed.start_indexer(testbed.write_config(config + CONTRACT_SOURCE))
+    indexer.wait_for_head()
+    apply_config(testbed, indexer, config + "end_block = 30\n" + CONTRACT_SOURCE, "--wait")
+
+    result = run_repair(indexer, "main", 0, 35)
+
+    assert (result.returncode, "watermark" in result.stderr) == (1, True)

@@ -261,3 +261,11 @@ def test_both_ends_of_a_connection_limit_the_time_of_unacknowledged_data(copy):
         with ChainSchema(connection, "main").open_transaction([]):
             [(timeout,)] = connection.execute("SELECT current_setting('tcp_user_timeout')::int")
         assert 0 < timeout <= 30_000
+
+
+def test_transaction_needs_no_access_to_pg_settings(copy):
+    with open_connection(copy.server.url) as connection:
+        connection.execute("REVOKE SELECT ON pg_settings FROM PUBLIC; CREATE ROLE writer")
+        connection.execute("GRANT CREATE ON DATABASE postgres TO writer; SET ROLE writer")
+        with ChainSchema(connection, "main").open_transaction([]):
+            assert connection.execute("SHOW tcp_user_timeout").fetchone() != ("0",)

@@ -38,6 +38,7 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
     end_block = last_block if definition is None or definition.end_block is None else definition.end_block
     is_saved = any(
         record.first_block <= last_block <= record.last_block
+        and (last_block <= end_block or last_block == record.last_block)
         and max(record.first_block, first_block) <= end_block
         for record in replica.state.records.values()
     )

@@ -6,7 +6,7 @@ names.
 
 from collections.abc import Iterable, Iterator
 from functools import cache
-from itertools import combinations
+from itertools import combinations, permutations
 
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.model.abi.model import Event
@@ -90,6 +90,8 @@ class _Comparison:
             old_events, new_events = (list_layouts(source, event) for source in self._get_sources(parent))
             if old_events != new_events:
                 parents.add(parent)
+        old_parents, new_parents = map(get_overlapping_parents, self._definitions, self._get_sources(name))
+        parents |= {parent for parent, _ in old_parents.items() ^ new_parents.items()}
         return self._get_start_block(parents)
 
     def _list_order_changes(self) -> Iterator[Change]:
@@ -117,6 +119,15 @@ def list_shared_events(first: Source, second: Source) -> list[Event]:
 def list_layouts(source: Source, event: Event) -> list[Event]:
     """Return the events of `source` that decide how a log of `event` is decoded."""
     return [other for other in source.events if _can_fit_one_log(event, other)]
+
+
+def get_overlapping_parents(definition: ChainDefinition, source: Source) -> dict[str, str]:
+    """Return the fingerprints, by name, of the parents whose contracts decide whose creation a log is."""
+    return {
+        definition.sources[rule.parent_index].name: definition.sources[rule.parent_index].fingerprint
+        for rule, other in permutations(source.factories, 2)
+        if rule.parent_index != other.parent_index and _can_fit_one_log(rule.event, other.event)
+    }
 
 
 def _can_fit_one_log(left: Event, right: Event) -> bool:

@@ -87,7 +87,9 @@ class ObjectCatalog:
 
     def mark_restored(self) -> None:
         if self.history.is_restored:
-            self.history.foreign_keys = frozenset(key for key in self.blobs if not self.is_owned(key))
+            # Also those that it adopted: the next deployment may share a bucket with their writer.
+            prefix = f"{self.namespace}/"
+            self.history.foreign_keys = frozenset(key for key in self.blobs if not key.startswith(prefix))
         self.history.replication_factor, self.history.original_namespace = 0, self.namespace
         self.history.namespace, self.history.is_restored, self.history.adopted_keys = "", True, frozenset()
 

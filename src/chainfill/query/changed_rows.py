@@ -12,7 +12,7 @@ from operator import attrgetter
 import msgspec
 
 from chainfill.metastore.change_feed import Scope
-from chainfill.metastore.config_changes import list_layouts
+from chainfill.metastore.config_changes import get_overlapping_parents, list_layouts
 from chainfill.metastore.manifest import Change, ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.model.config.model import ChainDefinition
@@ -85,6 +85,7 @@ def _list_names(definition: ChainDefinition, change: Change) -> list[object]:
                 source.name,
                 [(definition.sources[r.parent_index].name, r.event, r.path) for r in source.factories],
                 [list_layouts(definition.sources[r.parent_index], r.event) for r in source.factories],
+                get_overlapping_parents(definition, source),
             )
             for source in sources
         ]

@@ -31,7 +31,8 @@ SET LOCAL DateStyle = 'ISO';
 SET LOCAL statement_timeout = 0;
 SET LOCAL tcp_keepalives_idle = 4;
 SET LOCAL tcp_keepalives_interval = 2;
-SELECT set_config(name, '20000', true) FROM pg_settings WHERE name = 'tcp_user_timeout'
+SELECT set_config('tcp_user_timeout', '20000', true)
+    WHERE current_setting('tcp_user_timeout', true) IS NOT NULL
 """
 """The server's keepalives release the locks of a sink whose machine has lost power.
 
