@@ -396,6 +396,25 @@ def test_lagging_backend_does_not_bring_the_abandoned_branch_back_block_by_block
     assert poller.poll(0, new)
 
 
+@pytest.mark.xfail(strict=True, reason="Growth of the lagging backend drops the higher rival")
+def test_lagging_backend_confirms_no_abandoned_block_before_the_rollback(poller):
+    """`FetchAncestors` reaches the lagging backend, so each poll of the new branch fails on null headers."""
+    lagging = poller.world.chain.blocks
+    new = poller.fork(lagging, 2, 8)
+    add_backends(poller, new)
+    execute = poller.world.execute
+    poller.world.execute = lambda command: (
+        [lagging[number].header if number < len(lagging) else None for number in command.blocks]
+        if isinstance(command, FetchAncestors)
+        else execute(command)
+    )
+    for _ in range(3):
+        assert not poller.poll(0, new)
+        assert not poller.poll(0, lagging)
+        lagging, new = poller.fork(lagging, 0, 1), poller.fork(new, 0, 1)
+        assert not poller.poll(0, lagging)
+
+
 def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):
     old = poller.world.chain.blocks
     poller.poll(0, poller.fork(old, 3, 4))
