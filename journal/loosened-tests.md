@@ -67,3 +67,15 @@ A review (a model) that wrote none of these three changes checked them.
 | `test_stopped_backends.py` waits for 16 more polls (af5365d) | As strict. The first poll after a start sends 16 samples, which the old count of 8 would have taken for polls. Timeouts and assertions are the same |
 | `test_extended_source.py` without the block check (7ce5f83) | Justified: the check reads saved blocks by design once a term has lasted a minute |
 | The same test with a provider that demands addresses | **Loosened.** It no longer covered scans by topics. Both providers run now. With scans, only exceeding the old bound on repeated events is an expected failure, after all other assertions have passed. That race is open |
+
+## Check of the replacements
+
+A review (a model) that wrote neither compared two replacements of the third check with their versions at b550dd0.
+
+| Change | Verdict |
+|---|---|
+| The invariants of `test_simulation.py` (d438bb7) | Stricter. The model, the first 300 steps, the catch-up and their checks are the same, and 100 steps and a second catch-up follow. It runs 1,000 seeds instead of 125 |
+| Its bound of over 20 for each operation, in both phases together | As strict. The 125 seeds of b550dd0 still meet the old bound of over 10 in the first phase alone: the lowest count is 20. The second phase raises their rollbacks from 21 to 153 |
+| Its planted bugs, which also get the second phase | Justified, but with little margin. The first phase alone misses the removal of `check_branch` in all 500 seeds, and with both, seed 414 is the first to detect it. A change that shifts the random numbers may fail this test again |
+| `test_extended_source.py` without the block check (7ce5f83) | As strict: b550dd0 had no setting for a block check. The other two tests of the file lose it too, so its crash and reorg run without one |
+| The same test with both providers (a3d8e5a) | As strict with the provider that demands addresses. **Weaker** with scans by topics, the only provider at b550dd0: any number of repeated events is an expected failure there. That is an open bug in the README's known issues, and not a fix. The other assertions still apply. All four cases passed in one run, with no expected failure |
