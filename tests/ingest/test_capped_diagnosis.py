@@ -46,3 +46,33 @@ async def test_shard_boundary_is_found_although_trials_are_capped():
         query = Query(UNFILTERED, range(BOUNDARY - 10, 3_500))
         omission = await diagnose_omission(reader, query, missing, missing, is_proven=True)
     assert omission.workaround == Workaround(boundaries=(BOUNDARY,))
+
+
+async def diagnose_range_from_below_boundary(node):
+    """The two blocks of the range below `BOUNDARY` have no log."""
+    node.blocks = [block for block in node.blocks if block not in range(BOUNDARY - 2, BOUNDARY)]
+    async with open_nodes(node) as (client, _):
+        reader = AuditReader(client.select_endpoint(0, 0), UNFILTERED)
+        highest = await read_logs(reader, range(5_990, 6_000))
+        reader.client.report(head_block=6_000, highest_reference_log=build_reference_log(highest, 0))
+        missing = await read_logs(reader, range(2_400, 2_410))
+        query = Query(UNFILTERED, range(BOUNDARY - 2, 2_500))
+        return await diagnose_omission(reader, query, missing, missing, is_proven=True)
+
+
+async def test_shard_boundary_just_above_the_start_of_a_range_is_no_pruning():
+    node = FaultyNode(1, head_block=6_000)
+    node.omits = lambda log, query: (
+        get_range(query).start in range(1, BOUNDARY) and get_block(log) >= BOUNDARY
+    )
+    omission = await diagnose_range_from_below_boundary(node)
+    assert omission.workaround == Workaround(boundaries=(BOUNDARY,))
+
+
+async def test_pruned_node_that_adds_the_first_block_of_a_range_has_no_shard_boundary():
+    node = FaultyNode(0.1, head_block=6_000)
+    node.omits = lambda log, query: (
+        (start := get_range(query).start) in range(1, BOUNDARY) and get_block(log) != start
+    )
+    omission = await diagnose_range_from_below_boundary(node)
+    assert omission.workaround is None and omission.block_number == BOUNDARY - 1

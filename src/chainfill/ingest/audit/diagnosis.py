@@ -294,10 +294,18 @@ class _Diagnosis:
             return Workaround(max_range=block_count)
         if first_block == 1 or await self._serves_wider_range(first_block, stop - first_block):
             lower = await self._reader.read_window(log_filter, range(blocks.start, first_block))
-            return (
-                Workaround(boundaries=(first_block,)) if lower.logs else Workaround(first_block=first_block)
-            )
+            if lower.logs or await self._serves_logs_below(first_block):
+                return Workaround(boundaries=(first_block,))
+            return Workaround(first_block=first_block)
         return Workaround(max_range=block_count)
+
+    async def _serves_logs_below(self, stop: int) -> bool:
+        """The query may start so close to `stop` that its own lower blocks have no log."""
+        if not (blocks := range(1, stop)[-len(self._query.blocks) :]):
+            return False
+        blocks, logs = await self._reader.read_window(self._query.log_filter, blocks, keeps_end=True)
+        # A pruned node may still add the logs of a range's first and last block.
+        return logs is not None and any(number in blocks[1:-1] for number in logs.block_number.tolist())
 
     async def _serves_earlier_logs(self, last_block: int) -> bool:
         """Tell a boundary after `last_block` from a limit on a log's distance from the end of a range."""
