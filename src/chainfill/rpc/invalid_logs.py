@@ -8,12 +8,14 @@ import msgspec
 import numpy as np
 
 from chainfill.model.config.model import MAX_BLOCK, Source
+from chainfill.model.logs import LogBatch
 from chainfill.model.matching import ChildSet
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.parser.irregular import InvalidLog
+from chainfill.rpc.validation import MAX_LOG_INDEX, list_ambiguous_blocks
 
 
 class InvalidLogScope:
@@ -69,13 +71,37 @@ def check_invalid_logs(logs: Sequence[InvalidLog], sources: Sequence[Source], ca
     for log in logs:
         if addresses and log.address and log.address not in addresses:
             continue
-        for source in scope.sources if scope else sources:
-            if not _may_match_event(log, source):
-                continue
-            is_declared = source.matches_any_address or log.address is None or log.address in source.addresses
-            if is_declared or (source.factories and not (scope and scope.try_omit(log, source))):
-                return Failure(Outcome.INVALID_LOG, _describe_log(log))
+        if not _try_omit_log(log, scope.sources if scope else sources, scope):
+            return Failure(Outcome.INVALID_LOG, _describe_log(log))
     return None
+
+
+def omit_colliding_logs(batches: Sequence[LogBatch]) -> list[LogBatch]:
+    """Leave out the logs with `log_index` -1 in blocks with a shared position, if the active scope allows.
+
+    The parser does so within one response. Logs of several filters collide only when they are merged.
+    """
+    if (scope := _active_scope.get()) is None:
+        return list(batches)
+    blocks, kept_batches = list(list_ambiguous_blocks(LogBatch.concatenate(batches))), []
+    for logs in batches:
+        is_omitted = np.isin(logs.block_number, blocks) & (logs.log_index == MAX_LOG_INDEX)
+        for row in np.flatnonzero(is_omitted).tolist():
+            first_topic = b"".join(logs.get_topics(row)[:1])
+            log = InvalidLog("logIndex", logs.block_number.item(row), bytes(logs.address[row]), first_topic)
+            is_omitted[row] = _try_omit_log(log, scope.sources, scope)
+        kept_batches.append(logs.take(~is_omitted))
+    return kept_batches
+
+
+def _try_omit_log(log: InvalidLog, sources: Sequence[Source], scope: InvalidLogScope | None) -> bool:
+    for source in sources:
+        if not _may_match_event(log, source):
+            continue
+        is_declared = source.matches_any_address or log.address is None or log.address in source.addresses
+        if is_declared or (source.factories and not (scope and scope.try_omit(log, source))):
+            return False
+    return True
 
 
 def _may_match_event(log: InvalidLog, source: Source) -> bool:

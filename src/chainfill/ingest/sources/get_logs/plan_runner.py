@@ -18,6 +18,8 @@ from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.errors import PositionConflictError
+from chainfill.rpc.invalid_logs import omit_colliding_logs
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import sort_logs
 
@@ -135,7 +137,11 @@ class PlanRunner:
         parts = [
             part for state in self._filters for part in state.buffer.read_blocks(first_block, last_block)
         ]
-        logs = sort_logs(*self._numbering.align_logs(parts, last_block), drops_unmatched=True)
+        parts = self._numbering.align_logs(parts, last_block)
+        try:
+            logs = sort_logs(*parts, drops_unmatched=True)
+        except PositionConflictError:
+            logs = sort_logs(*omit_colliding_logs(parts), drops_unmatched=True)
         if len(logs) and last_block < self._get_last_block():
             last_block = int(logs.block_number[-1])
         for state in self._filters:
