@@ -46,7 +46,7 @@ async def prefetch_blocks(driver, prefetcher, head):
 
 
 async def check_logs(driver, prefetcher, headers):
-    logs = (await prefetcher.fetch_logs(driver.chain.definition, headers, 0)).logs
+    logs, _ = await prefetcher.fetch_logs(driver.chain.definition, headers, 0)
     matched = logs.select(driver.matcher.match(logs, driver.source_mask))
     driver.check_digest(digest_logs(matched), headers[0].number, headers[-1].number)
 

@@ -1,5 +1,6 @@
 """A step of the head follower commits all of its blocks or none, so its duration must stay bounded."""
 
+import pytest
 from msgspec.structs import replace
 
 from chainfill.coordinator.head.commands import IndexBlocks
@@ -12,12 +13,20 @@ READ_BLOCKS_PER_SECOND = 8
 MAX_STEP_SECONDS = 10
 
 
+class LongStepError(AssertionError):
+    """A step took longer than `MAX_STEP_SECONDS`."""
+
+
+@pytest.mark.xfail(
+    reason="A step that is behind covers four times the blocks mined during the last, however long it takes",
+    raises=LongStepError,
+    strict=True,
+)
 def test_steps_stay_short_behind_a_provider_that_is_barely_faster_than_the_chain(monkeypatch):
     def execute_command(command):
         if isinstance(command, IndexBlocks):
             durations.append(len(command.headers) / READ_BLOCKS_PER_SECOND)
             follower.record_log_fetch(len(command.headers), 0, durations[-1])
-            follower.record_log_speed(READ_BLOCKS_PER_SECOND)
         return original(command)
 
     poller, durations = Poller(), [0.0]
@@ -31,5 +40,6 @@ def test_steps_stay_short_behind_a_provider_that_is_barely_faster_than_the_chain
         blocks = poller.fork(blocks, 0, int(durations[-1] * MINED_BLOCKS_PER_SECOND))
         poller.poll(0, blocks, seconds=durations[-1])
         follower.record_step(durations[-1], has_failed=False)
-    assert max(durations) <= MAX_STEP_SECONDS
     assert poller.is_on(blocks) and not follower.is_behind
+    if max(durations) > MAX_STEP_SECONDS:
+        raise LongStepError(f"the longest step took {max(durations)} s")

@@ -598,8 +598,6 @@ class HeadDriver:
         logs = await self._prefetcher.fetch_logs(definition, command.headers, observation.endpoint_index)
         seconds = self._schedules[observation.endpoint_index].subtract_latency(time.monotonic() - start_time)
         self._follower.record_log_fetch(len(command.headers), len(logs.logs), seconds)
-        read_seconds = self._schedules[observation.endpoint_index].subtract_latency(logs.seconds)
-        self._follower.record_log_speed(len(command.headers) / max(1e-3, read_seconds))
         await self._load_children()
         if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
             raise StaleDecisionError

@@ -74,9 +74,7 @@ MAX_LOG_STEP_GROWTH = 8
 STEP_SECONDS = 1.0
 """A step commits all of its blocks or none, and no reorg is seen during it, so it has to be short."""
 CATCH_UP_SPEED = 4
-"""A step that is behind covers this many times the blocks mined during the last, even if it takes longer."""
-MAX_LOG_READ_SECONDS = 8.0
-"""Limits that growth. Where each block needs its own calls, a longer step would catch up no sooner."""
+"""However long it takes, a step that is behind covers this many times the blocks mined during the last."""
 PENDING_BLOCKS_PER_STEP = 16
 """Keeps the active definition's confirmations fresh while a pending one catches up."""
 MAX_FOLLOWER_LAG_BLOCKS = 32
@@ -98,9 +96,7 @@ class HeadFollower:
         self.finality = FinalityResolver(state, len(self.views))
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
-        self._log_step_size = 2 * INITIAL_BLOCKS_PER_STEP
-        self._max_step_size = MAX_BLOCKS_PER_LOG_STEP
-        """The blocks whose logs take `MAX_LOG_READ_SECONDS`, at the speed of the last read."""
+        self._log_step_size = MAX_LIVE_BLOCKS_PER_STEP
         self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
         self._is_link_pending = False
         self._deferred_headers: list[BlockHeader] = []
@@ -147,11 +143,7 @@ class HeadFollower:
     def list_new_blocks(self, head_block: int) -> range:
         """Return the blocks that the next step appends, if they continue the stored branch."""
         first_block = self._state.blocks[-1].number + 1
-        step_size = min(self._step_size, self._max_step_size)
-        return range(first_block, min(head_block, self._get_end_block()) + 1)[:step_size]
-
-    def record_log_speed(self, blocks_per_second: float) -> None:
-        self._max_step_size = max(INITIAL_BLOCKS_PER_STEP, int(blocks_per_second * MAX_LOG_READ_SECONDS))
+        return range(first_block, min(head_block, self._get_end_block()) + 1)[: self._step_size]
 
     def record_log_fetch(self, block_count: int, log_count: int, seconds: float) -> None:
         growth = min(
@@ -462,7 +454,7 @@ class HeadFollower:
         for definition in filter(self.can_index, state.definitions):
             timelines = list_timelines(definition, RecordKind, [state.coverage])
             first_block = self._find_first_missing(definition)
-            step_size = min(max(self._step_size, self._log_step_size), self._max_step_size)
+            step_size = max(self._step_size, self._log_step_size)
             if definition is state.pending_definition:
                 step_size = min(step_size, PENDING_BLOCKS_PER_STEP) + new_block_count
             last_block = min(tip_number, first_block + step_size - 1, _get_end_block(definition))

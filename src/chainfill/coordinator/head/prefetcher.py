@@ -7,7 +7,6 @@ hash, and a header is reused only if it links to the poll's head.
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Coroutine, Sequence
 from itertools import groupby, pairwise
 from typing import Any, NamedTuple, TypeVar
@@ -38,8 +37,6 @@ class _LogKey(NamedTuple):
 class BlockLogs(NamedTuple):
     logs: LogBatch
     scopes: list[InvalidLogScope]
-    seconds: float = 0.0
-    """Of the longest read, including any part before the step."""
 
 
 class HeadPrefetcher:
@@ -114,14 +111,13 @@ class HeadPrefetcher:
     ) -> BlockLogs:
         """Return the logs of consecutive blocks. Raises `RpcError`."""
         tasks = self._request_logs(definition, headers, endpoint_index)
-        batches, scopes, seconds = [], [], 0.0
+        batches, scopes = [], []
         for task, pairs in groupby(zip(tasks, headers, strict=True), key=lambda pair: pair[0]):
             numbers = [header.number for _, header in pairs]
             fetched = await task
             batches.append(fetched.logs.slice_blocks(numbers[0], numbers[-1]))
             scopes += fetched.scopes
-            seconds = max(seconds, fetched.seconds)
-        return BlockLogs(LogBatch.concatenate(batches), scopes, seconds)
+        return BlockLogs(LogBatch.concatenate(batches), scopes)
 
     def discard_stored(self) -> None:
         """Forget failures and the stored blocks, so that a retry or a repair asks again."""
@@ -151,10 +147,9 @@ class HeadPrefetcher:
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
     ) -> BlockLogs:
         scope, log_filter = InvalidLogScope(definition.sources, {}), build_head_filter(definition.sources)
-        start_time = time.monotonic()
         with scope.activate():
             logs = await self._client.get_block_logs(headers, log_filter, endpoint_index, MAX_LOG_COUNT)
-        return BlockLogs(logs, [scope], time.monotonic() - start_time)
+        return BlockLogs(logs, [scope])
 
     def _request_logs(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
