@@ -79,3 +79,14 @@ A review (a model) that wrote neither compared two replacements of the third che
 | Its planted bugs, which also get the second phase | Justified, but with little margin. The first phase alone misses the removal of `check_branch` in all 500 seeds, and with both, seed 414 is the first to detect it. A change that shifts the random numbers may fail this test again |
 | `test_extended_source.py` without the block check (7ce5f83) | As strict: b550dd0 had no setting for a block check. The other two tests of the file lose it too, so its crash and reorg run without one |
 | The same test with both providers (a3d8e5a) | As strict with the provider that demands addresses. **Weaker** with scans by topics, the only provider at b550dd0: any number of repeated events is an expected failure there. That is an open bug in the README's known issues, and not a fix. The other assertions still apply. All four cases passed in one run, with no expected failure |
+
+## Fourth check
+
+A review (a model) that wrote none of these four changes checked them, and ran the earlier form of each test on the new code.
+
+| Change | Verdict |
+|---|---|
+| `test_node_with_an_ephemeral_directory_makes_and_reverts_edits` became an expected failure (dbe8408) | **A regression, not a wrong test.** Its steps and assertions are the same, and all 3 cases fail. It is [the cost of a fix](bug-ephemeral-status-removes-sources.md) for removed sources, which is the worse bug. The mark is strict, and the README lists the issue |
+| `test_only_the_first_start_after_a_restore_removes_nothing` makes its last edit on a kept directory (dbe8408) | **Loosened** for new directories: those 2 of its 4 earlier cases fail. They required a removal from a new directory, which is the open bug above and has that expected failure. The test still shows that a start on either kind of directory ends the restore's protection |
+| `test_config_of_the_first_release_is_migrated` loads its store without a restore (dbe8408) | As strict for an upgrade in place, but **loosened** for a restore, where 2 of its 5 earlier cases fail. "edited" required the removal that was the bug, and a new test requires the opposite. The other four had no replacement, and now run as `test_restored_config_of_the_first_release_is_migrated`. Three expect what they did. A rotated key is now added beside the applied one, [a recorded cost](bug-restore-reverts-released-key.md) |
+| `test_inherited_prune_keeps_the_objects_of_the_originals_original` also clears `original_namespace` for format 2 (6dd9994) | As strict. Format 2 (f1caf36) has neither field, so the earlier setup, which now fails, built a state that no release wrote. The expected keys and the case of format 3 are the same |

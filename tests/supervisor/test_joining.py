@@ -7,7 +7,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from chainfill.metastore.backup import Backup
+from chainfill.metastore.backup import Backup, restore_backup
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.election import HEARTBEAT_KEY, LEADER_KEY
 from chainfill.metastore.store import FORMAT_VERSION_KEY
@@ -151,6 +151,24 @@ async def test_config_of_the_first_release_is_migrated(store, backup_name, text,
     items = dict(await store.get_prefix("config/"))
     assert list(items) == [CONFIG_KEY, "config/files/a", "config/files/b"]
     assert not any(b".invalid" in value for value in items.values())
+
+
+@pytest.mark.parametrize(
+    ("backup_name", "text", "expected"),
+    [
+        ("applied", FILE_CONFIG, (["First", "Applied"], [OLD_URL, APPLIED_URL])),
+        ("applied", ROTATED_CONFIG, (["First", "Applied"], [OLD_URL, APPLIED_URL, NEW_URL])),
+        ("rotated", FILE_CONFIG, (["First", "Applied"], [NEW_URL, APPLIED_URL])),
+        ("started", FILE_CONFIG, (["First"], [OLD_URL])),
+    ],
+    ids=["applied", "key rotated in the file", "key rotated by apply", "unchanged"],
+)
+async def test_restored_config_of_the_first_release_is_migrated(store, backup_name, text, expected):
+    path = Path(create_backups.__file__).with_name(f"{backup_name}.backup")
+    await restore_backup(store, Backup.decode(path.read_bytes()))
+    for node in "aba":
+        await start_node(store, node, text)
+        assert await read_sources_and_urls(store) == expected
 
 
 async def test_file_replaces_only_the_urls_of_a_config_whose_secret_is_lost(store):
