@@ -212,6 +212,28 @@ def test_clock_and_subqueries_reach_the_fragments_and_the_index(run_both_plans, 
     assert scan.order == "any" and all(item.order != "any" for item in subquery_scans)
 
 
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "block_timestamp::TIMESTAMP >= '2023-11-16'",
+        "block_timestamp >= (SELECT max(block_timestamp) FROM Pool_Mint)::TIMESTAMP",
+        "block_timestamp >= (SELECT max(block_timestamp)::DATE || ' 02:00:00+02' FROM Pool_Mint)::TIMESTAMP",
+    ],
+)
+def test_time_filter_with_a_cast_reaches_the_index_beside_a_computed_time(run_both_plans, predicate):
+    hour = "strftime(block_timestamp, '%Y-%m-%d %H:00:00')::TIMESTAMP"
+    query = f"SELECT {hour}, count(*) FROM test.Pool_Swap WHERE {predicate} GROUP BY 1 ORDER BY 1"
+    actual, _ = run_both_plans(query)
+    scan = actual.scans[-1]
+    assert actual.rows and (scan.order, list(scan.conditions.lower_bounds)) == ("any", ["block_timestamp"])
+
+
+def test_lambda_in_a_filter_that_reads_a_column_is_evaluated_for_each_row(run_both_plans):
+    bound = "list_transform([(SELECT 1)], lambda step: block_number - step)[1]"
+    actual, _ = run_both_plans(f"SELECT count(*) FROM test.Pool_Swap WHERE block_number > {bound}")
+    assert not actual.scans[-1].conditions.lower_bounds
+
+
 def test_predicate_on_a_group_key_reaches_the_index(run_both_plans):
     groups = "SELECT address AS pool, sum(amount) AS net FROM test.Pool_Swap GROUP BY 1"
     actual, _ = run_both_plans(f"FROM ({groups}) WHERE pool = '{POOLS[0]}'")

@@ -264,6 +264,91 @@ def test_folded_time_constant_is_refused_beside_a_label_with_its_text(evaluate_e
     assert evaluate_expression(f"now() > {operand}", f", (SELECT {LOCAL_TIME}::TIMESTAMPTZ AS label)") is True
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT max(v.t::TIMESTAMP) FROM v, u WHERE u.t::TIMESTAMP = v.t::TIMESTAMP",
+        "SELECT t::timestamp FROM v GROUP BY v.t::TIMESTAMP",
+        "SELECT t::timestamp FROM u WHERE ('2024-05' || '-01')::TIMESTAMP > t GROUP BY u.t::TIMESTAMP",
+        "SELECT list_max([*COLUMNS(*)]) FROM (SELECT COLUMNS(*)::TIMESTAMP FROM u, v)",
+        "SELECT greatest(t::TIMESTAMP, list_transform([s], lambda t: t::TIMESTAMP)[1]) FROM u, v AS w(s)",
+    ],
+)
+def test_string_keeps_its_offset_beside_a_cast_of_a_time_with_its_name(evaluate_expression, query):
+    tables = (
+        "u AS (SELECT TIMESTAMP '2024-04-30 22:30' AS t), v AS (SELECT '2024-05-01 00:30:00' || '+02' AS t)"
+    )
+    assert evaluate_expression(f"(WITH {tables} {query})") == "2024-04-30 22:30:00"
+
+
+@pytest.mark.parametrize(
+    "columns", ["a, b::TIMESTAMP", "COLUMNS(*)::TIMESTAMP", "a, TRY_CAST(b AS TIMESTAMP)"]
+)
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        ("DATE '2024-04-30'", "2024-04-30 00:00:00"),
+        (LOCAL_TIME, "2024-04-30 22:30:00"),
+        ("'2024-05-01 00:30:00' || '+02'", "2024-04-30 22:30:00"),
+    ],
+)
+def test_unpivot_casts_its_columns(evaluate_expression, columns, value, expected):
+    query = f"UNPIVOT (SELECT TIMESTAMP '2024-01-01' AS a, {value} AS b) ON {columns}"
+    assert evaluate_expression(f"(SELECT value FROM ({query}) WHERE name = 'b')") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=duckdb.Error, reason="journal/bug-sql-unpivot-refuses-cast.md")
+@pytest.mark.parametrize(("suffix", "expected"), [(" +00", 1), ("never", 0)])
+def test_unpivot_reads_any_computed_string_with_try_cast(evaluate_expression, suffix, expected):
+    query = f"UNPIVOT (SELECT '2024-05-01 00:30:00' || '{suffix}' AS b) ON TRY_CAST(b AS TIMESTAMP)"
+    assert evaluate_expression(f"(SELECT count(*) FROM ({query}))") == expected
+
+
+@pytest.mark.parametrize("column", ["t", "t AT TIME ZONE 'UTC'"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT ({0})::INT FROM u GROUP BY {0} ORDER BY {0}",
+        "SELECT count(*) FILTER ({0}) * count(*) FILTER ({0}) FROM u",
+        "SELECT max(CASE WHEN {0} THEN 1 END) FROM u HAVING max(CASE WHEN {0} THEN 1 END) > 0",
+    ],
+)
+def test_repeated_comparison_with_a_time_constant_needs_no_cast(evaluate_expression, query, column):
+    query = query.format(f"{column} = {LOCAL_TIME}")
+    assert evaluate_expression(f"(WITH u AS (SELECT TIMESTAMP '2024-04-30 22:30' AS t) {query})") == 1
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "greatest(z, {0}), hour(greatest(make_timestamp(0), {0}))",
+        "greatest(z, {0}), (SELECT n FROM (SELECT make_timestamp(0) AS z, hour(greatest(z, {0})) AS n))",
+    ],
+)
+def test_folded_time_constant_is_refused_beside_a_converted_one(evaluate_expression, expression):
+    with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
+        evaluate_expression(expression.format(LOCAL_TIME), ", (SELECT now() AS z)")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidRequestError, reason="journal/bug-sql-repeated-zoned-constant.md"
+)
+def test_repeated_comparison_with_another_qualifier_needs_no_cast(evaluate_expression):
+    clause = f", (SELECT now() AS z) AS u GROUP BY u.z > {LOCAL_TIME}"
+    assert evaluate_expression(f"z > {LOCAL_TIME}", clause) is True
+
+
+def test_folded_copy_of_a_converted_time_constant_keeps_its_offset(evaluate_expression):
+    time = f"greatest(make_timestamp(0), {LOCAL_TIME})"
+    assert evaluate_expression(f"hour({time}), {time}") == 22
+
+
+def test_unpivot_does_not_drop_a_readable_time_under_try(evaluate_expression):
+    query = "UNPIVOT (SELECT '2024-05-01 00:30:00' || ' +00' AS b) ON TRY(b::TIMESTAMP)"
+    with suppress(InvalidRequestError):
+        assert evaluate_expression(f"(SELECT count(*) FROM ({query}))") == 1
+
+
 def test_casts_of_other_types_keep_their_values_beside_a_computed_time(evaluate_expression):
     types = ["DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"]
     casts = [

@@ -4,8 +4,8 @@ Types are known only in the plan. Its expressions are matched to those of the tr
 """
 
 import json
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Set
 from decimal import Decimal
 
 from chainfill.query.errors import InvalidRequestError
@@ -15,6 +15,7 @@ from chainfill.query.sql.engine.plan_checks import (
     check_plan,
     list_converted_constants,
     list_texts,
+    list_time_locations,
 )
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import (
@@ -66,7 +67,11 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
         findings = check_plan(plan, lineage := PlanLineage(plan))
         if _has_unconverted_time(tree, findings, utc_times):
             _remove_markers(tree)
-            if not _add_zoned_casts(parser, tree):
+            # The next pass checks the skipped casts again.
+            skipped_ids = _list_time_cast_ids(tree, plan)
+            if not (
+                _add_zoned_casts(parser, tree, skipped_ids=skipped_ids) or _add_zoned_casts(parser, tree)
+            ):
                 raise InvalidRequestError(
                     "A conversion to TIMESTAMP would drop the offset of a computed string. Use TIMESTAMPTZ."
                 )
@@ -171,6 +176,9 @@ def _check_folded_times(parser: Parser, tree: Node, plan: Node, utc_times: dict[
         for constant in _find_offset_constants(tree, utc_times)
         if get_location(constant) not in converted_locations and id(constant) not in described_ids
     ]
+    if constants:
+        copy_ids = _list_converted_copy_ids(parser, tree, converted_locations, utc_times)
+        constants = [constant for constant in constants if id(constant) not in copy_ids]
     if not constants:
         return
     text = constants[0]["literal"]["text"]
@@ -178,6 +186,44 @@ def _check_folded_times(parser: Parser, tree: Node, plan: Node, utc_times: dict[
         replace_node(constant, parser.parse_expression("$1::VARCHAR", constant))
     message = f"An implicit cast may drop the offset of a constant such as {text!r}. Cast it to TIMESTAMPTZ."
     _check_binding(parser, tree, message)
+
+
+def _list_converted_copy_ids(
+    parser: Parser, tree: Node, converted_locations: Set[Location], utc_times: dict[str, str]
+) -> set[int]:
+    """Return the ids of the constants that the plan converts within an equal expression of their SELECT.
+
+    DuckDB binds a repeated aggregate or group key once. Equal operands have equal conversions.
+    """
+    copies: defaultdict[tuple[int, str, int], list[Node]] = defaultdict(list)
+    for select in find_nodes(tree, "SELECT_NODE"):
+        # A name that is also an alias can have another type in another clause.
+        aliases = {expression["alias"].lower() for expression in select["select_list"]}
+        names = ("select_list", "group_expressions", "having", "qualify", "modifiers")
+        pending = _list_outer_expressions([select[name] for name in names])
+        while pending:
+            if (parent := pending.pop())["class"] in ("SUBQUERY", "LAMBDA"):
+                continue
+            pending += (operands := _list_outer_expressions(list(parent.values())))
+            for index, operand in enumerate(operands):
+                if operand["class"] == "CONSTANT" and operand["literal"]["text"] in utc_times:
+                    columns = find_nodes(parent, "COLUMN_REF")
+                    if aliases.isdisjoint(column["column_names"][0].lower() for column in columns):
+                        text = parser.format_expression(parent | {"alias": ""})
+                        copies[id(select), text, index].append(operand)
+    return {
+        id(constant)
+        for constants in copies.values()
+        if not converted_locations.isdisjoint(map(get_location, constants))
+        for constant in constants
+    }
+
+
+def _list_outer_expressions(tree: object) -> list[Node]:
+    """Return the expressions of `tree` that are not within another one."""
+    if isinstance(tree, dict):
+        return [tree] if "class" in tree else _list_outer_expressions(list(tree.values()))
+    return [node for item in tree for node in _list_outer_expressions(item)] if isinstance(tree, list) else []
 
 
 def _check_pivot_times(parser: Parser, tree: Node, utc_times: dict[str, str]) -> None:
@@ -199,8 +245,10 @@ def _check_pivot_times(parser: Parser, tree: Node, utc_times: dict[str, str]) ->
         )
 
 
-def _list_pivots(tree: Node) -> list[Node]:
-    return [pivot for node in find_nodes(tree, "PIVOT") for pivot in node["pivots"]]
+def _list_pivots(tree: object, is_unpivot: bool = False) -> list[Node]:
+    """With `is_unpivot`, return the clauses of UNPIVOT instead of those of PIVOT."""
+    pivots = [pivot for node in find_nodes(tree, "PIVOT") for pivot in node["pivots"]]
+    return [pivot for pivot in pivots if bool(pivot["unpivot_names"]) == is_unpivot]
 
 
 def _find_offset_constants(tree: object, utc_times: dict[str, str]) -> list[Node]:
@@ -220,9 +268,36 @@ def _check_binding(parser: Parser, tree: Node, message: str) -> None:
         raise InvalidRequestError(message) from None
 
 
-def _add_zoned_casts(parser: Parser, tree: object, allows_lambda: bool = True) -> bool:
+def _list_time_cast_ids(tree: Node, plan: Node) -> set[int]:
+    """Return the ids of the casts whose operand is a date or a time in `plan`, so has no offset to drop.
+
+    Equal operands are treated alike, since GROUP BY needs equal expressions and the plan shows only one.
+    """
+    time_locations, other_locations = list_time_locations(plan)
+    casts_by_key: defaultdict[str, list[Node]] = defaultdict(list)
+    for cast in filter(_may_drop_offset, find_nodes(tree, "CAST")):
+        casts_by_key[json.dumps(_build_expression_key(cast["child"])).lower()].append(cast)
+    cast_ids: set[int] = set()
+    for casts in casts_by_key.values():
+        locations = set(map(get_location, casts))
+        if locations & time_locations and not locations & other_locations:
+            cast_ids.update(map(id, casts))
+    return cast_ids
+
+
+def _add_zoned_casts(
+    parser: Parser, tree: object, allows_lambda: bool = True, skipped_ids: Set[int] = frozenset()
+) -> bool:
     """Cast to TIMESTAMPTZ first, which applies an offset. Return whether any cast did not do so."""
-    casts = list(filter(_may_drop_offset, find_nodes(tree, "CAST")))
+    casts = [
+        cast for cast in find_nodes(tree, "CAST") if _may_drop_offset(cast) and id(cast) not in skipped_ids
+    ]
+    # An entry of UNPIVOT must have exactly one column reference, and a lambda's parameter counts as one.
+    unpivots = _list_pivots(tree, is_unpivot=True)
+    unpivot_ids = set(map(id, find_nodes(unpivots, "CAST")))
+    # TRY would turn the error of the strict cast into null, so such an entry keeps the lambda and is refused.
+    attempts = [node for node in find_nodes(unpivots, "OPERATOR") if node["type"] == "OPERATOR_TRY"]
+    unpivot_ids -= set(map(id, find_nodes(attempts, "CAST")))
     for cast in {id(cast): cast for cast in reversed(casts)}.values():
         zoned_type = copy_tree(cast["type_expr"])
         for node in find_nodes(zoned_type, "TYPE"):
@@ -230,7 +305,7 @@ def _add_zoned_casts(parser: Parser, tree: object, allows_lambda: bool = True) -
                 name = "TIMESTAMPTZ_NS" if name == "timestamp_ns" else "TIMESTAMPTZ"
                 node |= {"type_name": name, "qualified_name": {"path": [name]}, "children": []}
         child = cast["child"]
-        if zoned_type["type_name"].lower() in _ZONED_TYPES:
+        if zoned_type["type_name"].lower() in _ZONED_TYPES and id(cast) not in unpivot_ids:
             template = _format_zoned_conversion(zoned_type["type_name"], cast["try_cast"], allows_lambda)
             child = copy_tree(parser.parse_expression(template, child))
         # Within a list or a struct, TRY_CAST would give null for a valid time with a space before its offset.

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
-from chainfill.query.sql.engine.syntax import Node, walk_nodes
+from chainfill.query.sql.engine.syntax import Location, Node, get_location, walk_nodes
 
 _EXACT_FUNCTION = re.compile(
     r"[-+]|add|subtract|least|greatest|typeof|hash|concat|\|\||row|struct_(pack|extract|extract_at)"
@@ -250,6 +250,21 @@ def list_converted_constants(plan: Node) -> list[Node]:
         node for node in nodes if node["type"] == "VALUE_CONSTANT" and _get_type(node)["id"] != "VARCHAR"
     ]
     return constants + [node for node in operands if node["type"] == "VALUE_CONSTANT"]
+
+
+def list_time_locations(plan: Node) -> tuple[set[Location], set[Location]]:
+    """Return the locations of the casts from a date or a timestamp, and those of the other casts.
+
+    DuckDB omits a cast to the same type. Its location is then that of the CASE which marks its operand.
+    """
+    time_locations: set[Location] = set()
+    other_locations: set[Location] = set()
+    for node in walk_nodes(plan):
+        if _is_cast(node) or node.get("type") == "CASE_EXPR":
+            operand = node["children"][0] if _is_cast(node) else node
+            is_time = _get_type(operand)["id"] in (*_TIMESTAMP_TYPES, "DATE", "TIMESTAMP WITH TIME ZONE")
+            (time_locations if is_time else other_locations).add(get_location(node))
+    return time_locations, other_locations
 
 
 def list_texts(tree: object) -> list[str]:

@@ -137,6 +137,11 @@ class ConstantEvaluator:
 
     def _is_same_for_all_rows(self, expression: Node) -> bool:
         inner_ids = {id(node) for query in find_nodes(expression, "SUBQUERY") for node in walk_nodes(query)}
+        for function in find_nodes(expression, "LAMBDA"):
+            if function["syntax_type"] == "LAMBDA_KEYWORD":  # An arrow can be the JSON operator.
+                parameter = function["lhs"].get("column_names")
+                columns = find_nodes(function, "COLUMN_REF")
+                inner_ids.update(id(column) for column in columns if column["column_names"] == parameter)
         return all(
             id(node) in inner_ids
             or self._reads_clock(node)
