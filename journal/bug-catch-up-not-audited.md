@@ -10,6 +10,6 @@
 
 **Rejected.** Sampling the first permit. A sample is one window of a random filter, which may share the fault, and a permit may be spent without a query.
 
-**Cost.** Up to four queries of about 500 logs for each such range.
+**Cost.** Up to four queries of about 500 logs for each such range. If the endpoint limits them, [the catch-up waits for up to 80 s](bug-catch-up-waits-for-wide-queries.md).
 
 **Test.** `test_address_filter_that_omits_logs_is_found_in_a_catch_up_of_few_queries`.

@@ -56,15 +56,19 @@ async def test_new_blocks_that_every_query_omits_are_found_without_a_random_samp
     assert list_batch_keys(logs) == node.list_keys(first_block, HEAD_BLOCK)
 
 
-@pytest.mark.parametrize("max_range", [None, 800])
-async def test_address_filter_that_omits_logs_is_found_in_a_catch_up_of_few_queries(monkeypatch, max_range):
-    node = FaultyNode(3, 3, head_block=HEAD_BLOCK)
-    node.max_range = max_range
-    node.omits = lambda log, query: (
+def omits_from_address_query(log, query):
+    return (
         "address" in (query or {})
         and AUDITED_BLOCK + 50 < get_block(log) < HEAD_BLOCK - 450
         and get_block(log) % 3
     )
+
+
+@pytest.mark.parametrize("max_range", [None, 800])
+async def test_address_filter_that_omits_logs_is_found_in_a_catch_up_of_few_queries(monkeypatch, max_range):
+    node = FaultyNode(3, 3, head_block=HEAD_BLOCK)
+    node.max_range = max_range
+    node.omits = omits_from_address_query
     async with open_nodes(node) as (client, permits), asyncio.timeout(60):
         await index_history(node, client, permits)
         monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
@@ -140,3 +144,67 @@ async def test_bloom_without_logs_is_not_awaited_if_a_later_block_has_logs():
     node.blocks, node.other_blocks = [HEAD_BLOCK - 10], [HEAD_BLOCK]
     node.omits = lambda log, _: get_block(log) == HEAD_BLOCK - 10
     assert await find_unindexed_block(node) is None
+
+
+class DelayedCatchUpError(AssertionError):
+    """A catch-up has waited for queries without an address."""
+
+
+class HangingScanNode(FaultyNode):
+    """Once `is_hanging` is set, it answers no range query without an address."""
+
+    is_hanging = False
+
+    async def handle_request(self, request):
+        body = await request.json()
+        filters = [
+            call["params"][0]
+            for call in (body if isinstance(body, list) else [body])
+            if call["method"] == "eth_getLogs"
+        ]
+        while self.is_hanging and any("fromBlock" in item and not item.get("address") for item in filters):
+            await asyncio.sleep(0.05)
+        return await super().handle_request(request)
+
+
+@pytest.mark.xfail(
+    reason="The windows of a catch-up have no deadline, and no refusal is remembered",
+    raises=DelayedCatchUpError,
+    strict=True,
+)
+async def test_catch_up_does_not_wait_for_hanging_queries_without_an_address(monkeypatch):
+    node = HangingScanNode(3, 3, head_block=HEAD_BLOCK)
+    async with open_nodes(node) as (client, permits):
+        await index_history(node, client, permits)
+        monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
+        node.is_hanging = True
+        task = asyncio.create_task(fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK))
+        _, pending = await asyncio.wait([task], timeout=10)
+        node.is_hanging = False
+        assert list_batch_keys(await task) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+    if pending:
+        raise DelayedCatchUpError("the catch-up took over 10 s")
+
+
+class MissingLogsError(AssertionError):
+    """A catch-up has returned without some of its logs."""
+
+
+@pytest.mark.xfail(
+    reason="A window that gets no response is not replaced by another route",
+    raises=MissingLogsError,
+    strict=False,
+)
+async def test_address_filter_that_omits_logs_is_found_if_wider_queries_hang(monkeypatch):
+    node = HangingScanNode(3, 3, head_block=HEAD_BLOCK)
+    node.omits = omits_from_address_query
+    async with open_nodes(node) as (client, permits):
+        await index_history(node, client, permits)
+        monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
+        node.is_hanging = True
+        try:
+            logs = await asyncio.wait_for(fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK), 180)
+        finally:
+            node.is_hanging = False
+    if list_batch_keys(logs) != node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK):
+        raise MissingLogsError(f"{len(logs)} logs were returned")
