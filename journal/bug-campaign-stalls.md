@@ -27,6 +27,12 @@ the logs of blocks 0 to 999 gives the same answers, so the stall is the safe cho
 show that, but they are read by its header, which no endpoint has. On a mock, 399 logs stall too, and 30 logs or an available header do not.
 It is open because a fix needs another proof that the response is whole.
 
+**After the two fixes,** 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning` gave no wrong event and two more stalls, which we did not analyze.
+Both also occur without the fixes, and have no test.
+
+- Seed 335863005 made no progress for 40 s on irregular logs, without a `stall_reason`. So did b550dd0.
+- Seed 335863010 has to stall, but showed no `stall_reason` within 40 s while 5% of its requests hung. b550dd0 showed it after about 29 s, in one run.
+
 **Tests.** Expected failures in `tests/ingest/test_slow_progress.py`, one for each cause. The first depends on the backends that are drawn, and failed in 3 of 4 runs.
 
 1. `test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range`
