@@ -1,10 +1,13 @@
 """Omitted logs that only the blooms of a sparse chain show, and the cost of searching for them."""
 
+import asyncio
 import random
 
 import pytest
 
 from chainfill.ingest.audit.history import audit_history
+from chainfill.ingest.audit.reader import build_bloom_omission
+from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.log_filter import LogFilter
 from tests.ingest.faulty_node import (
     HEAD_BLOCK,
@@ -102,25 +105,78 @@ async def test_nonce_shows_a_pruned_log_on_a_chain_with_two_logs(is_pruned):
     assert is_pruned or call_count <= 40
 
 
-async def test_pruned_contract_whose_transactions_have_other_logs_shows_in_the_log_indexes(seed):
+def create_node_with_shared_transactions(seed, is_last_in_first_block=False):
+    """Each log of the declared contract precedes a log of another contract in the same transaction.
+
+    With `is_last_in_first_block`, block 1 has the opposite order, so pruning leaves no gap in its indexes.
+    """
+
     def list_true_logs(first_block, last_block, query=None):
-        # Each log of the declared contract precedes a log of another contract in the same transaction.
         logs = FaultyNode._list_true_logs(node, first_block, last_block, query)
         for log in logs:
-            index = int(log["address"] != OWN_ADDRESS and get_block(log) in own_blocks)
+            is_swapped = is_last_in_first_block and get_block(log) == 1
+            index = int((log["address"] == OWN_ADDRESS) == is_swapped and get_block(log) in own_blocks)
             log.update(
                 logIndex=hex(index), transactionIndex="0x0", transactionHash=format_hash(get_block(log) << 32)
             )
         return logs
 
     node = FaultyNode(600, 20, seed)
-    own_blocks = set(node.blocks)
+    own_blocks = set(node.blocks) | ({1} if is_last_in_first_block else set())
     node.blocks, node.other_blocks = sorted(own_blocks), sorted(own_blocks.union(node.other_blocks))
     node.has_state_roots, node._list_true_logs = False, list_true_logs
-    assert (await run_audit(node))[0] is None
-    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and get_block(log) < 9_000
+    return node
+
+
+async def check_pruning_is_found(node, history_start):
+    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and get_block(log) < history_start
     omission, _ = await run_audit(node)
-    assert omission.block_number in own_blocks and omission.block_number < 9_000
+    assert omission and omission.block_number in node.blocks and omission.block_number < history_start
+
+
+async def test_pruned_contract_whose_transactions_have_other_logs_shows_in_the_log_indexes(seed):
+    node = create_node_with_shared_transactions(seed)
+    assert (await run_audit(node))[0] is None
+    await check_pruning_is_found(node, 9_000)
+
+
+async def test_index_gaps_show_pruning_although_the_first_control_block_lacks_its_last_log(seed):
+    node = create_node_with_shared_transactions(seed, is_last_in_first_block=True)
+    assert (await run_audit(node))[0] is None
+    await check_pruning_is_found(node, 7_000)
+
+
+async def test_index_gaps_show_pruning_although_the_first_header_of_a_gapped_block_is_null(seed):
+    def edit_header(header):
+        if not null_blocks and (number := int(header["number"], 16)) in node.blocks and 1 < number < 7_000:
+            null_blocks.append(number)
+            return None
+        return header
+
+    node, null_blocks = create_node_with_shared_transactions(seed), []
+    node.edit_header = edit_header
+    await check_pruning_is_found(node, 7_000)
+    assert null_blocks
+
+
+@pytest.mark.parametrize("is_pruned", [True, False])
+async def test_block_with_an_index_gap_is_cured_only_by_its_log(seed, is_pruned):
+    async def handle_request(request):
+        # Otherwise the recent window may show the endpoint's numbering before the block is judged.
+        if hex(HEAD_BLOCK - 1) in await request.text():
+            await asyncio.sleep(0.2)
+        return await FaultyNode.handle_request(node, request)
+
+    node = create_node_with_shared_transactions(seed)
+    node.omits = lambda log, _: is_pruned and log["address"] == OWN_ADDRESS and get_block(log) < 9_000
+    node.handle_request = handle_request
+    report = AuditReport(omission=build_bloom_omission(node.blocks[2]), has_exact_blooms=True)
+    async with open_nodes(node) as (client, _):
+        client.report(audit=report)
+        endpoint = client.select_endpoint(0, 0)
+        await endpoint.check_chain_id()
+        report = await audit_history(endpoint, range(HEAD_BLOCK), [ADDRESS], LogFilter((EVENT.topic0,), None))
+    assert report.history.is_cured is not is_pruned
 
 
 async def test_state_change_between_the_windows_is_explained_by_a_served_log(seed):

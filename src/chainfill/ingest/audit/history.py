@@ -207,8 +207,18 @@ class _HistoryAudit:
             return True
         if omission.lacks_header and not headers and omission.block_number >= self._blocks.start:
             return await self._has_logs_from_start(omission.block_number + 1)
+        await self._read_numbering()
         verdicts = [await self.reader.judge_repeatedly(sampled, LogBatch.empty()) for sampled in headers]
         return Verdict.COMPLETE in verdicts or Verdict.UNKNOWN in verdicts
+
+    async def _read_numbering(self) -> None:
+        """A block that skips a log index counts as complete until `has_consecutive_indexes` is set."""
+        max_width = self.reader.get_window_width(self._previous.audit.log_density)
+        width = math.ceil(min(max_width, RECENT_WINDOW_WIDTHS[-1]))
+        for _ in range(TRIAL_ATTEMPT_COUNT):  # A response may be empty at random.
+            if self.reader.has_consecutive_indexes or not self._previous.audit.has_exact_blooms:
+                return
+            await self.reader.read_window(UNFILTERED, self._blocks[-width:], keeps_end=True)
 
     async def _has_logs_below(self, stop: int) -> bool:
         width = math.ceil(self.reader.get_window_width(self._previous.audit.log_density))

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from chainfill.ingest.audit.comparison import Sample, read_sample
+from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT
 from chainfill.ingest.audit.reader import (
     REGION_BLOCK_COUNT,
     AuditReader,
@@ -19,6 +20,7 @@ from chainfill.rpc.log_filter import UNFILTERED
 
 MAX_PREFIX_HEADER_COUNT = 4_096
 GAPPED_BLOCK_COUNT = 8
+MAX_CONTROL_BLOCK_COUNT = 8
 BISECTION_STEPS = 12
 MAX_WINDOWS_PER_STEP = 16
 
@@ -27,6 +29,7 @@ async def find_pruning(
     reader: AuditReader, samples: Sequence[Sample], blocks: range, prefix: range
 ) -> Omission | None:
     """Judge the blocks that `samples` have read. `prefix` is the part of `blocks` below all served logs."""
+    await _complete_gap_evidence(reader, samples)
     for sample in samples:
         if omission := await _judge_sample(reader, sample, blocks, prefix):
             return omission
@@ -34,6 +37,25 @@ async def find_pruning(
         if any(reader.has_index_gap(reading) for _, reading in sample.readings):
             return await _judge_gapped_blocks(reader, sample, blocks)
     return None
+
+
+async def _complete_gap_evidence(reader: AuditReader, samples: Sequence[Sample]) -> None:
+    """A skipped log index counts only with the header of its block, and if another bloom has been exact."""
+    if not reader.has_consecutive_indexes:
+        return
+    gapped = [sample for sample in samples if find_gapped_blocks(sample.logs, sample.logs.log_index)]
+    for sample in gapped:
+        for _ in range(TRIAL_ATTEMPT_COUNT):
+            if not sample.readings:
+                await sample.add_random_block(reader)
+    if not any(reading.header.logs_bloom for sample in gapped for _, reading in sample.readings):
+        return
+    # A block that lacks its last log has no gap either. The newest blocks are the last to be pruned.
+    logs = LogBatch.concatenate([sample.logs for sample in samples])
+    controls = set(logs.block_number.tolist()) - find_gapped_blocks(logs, logs.log_index)
+    for number in sorted(controls)[::-1][:MAX_CONTROL_BLOCK_COUNT]:
+        if not reader.has_exact_blooms:
+            reader.select_unexplained(await reader.read_headers([number]), logs)
 
 
 async def _judge_gapped_blocks(reader: AuditReader, sample: Sample, blocks: range) -> Omission | None:
