@@ -144,6 +144,9 @@ class FilterCursor:
                 self.forward_block, self._has_retreated = start_block, True
                 self._clear_window()
                 self._sizer.limit_block_count(new_count // 2)
+                if not batch.is_forward:
+                    # A narrower forward query may find no new log, and leave the same gap.
+                    self._gaps.block_limit = max(1, query.block_count // 2)
         self._record_progress(start_block)
         return insertion, refuted
 
@@ -263,13 +266,14 @@ class FilterCursor:
             return False
         if not self._window or self._has_retreated:
             return not self._window
+        if self._is_window_closed:
+            return False
         if limits.max_range is None or limits.has_omitted_logs:
             # Only the log after the gap is worth waiting for.
             gap = next(self.proof.iterate_gaps(block))
             return not gap.ends_at_log and block - gap.first_block < (limits.max_range or math.inf)
         if (
-            self._is_window_closed
-            or len(self._window) >= MAX_WINDOW_QUERIES
+            len(self._window) >= MAX_WINDOW_QUERIES
             or self.buffer.log_count * self._sizer.bytes_per_log >= self._bounds.task.get_max_bytes(limits)
         ):
             return False
