@@ -10,9 +10,11 @@ from chainfill.coordinator.maintenance.repair.tracker import MAX_RETRY_SECONDS, 
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
+    ActivateDefinition,
     AddRecord,
     BlockId,
     ManifestEntry,
+    ObjectBlob,
     ProposeDefinition,
     RecordKind,
     RemoveRecords,
@@ -24,8 +26,10 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources
 from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import DEFINITION
+from tests.query.stored_chain import parse_definition
 
 REQUEST = RepairRequest("test", None, 5, 5)
 
@@ -172,3 +176,43 @@ def test_range_that_is_suspect_again_keeps_only_its_creation_events(state, monke
 
     for item in (tracker, start_leader(state)[2]):
         assert list_target_ids(item) == ["children", "low", "high"]
+
+
+def build_definition(*names):
+    sources = (f'[sources.{name}]\nevents = ["{name}()"]\nchains.test.addresses = "*"\n' for name in names)
+    return parse_definition("".join(sources))
+
+
+def create_state(names, record):
+    """`record` has all sources of `names`."""
+    state, definition = ChainState(), build_definition(*names)
+    record = msgspec.structs.replace(record, sources=list_fingerprints(definition, (1 << len(names)) - 1))
+    state.apply(1, [ProposeDefinition(definition), SetBase(BlockId(19, bytes(32))), AddRecord(record)])
+    return state
+
+
+def test_blocks_that_a_pending_config_has_not_saved_do_not_hold_the_watermark():
+    state = create_state(["Old"], build_record("old", 0, 19))
+    state.apply(2, [ProposeDefinition(pending := build_definition("Old", "New"))])
+    (tracker := RepairTracker(state)).add_request(REQUEST)
+    tracker.add_creation_change(5, 5)
+    assert tracker.get_first_inconsistent_block() == 5
+
+    finish_attempt(state, tracker, "old")
+    assert (tracker.is_complete(REQUEST), tracker.get_first_inconsistent_block()) == (False, MAX_BLOCK)
+
+    record = msgspec.structs.replace(build_record("new", 0, 19), sources=list_fingerprints(pending, 0b10))
+    state.apply(3, [AddRecord(record)])
+    assert tracker.get_first_inconsistent_block() == 5
+
+
+def test_range_that_follows_from_a_missing_object_keeps_removed_sources():
+    blob = ObjectBlob("key", 1, 0)
+    state = create_state(["Kept", "Removed"], msgspec.structs.replace(build_record("old", 0, 19), logs=blob))
+    state.apply(2, [ProposeDefinition(build_definition("Kept")), ActivateDefinition()])
+    (tracker := RepairTracker(state)).add_request(object_request := RepairRequest("test", "key"))
+    tracker.add_creation_change(0, 19)
+    [range_request] = tracker.unsaved_requests
+
+    assert tracker.finish_request(range_request) == []
+    assert len(tracker.finish_request(object_request)) == 1

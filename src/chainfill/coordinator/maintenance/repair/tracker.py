@@ -176,10 +176,23 @@ class RepairTracker:
     def get_first_inconsistent_block(self) -> int:
         """Return the lowest block from which answers could mix old and new creations, or `MAX_BLOCK`."""
         blocks = [
-            max(changes.find_first_present(0), self.get_first_pending_block(request))
+            max(changes.find_first_present(0), self._get_first_readable_block(request))
             for request, changes in self._creation_changes.items()
         ]
         return min([MAX_BLOCK, *blocks])
+
+    def _get_first_readable_block(self, request: RepairRequest) -> int:
+        """Return the first pending block, except those that a pending config has yet to save."""
+        state, first_blocks = self._state, [MAX_BLOCK]
+        active = {source.fingerprint for source in state.definition.sources} if state.definition else set()
+        for kind in RecordKind:
+            for fingerprint, blocks in self._iterate_ranges(self._pending[request], [kind]):
+                if fingerprint in active:
+                    first_blocks.append(blocks[0])
+                    continue
+                records = (item for item in state.get_records(kind, *blocks) if fingerprint in item.sources)
+                first_blocks += (max(blocks[0], item.first_block) for item in records)
+        return min(first_blocks)
 
     def finish_request(self, request: RepairRequest) -> list[Prune]:
         """Forget `request`, and return the operation that drops the sources that it could not repair.
@@ -194,7 +207,7 @@ class RepairTracker:
             for key in unused
             for blocks in pending.get_blocks(kind, key)
         ]
-        if not ranges:
+        if not ranges or request.keeps_removed_sources:
             return []
         fingerprints, first_blocks, last_blocks = zip(*ranges, strict=True)
         if request.object_key is not None:
@@ -321,7 +334,9 @@ class RepairTracker:
         if requests and not range_requests:
             # The request for an object ends with that object, before the other records are repaired.
             range_requests.append(
-                request := RepairRequest(requests[0].chain_key, None, first_block, last_block)
+                request := RepairRequest(
+                    requests[0].chain_key, None, first_block, last_block, keeps_removed_sources=True
+                )
             )
             self.add_request(request)
             self.unsaved_requests.add(request)
