@@ -28,7 +28,7 @@ show that, but they are read by its header, which no endpoint has. On a mock, 39
 It is open because a fix needs another proof that the response is whole.
 
 **After the two fixes,** 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning` gave no wrong event and two more stalls, which we did not analyze.
-Both also occur without the fixes, and have no test.
+Both also occur without the fixes. The first has `test_backfill_of_irregular_logs_does_not_pause`; the second did not recur in one further run.
 
 - Seed 335863005 made no progress for 40 s on irregular logs, without a `stall_reason`. So did b550dd0.
 - Seed 335863010 has to stall, but showed no `stall_reason` within 40 s while 5% of its requests hung. b550dd0 showed it after about 29 s, in one run.
