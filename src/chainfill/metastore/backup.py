@@ -1,5 +1,6 @@
 """Backups of the metadata. One file format serves SQLite and etcd."""
 
+import contextlib
 import gzip
 import itertools
 import time
@@ -24,6 +25,7 @@ from chainfill.metastore.store import (
     FORMAT_VERSION_KEY,
     STORE_ID_KEY,
     MetadataStore,
+    MetadataUnavailableError,
     create_store_id,
     get_key_range,
     get_prefix_range,
@@ -33,6 +35,8 @@ from chainfill.runtime.errors import ChainfillError
 
 BATCH_BYTES = 1 << 20
 BATCH_ITEM_COUNT = 100
+READ_ATTEMPT_COUNT = 3
+"""A compaction of etcd's history can end an attempt."""
 _ATTEMPT_KEY = "restore/attempt"
 _DEPLOYMENT_ID_KEY = "restore/deployment_id"
 
@@ -85,7 +89,21 @@ def _exclude_nested_items(items: Mapping[str, bytes]) -> dict[str, bytes]:
 
 
 async def create_backup(store: MetadataStore) -> Backup:
-    """Read a running store. Each chain is as of one commit, and chains do not depend on each other."""
+    """Read a running store at one revision, so that a restore finds a state that a crash could have left."""
+
+    async def read_snapshot() -> Backup:
+        async with store.open_snapshot() as snapshot:
+            backup = await _read_backup(snapshot)
+        await store.check_store_id()  # Another store has other items at the same revision.
+        return backup
+
+    for _ in range(READ_ATTEMPT_COUNT - 1):
+        with contextlib.suppress(MetadataUnavailableError):
+            return await read_snapshot()
+    return await read_snapshot()
+
+
+async def _read_backup(store: MetadataStore) -> Backup:
     items = {
         key: value
         for key, value in _exclude_nested_items(await _read_items_outside_logs(store)).items()
@@ -99,7 +117,6 @@ async def create_backup(store: MetadataStore) -> Backup:
     for name in await list_log_names(store):
         items |= await CommitLog(store, name).export_items()
     disk_ids = {node.name: node.disk_id for node in await list_storage_nodes(store)}
-    # Read last, since a leader raises the version before it writes its first entry.
     return Backup(int(await store.get(FORMAT_VERSION_KEY) or FORMAT_VERSION), items, disk_ids)
 
 

@@ -138,7 +138,7 @@ class CommitLog:
         await self._write(leadership, conditions, puts, self._manifest_key, obsolete_ranges)
 
     async def export_items(self) -> dict[str, bytes]:
-        """Return the store items of one consistent state of the log, while the leader keeps writing."""
+        """Return the store items of the log. The store must not change meanwhile: see `open_snapshot`."""
         tail = await self.read(0)
         items = {self._get_entry_key(sequence): payload for sequence, payload in tail.entries}
         if tail.checkpoint is not None:
@@ -148,7 +148,7 @@ class CommitLog:
             # Readers detect truncation by a gap before the first entry, so there must be one.
             key = self._get_entry_key(tail.checkpoint_sequence)
             if (payload := await self._store.get(key)) is None:
-                return await self.export_items()
+                raise DamagedMetadataError(key)
             items[key] = remove_checksum(key, payload)
         items[self._head_key] = b"%d" % (tail.entries[-1][0] if tail.entries else tail.checkpoint_sequence)
         return items

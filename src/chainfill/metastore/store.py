@@ -92,6 +92,13 @@ class MetadataStore(ABC):
         """
 
     @abstractmethod
+    def open_snapshot(self) -> contextlib.AbstractAsyncContextManager["MetadataStore"]:
+        """Return a read-only store that keeps the current items, and delays no write.
+
+        Its reads raise `MetadataUnavailableError` once etcd has compacted their revision.
+        """
+
+    @abstractmethod
     def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
         """Yield the value of `key` now and after each change. It is called again if it ends or fails."""
 

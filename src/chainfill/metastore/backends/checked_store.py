@@ -1,7 +1,8 @@
 """Adds and verifies the checksums of the items under `CHECKED_ITEM_PREFIXES`, for both backends."""
 
+import contextlib
 from abc import abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 
 from chainfill.metastore.checksums import (
     CHECKED_ITEM_PREFIXES,
@@ -64,3 +65,28 @@ class CheckedStore(MetadataStore):
                 return False
             self._has_checksum_format = version is not None
         return True
+
+
+class StoreSnapshot(CheckedStore):
+    """The result of `open_snapshot`. `read_range` is a `_get_stored_range` at a fixed revision."""
+
+    def __init__(self, read_range: Callable[[str, str, int], Awaitable[list[tuple[str, bytes]]]]) -> None:
+        super().__init__()
+        self._read_range = read_range
+
+    def open_snapshot(self) -> contextlib.AbstractAsyncContextManager[MetadataStore]:
+        return contextlib.nullcontext(self)
+
+    async def _get_stored_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
+        return await self._read_range(start, end, limit)
+
+    async def _transact_stored(
+        self,
+        conditions: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        delete_ranges: Sequence[tuple[str, str]],
+    ) -> bool:
+        raise TypeError("A snapshot of the metadata store is read-only")
+
+    async def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
+        yield await self.get(key)

@@ -6,12 +6,12 @@ import errno
 import os
 import secrets
 import sqlite3
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from chainfill.metastore.backends.checked_store import CheckedStore
+from chainfill.metastore.backends.checked_store import CheckedStore, StoreSnapshot
 from chainfill.metastore.store import MetadataUnavailableError, OutcomeUnknownError
 
 BUSY_TIMEOUT_SECONDS = 3.0
@@ -75,6 +75,14 @@ class SqliteStore(CheckedStore):
 
     async def _get_stored_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
         return await self._reader.run(lambda connection: _select_range(connection, start, end, limit))
+
+    @contextlib.asynccontextmanager
+    async def open_snapshot(self) -> AsyncIterator[StoreSnapshot]:
+        async with SqliteStore(self._path) as store, StoreSnapshot(store._get_stored_range) as snapshot:
+            # In WAL mode, a transaction sees the database as of its first read.
+            await store._reader.run(lambda connection: connection.execute("BEGIN").fetchall())
+            await store._get_stored_range("", "")
+            yield snapshot
 
     async def _transact_stored(
         self,

@@ -13,13 +13,14 @@ holds all linearizable range requests until that one times out. Reads go through
 
 import asyncio
 import contextlib
+import functools
 import statistics
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Mapping, Sequence
 from typing import Any
 
-from chainfill.metastore.backends.checked_store import CheckedStore
+from chainfill.metastore.backends.checked_store import CheckedStore, StoreSnapshot
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
 from chainfill.metastore.backends.etcd.messages import (
     COMPARE_MOD_REVISION,
@@ -85,8 +86,17 @@ class EtcdStore(CheckedStore):
         self._read_index_term = 0
         """The Raft term of the last read that did not go through the log."""
 
-    async def _get_stored_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
-        reply = await self._read(RangeRequest(self._encode_key(start), self._encode_key(end), limit))
+    @contextlib.asynccontextmanager
+    async def open_snapshot(self) -> AsyncIterator[StoreSnapshot]:
+        revision = (await self._probe()).header.revision
+        async with StoreSnapshot(functools.partial(self._get_stored_range, revision=revision)) as snapshot:
+            yield snapshot
+
+    async def _get_stored_range(
+        self, start: str, end: str, limit: int = 0, revision: int = 0
+    ) -> list[tuple[str, bytes]]:
+        request = RangeRequest(self._encode_key(start), self._encode_key(end), limit, revision=revision)
+        reply = await self._read(request)
         return [(item.key[len(self._prefix) :].decode(), item.value) for item in reply.items]
 
     async def _transact_stored(
@@ -167,8 +177,8 @@ class EtcdStore(CheckedStore):
     def _encode_key(self, key: str) -> bytes:
         return self._prefix + key.encode()
 
-    async def _probe(self) -> None:
-        await self._read(RangeRequest(self._encode_key(PROBE_KEY)))
+    async def _probe(self) -> RangeResponse:
+        return await self._read(RangeRequest(self._encode_key(PROBE_KEY)))
 
     async def _read(self, request: RangeRequest) -> RangeResponse:
         """Send a linearizable range request to more and more members, and return the first reply."""
