@@ -29,3 +29,6 @@ that entry of `creation_changes`, and does not hold the watermark for it.
 
 **Wrong guesses.** The log lines "missed", "false", "missed" for one child looked like a repair that undoes itself; they name no part. A suspect range for
 the block would have needed no new field, but it fetches unrelated sources again and may not remove a false child.
+
+A later review suspected that streams ignore the hold, since it causes no `rollback` by itself. They read only through the watermark, so a subscriber above it keeps the old answer
+until one of its rows changes. In 6 slowed repairs, streams, polls, pages in both orders, exports, `/children`, `/rpc` and SQL gave only old or new answers.

@@ -10,8 +10,7 @@ bind with its column as the argument of `lower`, so that column is text.
 
 **Cost.** A query with such constants is bound up to twice more.
 
-**Limit.** A pivot's uncast value without an offset from UTC, such as `'2024-03-02'` or `'2024-03-02 00:00:00Z'`, is still compared as text, as in
-plain DuckDB, and matches no TIMESTAMP (`test_pivot_value_in_utc_is_matched_or_refused`, expected to fail).
+Both checks were incomplete, and have been replaced: see the fixes for [pivots](bug-sql-pivot-value-matches-nothing.md) and [folded strings](bug-sql-folded-offset.md).
 
 **Wrong guess.** The pivot seemed to cast its values to the column's type, which would have dropped the offset. Its plan casts the column to VARCHAR.
 

@@ -16,8 +16,7 @@ offset that leaves no trace in the plan is now refused unless the query also bin
 A computed string with a space before its offset became unreadable, until [a later fix](bug-sql-time-with-spaced-offset.md). A query that casts
 anything but a constant to TIMESTAMP is printed and parsed once more.
 
-**Limit.** `=`, `from_json` and `cast_to_type` are not seen if all their operands are constants and DuckDB evaluates them while it binds, as the
-argument of another function (`test_conversion_of_a_computed_time_during_binding_is_exact_or_refused`, expected to fail).
+Conversions of constants alone stayed unseen until [a later fix](bug-sql-folded-offset.md), which also replaced the check with a VARCHAR.
 
 **Wrong guesses.** Editing only the casts that the plan shows missed `epoch((a || b)::TIMESTAMP)`, which DuckDB folds, so the operand is marked.
 The marker on constant casts looked redundant then, but it also keeps the expression around them from being folded.

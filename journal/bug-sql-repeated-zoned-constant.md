@@ -6,13 +6,12 @@ aggregate.
 
 **Cause.** DuckDB binds one copy. The plan lacked the location of the other, so its constant counted as folded.
 
-**Fix.** A constant counts as converted if the plan converts it in an equal expression of the same `SELECT`. The expression is the constant's
-parent, whose operands decide the conversion.
+**First fix.** A constant counted as converted if the plan converted it in an equal expression of the same `SELECT`. Copies that differed in a
+qualifier, used an alias or were within a lambda stayed refused.
 
-**Limit.** Copies that differ in a qualifier, or that use an alias or are within a lambda, still need the cast to TIMESTAMPTZ that the error
-names. A name can have another type there (`test_repeated_comparison_with_another_qualifier_needs_no_cast`, expected to fail).
+**Fix.** The [check for folded strings](bug-sql-folded-offset.md) makes all copies unreadable alike and reads their type from the plan, so it needs no locations. No cost.
 
 **Rejected option.** Matching the constant's text alone is what hid a folded constant in the earlier bug.
 
-**Tests.** `test_repeated_comparison_with_a_time_constant_needs_no_cast` and `test_folded_time_constant_is_refused_beside_a_converted_one` in
+**Tests.** `test_repeated_comparison_with_another_qualifier_needs_no_cast`, `test_repeated_comparison_with_a_time_constant_needs_no_cast` and `test_folded_time_constant_is_refused_beside_a_converted_one` in
 `tests/query/sql/test_exactness.py`.

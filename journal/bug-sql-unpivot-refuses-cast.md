@@ -5,11 +5,9 @@
 
 **Cause.** The entries of `UNPIVOT` were converted like the values of `PIVOT`, by an expression that repeats its operand.
 
-**Fix.** The plan shows these entries, so they are checked like any other cast. One that parses a computed string goes through a plain, strict
-cast to TIMESTAMPTZ, which has one column reference.
+**Fix.** The plan shows these entries, so they are checked like any other cast. One that parses a computed string goes through a macro with the usual
+conversion, whose call has one column reference. No cost.
 
-**Limit.** In a query that casts a computed string, a string of `UNPIVOT … ON` that is unreadable, or has a space before its offset, is an error,
-also with `TRY_CAST` (`test_unpivot_reads_any_computed_string_with_try_cast`, expected to fail). A string's cast within `TRY` stays refused, since
-it would drop the row of a valid time. A cast in the subquery has neither limit.
+**First fix.** A plain, strict cast to TIMESTAMPTZ failed on an unreadable string or a space before an offset, also with `TRY_CAST`, and had to be refused within `TRY`.
 
-**Tests.** `test_unpivot_casts_its_columns` and `test_unpivot_does_not_drop_a_readable_time_under_try` in `tests/query/sql/test_exactness.py`.
+**Tests.** `test_unpivot_reads_any_computed_string_with_try_cast`, `test_unpivot_casts_its_columns` and `test_unpivot_does_not_drop_a_readable_time_under_try` in `tests/query/sql/test_exactness.py`.

@@ -1,7 +1,9 @@
 """The edits of a query's constants and casts hold on real processes."""
 
+import pytest
 from eth_abi import encode
 
+from chainfill.testbed.http import HttpError
 from tests.end_to_end.test_timestamps import run_sql
 from tests.harness.scripted_chain import build_address, build_log
 
@@ -24,3 +26,13 @@ def test_constants_keep_their_case_and_offset(testbed):
     ):
         query = f"SELECT count(*) FROM (SELECT *, {{'x y': memo}} AS s FROM Token_Sent) WHERE {predicate}"
         assert run_sql(indexer, query, to_block=50) == [[1]], predicate
+    for query in (
+        "SELECT hour(cast_to_type('2024-05-01 00:30:00' || '+02', block_timestamp)) FROM Token_Sent",
+        "PIVOT Token_Sent ON block_timestamp IN ('2024-05-01') USING count(*) GROUP BY chain",
+    ):
+        with pytest.raises(HttpError, match="Cast "):
+            run_sql(indexer, query, to_block=50)
+    query = "PIVOT Token_Sent ON block_number IN (20, 21) USING count(*) GROUP BY chain"
+    assert run_sql(indexer, query, to_block=50) == [["test", 1, 0]]
+    query = "UNPIVOT (SELECT memo, due FROM Token_Sent) ON TRY_CAST(COLUMNS(*) AS TIMESTAMP)"
+    assert run_sql(indexer, query, to_block=50) == [["due", "2024-04-30 22:30:00"]]

@@ -192,11 +192,112 @@ def test_described_time_constant_is_not_refused(evaluate_expression):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-sql-computed-time-offset.md")
 def test_conversion_of_a_computed_time_during_binding_is_exact_or_refused(evaluate_expression):
     time = """from_json(to_json('2024-05-01 00:30:00' || '+02:00'), '"TIMESTAMP"')"""
     with suppress(InvalidRequestError):
         assert evaluate_expression(f"hour({time})") == 22
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        LOCAL_TIME,
+        f"{LOCAL_TIME}::VARCHAR",
+        "('2024-05-01 00:30:00' || '+02:00')",
+        "to_json('2024-05-01T00:30:00' || '+0200')",
+        "concat(make_timestamp(2024, 4, 30, 12, 30, 0), -10)",
+    ],
+)
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "abs(({time} = {text})::INT) = 1",
+        "abs(TRY({time} = {text})::INT) = 1",
+        "hour(nullif({time}, {text})) IS NULL",
+        "hour(cast_to_type({text}, t)) = 22",
+        "hour(TRY({text}::TIMESTAMP)) = 22",
+        "(FROM unnest([{time} = {text}]))",
+        "(SELECT true LIMIT ({time} = {text})::INT)",
+        "round(0.11, ({time} = {text})::INT) = 0.1",
+        "(PIVOT (SELECT true AS b) ON b IN ({time} = {text}) USING count(*)) = 1",
+    ],
+)
+def test_folded_conversion_is_exact_or_refused(evaluate_expression, expression, text):
+    time = "make_timestamp(2024, 4, 30, 22, 30, 0)"
+    try:
+        assert evaluate_expression(expression.format(time=time, text=text), f", (SELECT {time} AS t)") is True
+    except InvalidRequestError as error:
+        assert "TIMESTAMPTZ" in str(error)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        """hour(from_json('{"t": "2024-05-01 00:30:00+02"}', '{"t": "TIMESTAMP"}').t)""",
+        "abs(([make_timestamp(0)] = '[1970-01-01 02:00:00+02]')::INT)",
+        "'1970-01-01 02:00:00' AS t, '+02' AS z, abs((make_timestamp(0) = t || z)::INT)",
+        "'1970-01-01 02:00:00' AS t, abs((make_timestamp(0) = t.concat('+02'))::INT)",
+        "abs([make_timestamp(0) = t || '+02' FOR t IN ['1970-01-01 02:00:00']][1]::INT)",
+    ],
+)
+def test_folded_conversion_of_a_nested_or_named_string_is_refused(evaluate_expression, expression):
+    with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
+        evaluate_expression(expression)
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("upper('2024-05-01t00:30:00' || '+02')", "2024-05-01T00:30:00+02"),
+        ("hour(('2024-05-01 00:30:00' || '+02')::TIMESTAMPTZ)", 22),
+        (f"hour(strptime({LOCAL_TIME}, '%Y-%m-%d ' || '%H:%M:%S%z'))", 22),
+        ("strftime(DATE '2024-05-01', '%Y-%m-%d' || ' 00:00:00+02')", "2024-05-01 00:00:00+02"),
+        ("""(SELECT key FROM json_each('{"t": "2024-05-01 00:30:00+02"}'))""", "t"),
+        ("""hour(('{"t": "2024-05-01 00:30:00+02"}' ->> 't')::TIMESTAMP)""", 22),
+        ("abs((make_timestamp(0) = '1970-01-01 00:00:00' || '+00:00')::INT)", 1),
+        (f"(SELECT hour(t::TIMESTAMP) FROM (SELECT regexp_split_to_table({LOCAL_TIME}, ',') AS t))", 22),
+        (f"date_diff('hour', {LOCAL_TIME}, TIMESTAMPTZ '2024-04-30 23:30:00') + 1", 2),
+        ("(SELECT COLUMNS(['b' || x FOR x IN ['0']]) FROM (SELECT 1 AS b0))", 1),
+        ("CASE WHEN a < 0 THEN error('negative' || '!') ELSE 'a' || 'b' END", "ab"),
+    ],
+)
+def test_string_that_loses_no_offset_is_accepted(evaluate_expression, expression, expected):
+    assert evaluate_expression(expression) == expected
+
+
+def test_table_function_accepts_checked_casts(evaluate_expression):
+    assert evaluate_expression("(FROM unnest([1e30::BIGNUM]))") == str(10**30)
+    assert evaluate_expression(f"(FROM unnest([{2**200}]))") == str(2**200)
+    hours = "range('2024-04-30'::TIMESTAMP, '2024-05-02'::TIMESTAMP, INTERVAL 1 HOUR) AS r(t)"
+    query = f"(SELECT min(t) FROM {hours} WHERE t > {LOCAL_TIME})"
+    assert evaluate_expression(query) == "2024-04-30 23:00:00"
+
+
+@pytest.mark.parametrize(
+    ("column", "unmatched_value", "value"),
+    [
+        ("TIMESTAMP '2024-03-02'", "'2024-03-02'", "'2024-03-02'::TIMESTAMP"),
+        ("TIMESTAMP '2024-03-02'", '"2024-03-02"', '"2024-03-02 00:00:00"'),
+        ("TIMESTAMP '2024-03-02'", "DATE '2024-03-02'", "'2024-03-02 00:00:00'"),
+        ("DATE '2024-03-02'", "TIMESTAMP '2024-03-02'", "'2024-03-02'"),
+        ("1000::BIGNUM", "1e3", "1000"),
+        ("1000::BIGNUM", "'01000'", "1000::BIGNUM"),
+        ("1::DOUBLE", "1", "1::DOUBLE"),
+        ("true", "1", "true"),
+        ("NULL::INT", "'a'", "NULL"),
+    ],
+)
+@pytest.mark.parametrize(
+    "query",
+    [
+        "PIVOT (SELECT {} AS h) ON h IN ({} AS x) USING count(*)",
+        "FROM (SELECT {} AS h, 'b' AS g) PIVOT (count(*) FOR (g, h) IN ((b, {})))",
+    ],
+)
+def test_pivot_refuses_a_value_that_cannot_match(evaluate_expression, query, column, unmatched_value, value):
+    assert evaluate_expression(f"({query.format(column, value)}), {LOCAL_TIME}") == 1
+    with pytest.raises(InvalidRequestError, match="PIVOT compares"):
+        evaluate_expression(f"({query.format(column, unmatched_value)})")
 
 
 def test_computed_time_with_an_unknown_zone_is_an_error(evaluate_expression):
@@ -249,7 +350,6 @@ def test_pivot_value_with_an_offset_needs_a_cast_unless_it_is_text(evaluate_expr
     assert evaluate_expression(f"({query.format(time=LOCAL_TIME, value=LOCAL_TIME)})") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-sql-bound-time-constant.md")
 def test_pivot_value_in_utc_is_matched_or_refused(evaluate_expression):
     query = "PIVOT (SELECT TIMESTAMP '2024-05-01' AS h) ON h IN ('2024-05-01 00:00:00Z') USING count(*)"
     with suppress(InvalidRequestError):
@@ -297,7 +397,6 @@ def test_unpivot_casts_its_columns(evaluate_expression, columns, value, expected
     assert evaluate_expression(f"(SELECT value FROM ({query}) WHERE name = 'b')") == expected
 
 
-@pytest.mark.xfail(strict=True, raises=duckdb.Error, reason="journal/bug-sql-unpivot-refuses-cast.md")
 @pytest.mark.parametrize(("suffix", "expected"), [(" +00", 1), ("never", 0)])
 def test_unpivot_reads_any_computed_string_with_try_cast(evaluate_expression, suffix, expected):
     query = f"UNPIVOT (SELECT '2024-05-01 00:30:00' || '{suffix}' AS b) ON TRY_CAST(b AS TIMESTAMP)"
@@ -330,9 +429,6 @@ def test_folded_time_constant_is_refused_beside_a_converted_one(evaluate_express
         evaluate_expression(expression.format(LOCAL_TIME), ", (SELECT now() AS z)")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidRequestError, reason="journal/bug-sql-repeated-zoned-constant.md"
-)
 def test_repeated_comparison_with_another_qualifier_needs_no_cast(evaluate_expression):
     clause = f", (SELECT now() AS z) AS u GROUP BY u.z > {LOCAL_TIME}"
     assert evaluate_expression(f"z > {LOCAL_TIME}", clause) is True
@@ -395,6 +491,8 @@ def test_edit_leaves_the_rest_of_a_query_unchanged(query):
         "(10 ** 30)::BIGNUM",
         "(2 * 1e30)::BIGNUM",
         "([2 * 1e30])::BIGNUM[]",
+        "(FROM unnest([(2 * 1e30)::BIGNUM]))",
+        "upper(TRY((2 * 1e30)::BIGNUM)::VARCHAR)",
         "bignum_multiply(a, 1e15 * 1e15)",
         "bignum_multiply(a, 1e30 + 1)",
         "length((7::BIGNUM * 3)::VARCHAR)",

@@ -10,7 +10,7 @@ import duckdb
 
 from chainfill.query.sql.engine.connections import open_connection
 from chainfill.query.sql.engine.exact_functions import define_exact_functions
-from chainfill.query.sql.engine.exactness import MARKER_MACROS
+from chainfill.query.sql.engine.exactness import MARKER_MACROS, build_conversion_macros
 from chainfill.query.sql.engine.syntax import Parser
 from chainfill.query.sql.identifiers import quote_identifier, quote_string
 from chainfill.query.sql.messages import Limits
@@ -34,8 +34,9 @@ class Database:
             max_spill_bytes = int(shutil.disk_usage(spill_directory).free * MAX_SPILL_SHARE)
             self.connection.execute(f"SET temp_directory = {quote_string(str(spill_directory))}")
             self.connection.execute(f"SET max_temp_directory_size = '{max_spill_bytes}B'")
+        macros = MARKER_MACROS | build_conversion_macros()
         for statement in (
-            *(f"CREATE MACRO {name}(value) AS {body}" for name, body in MARKER_MACROS.items()),
+            *(f"CREATE MACRO {name}(value, condition := true) AS {body}" for name, body in macros.items()),
             f"CREATE SCHEMA {quote_identifier(UNION_SCHEMA)}",
             "SET GLOBAL TimeZone = 'UTC'",
             "SET arrow_lossless_conversion = true",

@@ -6,14 +6,17 @@ Types are known only in the plan. Its expressions are matched to those of the tr
 import json
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Set
+from contextlib import suppress
 from decimal import Decimal
+from itertools import product
 
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.hex_literals import TextFields, list_lowered_literals
+from chainfill.query.sql.engine.offset_strings import find_offset_strings
+from chainfill.query.sql.engine.pivots import check_pivot_values, format_entry_values, list_pivots
 from chainfill.query.sql.engine.plan_checks import (
     PlanFindings,
     check_plan,
-    list_converted_constants,
     list_texts,
     list_time_locations,
 )
@@ -37,6 +40,8 @@ MARKER_MACROS = {
     # The cast fails, so DuckDB cannot fold it. A volatile function would forbid references to an alias.
     "_unfolded": "CASE WHEN ''::BOOLEAN THEN value END",
     "_text": "value::VARCHAR",
+    # The plan shows the arguments of a table function only if one has a subquery, such as `condition`.
+    "_lateral": "CASE WHEN condition THEN value END",
 }
 """Calls of these exist only while the plan is checked."""
 
@@ -44,6 +49,8 @@ _TIMESTAMP_TYPES = frozenset({"datetime", *(f"timestamp{unit}" for unit in ("", 
 _ZONED_TYPES = frozenset({"timestamptz", "timestamptz_ns", "timestamp with time zone"})
 _JOINED_OFFSET = r"regexp_replace({}, ' +([-+][\d:]+|Z) *$', '\1')"
 """Removes the space before an offset, which a cast to TIMESTAMPTZ does not accept."""
+_UNREADABLE_PREFIX = "x"
+"""No cast reads a time that starts with it, so DuckDB cannot fold the cast."""
 
 Edit = tuple[Node, Node]
 """An expression of the syntax tree, and the fields to set in it."""
@@ -53,7 +60,7 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
     """Make constants and `abs` calls exact, and return whether any was not. Raises `InvalidRequestError`."""
     original_text, has_changed = statement.text, _convert_cast_times(parser, statement.tree)
     # DuckDB evaluates these while it binds the query, so the plan does not show their casts.
-    pivots = _list_pivots(statement.tree)
+    pivots = list_pivots(statement.tree)
     entries = [pivot["entries"] for pivot in pivots]
     has_changed |= _add_zoned_casts(parser, entries, allows_lambda=False)
     has_changed |= _add_zoned_casts(parser, [find_nodes(statement.tree, "TABLE_FUNCTION"), pivots])
@@ -89,13 +96,13 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
         ]
         for node, fields in [*edits, *_edit_copies(tree, edits, use_counts)]:
             node.update(fields)
-        if utc_times and not edits:
-            _check_folded_times(parser, copy_tree(tree), plan, utc_times)
-            _check_pivot_times(parser, copy_tree(tree), utc_times)
+        if not edits and not findings.errors:
+            _check_folded_times(parser, copy_tree(tree), utc_times)
         _remove_markers(tree)
         if not edits:
             if findings.errors:
                 raise InvalidRequestError(findings.errors[-1])
+            check_pivot_values(parser, tree)
             statement.mark_edited(None if has_changed else original_text)
             return has_changed
         has_changed = True
@@ -162,110 +169,40 @@ def _has_unconverted_time(tree: Node, findings: PlanFindings, utc_times: dict[st
     )
 
 
-def _check_folded_times(parser: Parser, tree: Node, plan: Node, utc_times: dict[str, str]) -> None:
-    """Raise `InvalidRequestError` if DuckDB converted a constant with an offset while it bound the query.
+def _check_folded_times(parser: Parser, tree: Node, utc_times: dict[str, str]) -> None:
+    """Raise `InvalidRequestError` if DuckDB drops the offset of a string while it binds the query.
 
-    The plan then lacks the conversion, and a VARCHAR in the constant's place does not bind. Edits `tree`.
+    The plan then lacks the conversion, so the query is bound again with no such string folded. Edits `tree`.
     """
-    converted_locations = set(map(get_location, list_converted_constants(plan)))
-    # A query that is only described has no values, and no plan.
-    descriptions = [node for node in find_nodes(tree, "SHOW_REF") if node["show_type"] != "SUMMARY"]
-    described_ids = set(map(id, find_nodes(descriptions, "CONSTANT")))
+    for pivot in (pivots := list_pivots(tree)):
+        # The values must stay constant, so copies of them are checked.
+        columns = pivot["pivot_expressions"]
+        rows = (format_entry_values(parser, entry, len(columns)) for entry in pivot["entries"])
+        template = f"row($1, {', '.join(map(', '.join, rows))})"
+        replace_node(columns[0], parser.parse_expression(template, columns[0]))
+    skipped_ids = set(map(id, walk_nodes([pivot["entries"] for pivot in pivots])))
+    operands_of_casts = (cast["child"] for cast in find_nodes(tree, "CAST"))
+    skipped_ids.update(id(node) for node in operands_of_casts if node["class"] == "CONSTANT")
+    strings = [node for node in find_offset_strings(parser, tree) if id(node) not in skipped_ids]
     constants = [
         constant
-        for constant in _find_offset_constants(tree, utc_times)
-        if get_location(constant) not in converted_locations and id(constant) not in described_ids
-    ]
-    if constants:
-        copy_ids = _list_converted_copy_ids(parser, tree, converted_locations, utc_times)
-        constants = [constant for constant in constants if id(constant) not in copy_ids]
-    if not constants:
-        return
-    text = constants[0]["literal"]["text"]
-    for constant in constants:
-        replace_node(constant, parser.parse_expression("$1::VARCHAR", constant))
-    message = f"An implicit cast may drop the offset of a constant such as {text!r}. Cast it to TIMESTAMPTZ."
-    _check_binding(parser, tree, message)
-
-
-def _list_converted_copy_ids(
-    parser: Parser, tree: Node, converted_locations: Set[Location], utc_times: dict[str, str]
-) -> set[int]:
-    """Return the ids of the constants that the plan converts within an equal expression of their SELECT.
-
-    DuckDB binds a repeated aggregate or group key once. Equal operands have equal conversions.
-    """
-    copies: defaultdict[tuple[int, str, int], list[Node]] = defaultdict(list)
-    for select in find_nodes(tree, "SELECT_NODE"):
-        # A name that is also an alias can have another type in another clause.
-        aliases = {expression["alias"].lower() for expression in select["select_list"]}
-        names = ("select_list", "group_expressions", "having", "qualify", "modifiers")
-        pending = _list_outer_expressions([select[name] for name in names])
-        while pending:
-            if (parent := pending.pop())["class"] in ("SUBQUERY", "LAMBDA"):
-                continue
-            pending += (operands := _list_outer_expressions(list(parent.values())))
-            for index, operand in enumerate(operands):
-                if operand["class"] == "CONSTANT" and operand["literal"]["text"] in utc_times:
-                    columns = find_nodes(parent, "COLUMN_REF")
-                    if aliases.isdisjoint(column["column_names"][0].lower() for column in columns):
-                        text = parser.format_expression(parent | {"alias": ""})
-                        copies[id(select), text, index].append(operand)
-    return {
-        id(constant)
-        for constants in copies.values()
-        if not converted_locations.isdisjoint(map(get_location, constants))
-        for constant in constants
-    }
-
-
-def _list_outer_expressions(tree: object) -> list[Node]:
-    """Return the expressions of `tree` that are not within another one."""
-    if isinstance(tree, dict):
-        return [tree] if "class" in tree else _list_outer_expressions(list(tree.values()))
-    return [node for item in tree for node in _list_outer_expressions(item)] if isinstance(tree, list) else []
-
-
-def _check_pivot_times(parser: Parser, tree: Node, utc_times: dict[str, str]) -> None:
-    """Raise `InvalidRequestError` if a PIVOT lists a string with an offset for a column that is no text.
-
-    DuckDB compares both as text, so no time would match. Edits `tree`.
-    """
-    columns = [
-        expression
-        for pivot in _list_pivots(tree)
-        if _find_offset_constants(pivot["entries"], utc_times)
-        for expression in pivot["pivot_expressions"]
-    ]
-    for column in columns:
-        replace_node(column, parser.parse_expression("lower($1)", column))
-    if columns:
-        _check_binding(
-            parser, tree, "PIVOT compares its values as text. Cast each time to its column's type."
-        )
-
-
-def _list_pivots(tree: object, is_unpivot: bool = False) -> list[Node]:
-    """With `is_unpivot`, return the clauses of UNPIVOT instead of those of PIVOT."""
-    pivots = [pivot for node in find_nodes(tree, "PIVOT") for pivot in node["pivots"]]
-    return [pivot for pivot in pivots if bool(pivot["unpivot_names"]) == is_unpivot]
-
-
-def _find_offset_constants(tree: object, utc_times: dict[str, str]) -> list[Node]:
-    """Return the string constants with an offset that are not the operand of an explicit cast."""
-    operand_ids = {id(cast["child"]) for cast in find_nodes(tree, "CAST")}
-    return [
-        constant
         for constant in _find_literals(tree, "STRING")
-        if constant["literal"]["text"] in utc_times and id(constant) not in operand_ids
+        if constant["literal"]["text"] in utc_times and id(constant) not in skipped_ids
     ]
-
-
-def _check_binding(parser: Parser, tree: Node, message: str) -> None:
-    try:
-        parser.bind_query(parser.format_query(tree))
-    except InvalidRequestError:
-        raise InvalidRequestError(message) from None
+    if not strings and not constants:
+        return
+    # A marker would make a constant a VARCHAR, which has fewer implicit casts.
+    for constant in constants:
+        constant["literal"]["text"] = _UNREADABLE_PREFIX + constant["literal"]["text"]
+    markers = [(node, "_unfolded") for node in strings]
+    _wrap_expressions(parser, markers + _list_enclosing_markers(tree, strings + constants))
+    with suppress(InvalidRequestError):
+        plan = parser.bind_query(parser.format_query(tree))
+        findings = check_plan(plan, PlanLineage(plan))
+        texts = {text.removeprefix(_UNREADABLE_PREFIX) for text in list_texts(findings.time_constants)}
+        if not findings.has_computed_time and texts.isdisjoint(utc_times):
+            return
+    raise InvalidRequestError("An implicit cast may drop the UTC offset of a string. Cast it to TIMESTAMPTZ.")
 
 
 def _list_time_cast_ids(tree: Node, plan: Node) -> set[int]:
@@ -293,11 +230,7 @@ def _add_zoned_casts(
         cast for cast in find_nodes(tree, "CAST") if _may_drop_offset(cast) and id(cast) not in skipped_ids
     ]
     # An entry of UNPIVOT must have exactly one column reference, and a lambda's parameter counts as one.
-    unpivots = _list_pivots(tree, is_unpivot=True)
-    unpivot_ids = set(map(id, find_nodes(unpivots, "CAST")))
-    # TRY would turn the error of the strict cast into null, so such an entry keeps the lambda and is refused.
-    attempts = [node for node in find_nodes(unpivots, "OPERATOR") if node["type"] == "OPERATOR_TRY"]
-    unpivot_ids -= set(map(id, find_nodes(attempts, "CAST")))
+    unpivot_ids = set(map(id, find_nodes(list_pivots(tree, is_unpivot=True), "CAST")))
     for cast in {id(cast): cast for cast in reversed(casts)}.values():
         zoned_type = copy_tree(cast["type_expr"])
         for node in find_nodes(zoned_type, "TYPE"):
@@ -305,12 +238,28 @@ def _add_zoned_casts(
                 name = "TIMESTAMPTZ_NS" if name == "timestamp_ns" else "TIMESTAMPTZ"
                 node |= {"type_name": name, "qualified_name": {"path": [name]}, "children": []}
         child = cast["child"]
-        if zoned_type["type_name"].lower() in _ZONED_TYPES and id(cast) not in unpivot_ids:
-            template = _format_zoned_conversion(zoned_type["type_name"], cast["try_cast"], allows_lambda)
+        if zoned_type["type_name"].lower() in _ZONED_TYPES:
+            if id(cast) in unpivot_ids:
+                template = f"{_format_macro_name(zoned_type['type_name'], cast['try_cast'])}($1)"
+            else:
+                template = _format_zoned_conversion(zoned_type["type_name"], cast["try_cast"], allows_lambda)
             child = copy_tree(parser.parse_expression(template, child))
         # Within a list or a struct, TRY_CAST would give null for a valid time with a space before its offset.
         cast["child"] = cast | {"alias": "", "type_expr": zoned_type, "child": child, "try_cast": False}
     return bool(casts)
+
+
+def build_conversion_macros() -> dict[str, str]:
+    """Return by name the bodies of the macros that convert `value` to a time with a time zone."""
+    templates = {
+        _format_macro_name(*options): _format_zoned_conversion(*options, allows_lambda=False)
+        for options in product(("TIMESTAMPTZ", "TIMESTAMPTZ_NS"), (False, True))
+    }
+    return {name: template.replace("$1", "value") for name, template in templates.items()}
+
+
+def _format_macro_name(type_name: str, is_try_cast: bool) -> str:
+    return f"_{'try_cast' if is_try_cast else 'cast'}_to_{type_name.lower()}"
 
 
 def _format_zoned_conversion(type_name: str, is_try_cast: bool, allows_lambda: bool) -> str:
@@ -350,8 +299,12 @@ def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
         for constant in _find_literals(tree, "NUMERIC")
         if abs(float(constant["literal"]["text"])) >= 2**53
     ]
+    pivot_cast_ids = set(map(id, find_nodes([pivot["entries"] for pivot in list_pivots(tree)], "CAST")))
     for node in find_nodes(tree, "CAST", "FUNCTION"):
         type_names = _list_type_names(node)
+        # A value of PIVOT with a marker does not bind. Its times are converted, and digits are exact.
+        if id(node) in pivot_cast_ids and (type_names & _TIMESTAMP_TYPES or _is_integer(node["child"])):
+            continue
         is_time_cast = type_names & _TIMESTAMP_TYPES and (marks_times or _may_drop_offset(node))
         if type_names & {"bignum", "varint"} or is_time_cast:
             markers.append((node["child"], "_unfolded"))
@@ -359,9 +312,29 @@ def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
             markers.append((node["child"], "_text"))
         elif node.get("function_name", "").lower().startswith("bignum_"):
             markers += [(argument, "_unfolded") for argument in list_arguments(node)]
-    for node, name in markers:
-        replace_node(node, parser.parse_expression(f"{name}($1)", node))
+    unfolded = [node for node, name in markers if name == "_unfolded"]
+    _wrap_expressions(parser, markers + _list_enclosing_markers(tree, unfolded))
     return bool(markers)
+
+
+def _is_integer(expression: Node) -> bool:
+    return expression["class"] == "CONSTANT" and bool(expression["literal"]["text"].lstrip("-").isdigit())
+
+
+def _list_enclosing_markers(tree: Node, failing_nodes: list[Node]) -> list[tuple[Node, str]]:
+    """TRY would fold the error of one of `failing_nodes` to null, and a table function would raise it."""
+    if not (failing_ids := set(map(id, failing_nodes))):
+        return []
+    markers = [(node, "_unfolded") for node in find_nodes(tree, "OPERATOR") if node["type"] == "OPERATOR_TRY"]
+    for table in find_nodes(tree, "TABLE_FUNCTION"):
+        markers += [(argument, "_lateral") for argument in list_arguments(table["function"])]
+    return [(node, name) for node, name in markers if not failing_ids.isdisjoint(map(id, walk_nodes(node)))]
+
+
+def _wrap_expressions(parser: Parser, markers: list[tuple[Node, str]]) -> None:
+    for node, name in markers:
+        template = "_lateral($1, (SELECT true))" if name == "_lateral" else f"{name}($1)"
+        replace_node(node, parser.parse_expression(template, node))
 
 
 def _find_literals(tree: object, kind: str) -> list[Node]:

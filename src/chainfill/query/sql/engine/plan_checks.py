@@ -240,18 +240,6 @@ def list_value_operands(node: Node, lineage: PlanLineage) -> list[Node]:
     ]
 
 
-def list_converted_constants(plan: Node) -> list[Node]:
-    """Return the constants that are no text, or that are the operand of a cast."""
-    nodes = [node for node in walk_nodes(plan) if "expression_class" in node]
-    operands = [
-        node["children"][0] for node in nodes if _is_cast(node) and _get_type(node)["id"] != "VARCHAR"
-    ]
-    constants = [
-        node for node in nodes if node["type"] == "VALUE_CONSTANT" and _get_type(node)["id"] != "VARCHAR"
-    ]
-    return constants + [node for node in operands if node["type"] == "VALUE_CONSTANT"]
-
-
 def list_time_locations(plan: Node) -> tuple[set[Location], set[Location]]:
     """Return the locations of the casts from a date or a timestamp, and those of the other casts.
 

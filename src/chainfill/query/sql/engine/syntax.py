@@ -67,6 +67,14 @@ class Parser:
                 node.clear()
         return plan
 
+    def check_binding(self, query: str) -> None:
+        """Raises `duckdb.Error`. Unlike `bind_query`, it accepts a plan that has no JSON form."""
+        self._connection.sql(query)
+
+    def fetch_rows(self, query: str) -> list[tuple[Any, ...]]:
+        """Raises `duckdb.Error`."""
+        return self._connection.execute(query).fetchall()
+
     def format_query(self, tree: Node) -> str:
         return str(self.evaluate_expression("json_deserialize_sql($1)", msgspec.json.encode(tree).decode()))
 
