@@ -12,6 +12,7 @@ from chainfill.settings import DirectoryLocation, ObjectStoreLocation
 
 if TYPE_CHECKING:
     from chainfill.metastore.backup import Backup
+    from chainfill.metastore.store import MetadataStore
 
 MAX_SNAPSHOT_COUNT = 3
 
@@ -29,7 +30,6 @@ def back_up_metadata(
     """Save the metadata of a running deployment to a file, and with --segments the segments too."""
     import asyncio
 
-    from chainfill.metastore.backup import create_backup
     from chainfill.runtime.files import create_directory, write_file
     from chainfill.supervisor.data_directory import read_store_locations
 
@@ -38,7 +38,7 @@ def back_up_metadata(
         _check_replaceable(path)
         # A prune or the garbage collection can delete a segment of the snapshot before it is copied.
         for _ in range(MAX_SNAPSHOT_COUNT):
-            backup = run_on_store(data_directory, create_backup)
+            backup = run_on_store(data_directory, _read_metadata)
             if segment_directory is not None:
                 create_directory(segment_directory)
                 objects = read_store_locations(data_directory).objects
@@ -54,6 +54,14 @@ def back_up_metadata(
         raise ChainfillError(f"Cannot write {path}: {error}") from error
     print(f"Saved {len(backup.items):,} metadata items to {path}.")
     _report_damaged_segments(errors)
+
+
+async def _read_metadata(store: "MetadataStore") -> "Backup":
+    from chainfill.metastore.backup import create_backup
+
+    backup = await create_backup(store)
+    await store.check_store_id()  # Another store has other items at the same revision.
+    return backup
 
 
 async def _copy_segments(

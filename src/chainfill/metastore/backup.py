@@ -93,9 +93,7 @@ async def create_backup(store: MetadataStore) -> Backup:
 
     async def read_snapshot() -> Backup:
         async with store.open_snapshot() as snapshot:
-            backup = await _read_backup(snapshot)
-        await store.check_store_id()  # Another store has other items at the same revision.
-        return backup
+            return await _read_backup(snapshot)
 
     for _ in range(READ_ATTEMPT_COUNT - 1):
         with contextlib.suppress(MetadataUnavailableError):
