@@ -8,7 +8,6 @@
 
 **Same mistake.** A skipped URL, header or option.
 
-**Still open.** That history is kept by host, so a value that one endpoint has lost can be skipped for another of the same host. URLs change with their keys and labels with
-each removal, so neither identifies an endpoint (`test_option_that_was_replaced_on_one_endpoint_counts_on_another_of_its_host`).
+**Left open.** That history was kept by host, until [a later fix](bug-edit-reaches-other-endpoint.md).
 
 **Test.** `test_endpoint_removal_that_a_new_directory_has_skipped_counts_on_another_node`.

@@ -14,7 +14,6 @@ from tests.supervisor.test_edit_order import format_endpoints, start_replacement
 from tests.supervisor.test_joining import (
     EDITED_CONFIG,
     KEY,
-    OLD_URL,
     ROTATED_CONFIG,
     apply_text,
     read_sources_and_urls,
@@ -86,21 +85,6 @@ async def test_outdated_key_that_was_never_published_does_not_count_on_a_replace
     await apply_text(store, ROTATED_CONFIG)
     await start_replacement(store, FILE_CONFIG)
     await assert_stored_config(store, ROTATED_CONFIG)
-
-
-@mark_known_limit("the history of an endpoint's fields is kept by host")
-async def test_option_that_was_replaced_on_one_endpoint_counts_on_another_of_its_host(store):
-    def format_config(*rates):
-        tables = (
-            f'{{ url = "https://a.invalid/{index}", max_requests_per_second = {rate} }}'
-            for index, rate in enumerate(rates)
-        )
-        return FILE_CONFIG.replace(f'"{OLD_URL}"', ", ".join(tables))
-
-    await start_node(store, "a", format_config(5, 20))
-    await apply_text(store, format_config(10, 20))
-    await start_node(store, "a", format_config(10, 5))
-    await assert_stored_config(store, format_config(10, 5))
 
 
 @mark_known_limit("without an apply, a file's rpc_urls replace the stored ones as a whole")

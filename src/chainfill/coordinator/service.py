@@ -159,7 +159,6 @@ async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
         contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
     ):
         active = await ActiveConfig.open(store, settings, config)
-        active.warn_if_file_is_overridden()
         async with asyncio.TaskGroup() as group:
             group.create_task(store.monitor_store_id())
             await Coordinator(settings, active, store, election, objects).run()

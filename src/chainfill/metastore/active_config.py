@@ -7,11 +7,10 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
-from chainfill.metastore.stored_config import CONFIG_KEY, ProviderConfig, decode_config
-from chainfill.model.config.changes import describe_changes
+from chainfill.metastore.stored_config import CONFIG_KEY, ProviderConfig, StoredConfig, decode_config
 from chainfill.model.config.endpoints import build_log_redactions
 from chainfill.model.config.model import ChainConfig, Config
 from chainfill.runtime.redaction import register_secrets
@@ -48,20 +47,10 @@ class ActiveConfig:
             logger.warning("The stored rpc_urls have another secret, so this process keeps its own.")
             stored.add_missing_endpoints(previous.chains)
         if stored is not None:
-            chains = {
-                name: self._choose_endpoints(chain, stored.providers) for name, chain in stored.chains.items()
-            }
+            chains = build_node_chains(stored, self._file_config.chains)
             self.config = dataclasses.replace(self._file_config, chains=chains)
             register_secrets(build_log_redactions(self.config))
         return self.config != previous
-
-    def warn_if_file_is_overridden(self) -> None:
-        if changes := "; ".join(describe_changes(self._file_config.chains, self.config.chains)):
-            logger.warning(
-                "The stored config is in use, and differs from this node's file (%s). "
-                "`chainfill apply FILE` replaces it.",
-                changes,
-            )
 
     async def wait_for_change(self) -> Config:
         while True:
@@ -71,21 +60,29 @@ class ActiveConfig:
                     return self.config
             await asyncio.sleep(RETRY_SECONDS)
 
-    def _choose_endpoints(self, chain: ChainConfig, providers: ProviderConfig) -> ChainConfig:
-        """Each machine may reach the same endpoints under its own URLs, such as a local proxy's."""
-        name = chain.definition.name
-        local = self._file_config.chains.get(name)
-        if name in providers.applied_chains or local is None or local.definition.key != chain.definition.key:
-            return chain
-        indexes: Sequence[int | None] | None = range(len(chain.endpoints))
-        if len(local.endpoints) != len(chain.endpoints):
-            indexes = providers.endpoint_layouts.get(name, {}).get(len(local.endpoints))
-        if indexes is None:
-            return chain
-        endpoints = tuple(
-            stored
-            if index is None
-            else dataclasses.replace(local.endpoints[index], stored_label=stored.label)
-            for index, stored in zip(indexes, chain.endpoints, strict=True)
-        )
-        return ChainConfig(chain.definition, endpoints)
+
+def build_node_chains(stored: StoredConfig, file_chains: Mapping[str, ChainConfig]) -> dict[str, ChainConfig]:
+    """Return the chains that are in use on a node whose file has `file_chains`."""
+    return {
+        name: _choose_endpoints(chain, file_chains.get(name), stored.providers)
+        for name, chain in stored.chains.items()
+    }
+
+
+def _choose_endpoints(
+    chain: ChainConfig, local: ChainConfig | None, providers: ProviderConfig
+) -> ChainConfig:
+    """Each machine may reach the same endpoints under its own URLs, such as a local proxy's."""
+    name = chain.definition.name
+    if name in providers.applied_chains or local is None or local.definition.key != chain.definition.key:
+        return chain
+    indexes: Sequence[int | None] | None = range(len(chain.endpoints))
+    if len(local.endpoints) != len(chain.endpoints):
+        indexes = providers.endpoint_layouts.get(name, {}).get(len(local.endpoints))
+    if indexes is None:
+        return chain
+    endpoints = tuple(
+        stored if index is None else dataclasses.replace(local.endpoints[index], stored_label=stored.label)
+        for index, stored in zip(indexes, chain.endpoints, strict=True)
+    )
+    return ChainConfig(chain.definition, endpoints)

@@ -6,6 +6,7 @@ bring back the rest of an outdated file.
 
 import dataclasses
 import functools
+import itertools
 import operator
 from collections.abc import Callable, Container, Mapping, Sequence
 
@@ -13,15 +14,19 @@ from msgspec import UNSET
 
 from chainfill.metastore.stored_config import (
     ENDPOINT_FIELDS,
+    ENDPOINT_OPTIONS,
     FileChain,
     StoredConfig,
     get_count_value,
     get_field_value,
     get_host,
+    get_identity,
     list_endpoint_values,
     list_replaced_values,
 )
 from chainfill.model.config.model import ChainConfig, Endpoint
+
+_PAIRING_KEYS: tuple[Callable[[Endpoint], object], ...] = (get_identity, operator.attrgetter("url"), get_host)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -177,21 +182,37 @@ def _update_layouts(
     return {**layouts, len(previous): indexes}
 
 
-def _get_identity(endpoint: Endpoint) -> object:
-    return endpoint.url, endpoint.headers
-
-
 def pair_endpoints(endpoints: Sequence[Endpoint], others: Sequence[Endpoint]) -> dict[Endpoint, Endpoint]:
     """Map each of `endpoints` to its counterpart: the same URL and headers, else URL, else host."""
     pairs: dict[Endpoint, Endpoint] = {}
     unpaired = list(others)
-    for get_key in (_get_identity, operator.attrgetter("url"), get_host):
+    for get_key in _PAIRING_KEYS:
         for endpoint in endpoints:
             candidates = [other for other in unpaired if get_key(other) == get_key(endpoint)]
             if endpoint not in pairs and candidates:
                 pairs[endpoint] = candidates[0]
                 unpaired.remove(candidates[0])
     return pairs
+
+
+def _find_originals(
+    stored: Sequence[Endpoint], edits: Mapping[Endpoint, Endpoint]
+) -> dict[Endpoint, Endpoint]:
+    """Map each of `stored` to the key in `edits` that it is the counterpart of, before or after that edit.
+
+    If more stored endpoints match than the file has, any could be one that it never had, so none is mapped.
+    """
+    originals: dict[Endpoint, Endpoint] = {}
+    for get_key, versions in itertools.product(_PAIRING_KEYS, (list(edits), list(edits.values()))):
+        groups: dict[object, list[Endpoint]] = {}
+        for original, version in zip(edits, versions, strict=True):
+            if original not in originals.values():
+                groups.setdefault(get_key(version), []).append(original)
+        for key, group in groups.items():
+            candidates = [item for item in stored if item not in originals and get_key(item) == key]
+            if len(candidates) <= len(group):
+                originals.update(zip(candidates, group, strict=False))
+    return originals
 
 
 def _merge_endpoints(
@@ -204,11 +225,15 @@ def _merge_endpoints(
     """Each field, addition and removal is an edit of its own, so a new one repeats no earlier one."""
 
     def merge_fields(endpoint: Endpoint, original: Endpoint, edited: Endpoint) -> Endpoint:
+        # Only the host connects the history of an endpoint's options across a rotation of its key.
+        get_key = get_identity if get_identity(original) == get_identity(edited) else get_host
         changes = {
             name: getattr(edited, name)
             for name in ENDPOINT_FIELDS
             if getattr(edited, name) not in (getattr(original, name), getattr(endpoint, name))
-            and not is_superseded(get_field_value(edited, name))
+            and not is_superseded(
+                get_field_value(edited, name, get_key if name in ENDPOINT_OPTIONS else get_host)
+            )
         }
         if skips_removals:
             # A rotation may move the key from `headers` to `url`.
@@ -219,7 +244,8 @@ def _merge_endpoints(
             }
         return dataclasses.replace(endpoint, **changes)
 
-    originals, edits = pair_endpoints(stored, previous), pair_endpoints(previous, current)
+    edits = pair_endpoints(previous, current)
+    originals = _find_originals(stored, {item: edits.get(item, item) for item in previous})
     stored_urls = {endpoint.url for endpoint in stored}
     added = [endpoint for endpoint in current if endpoint not in edits.values()]
     repeated = [
@@ -234,12 +260,19 @@ def _merge_endpoints(
             merged.append(merge_fields(endpoint, original, edited))
         elif skips_removals or is_superseded(get_count_value(current, get_host(original))):
             merged.append(endpoint)
-    merged_urls, merged_identities = {item.url for item in merged}, set(map(_get_identity, merged))
+    unpaired_hosts = {get_host(endpoint) for endpoint in stored if endpoint not in originals}
+    for original, edited in edits.items():
+        if original not in originals.values() and get_host(original) in unpaired_hosts:
+            # It is unknown which stored key a new one replaces, so it is added.
+            rotated = merge_fields(original, original, edited)
+            if get_identity(original) != get_identity(rotated) == get_identity(edited):
+                merged.append(edited)
+    merged_urls, merged_identities = {item.url for item in merged}, set(map(get_identity, merged))
 
     def has_new_headers(endpoint: Endpoint) -> bool:
         return (
             endpoint not in repetitions.values()
-            and _get_identity(endpoint) not in merged_identities
+            and get_identity(endpoint) not in merged_identities
             and not is_superseded(get_field_value(endpoint, "headers"))
         )
 
@@ -254,7 +287,7 @@ def _merge_endpoints(
 
 def _normalize_endpoints(endpoints: Sequence[Endpoint]) -> tuple[Endpoint, ...]:
     """Keep the last endpoint of each URL and headers, at the index of the first, and renumber the labels."""
-    unique = list({_get_identity(endpoint): endpoint for endpoint in endpoints}.values())
+    unique = list({get_identity(endpoint): endpoint for endpoint in endpoints}.values())
     hosts = [get_host(endpoint) for endpoint in unique]
     return tuple(
         dataclasses.replace(endpoint, label=f"{host}#{hosts[: index + 1].count(host)}".removesuffix("#1"))

@@ -6,7 +6,7 @@ process that calls no provider needs no key.
 
 import hashlib
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -24,7 +24,8 @@ FILE_KEY_PREFIX = "config/files/"
 RESTORED_NODE_PREFIX = "config_restored/"
 """By node, present from a restore until the node's next start."""
 MAX_PUBLISHED_VALUE_COUNT = 2000
-ENDPOINT_FIELDS = ("url", "max_requests_per_second", "account", "headers", "block_check_calls_per_second")
+ENDPOINT_OPTIONS = ("max_requests_per_second", "account", "block_check_calls_per_second")
+ENDPOINT_FIELDS = ("url", "headers", *ENDPOINT_OPTIONS)
 _NONCE_BYTES = 12
 
 ValueT = TypeVar("ValueT")
@@ -87,9 +88,15 @@ def get_host(endpoint: Endpoint) -> str:
     return endpoint.label.partition("#")[0]
 
 
-def get_field_value(endpoint: Endpoint, field_name: str) -> object:
+def get_identity(endpoint: Endpoint) -> object:
+    return endpoint.url, endpoint.headers or ()
+
+
+def get_field_value(
+    endpoint: Endpoint, field_name: str, get_key: Callable[[Endpoint], object] = get_host
+) -> object:
     value = getattr(endpoint, field_name)
-    return get_host(endpoint), field_name, None if value is UNSET else value
+    return get_key(endpoint), field_name, None if value is UNSET else value
 
 
 def get_count_value(endpoints: Sequence[Endpoint], host: str) -> object:
@@ -99,6 +106,7 @@ def get_count_value(endpoints: Sequence[Endpoint], host: str) -> object:
 def list_endpoint_values(endpoints: Sequence[Endpoint], others: Sequence[Endpoint]) -> list[object]:
     """Return each field of `endpoints`, and their count for each host in `others`, for `record_values`."""
     values = [get_field_value(endpoint, name) for endpoint in endpoints for name in ENDPOINT_FIELDS]
+    values += [get_field_value(item, name, get_identity) for item in endpoints for name in ENDPOINT_OPTIONS]
     return values + [get_count_value(endpoints, get_host(other)) for other in others]
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 
+from chainfill.metastore.active_config import build_node_chains
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.config_merge import ObservedState, merge_file, summarize_file
 from chainfill.metastore.connect import RESTORING
@@ -197,6 +198,17 @@ async def _merge_edits(
             )
 
 
+def _log_differences(stored: StoredConfig, node: str, chains: dict[str, ChainConfig]) -> None:
+    """Compare the outcome of a start with its file, so that the merge skips nothing silently."""
+    if differences := "; ".join(describe_changes(chains, build_node_chains(stored, chains))):
+        logger.warning(
+            "The stored config is in use, and differs from the file of %s (%s). "
+            "`chainfill apply FILE` replaces it.",
+            node,
+            differences,
+        )
+
+
 async def publish_file(
     store: MetadataStore,
     secret: str,
@@ -227,7 +239,7 @@ async def publish_file(
                     await store.transact(
                         {file_key: items[file_key]}, {revision_key: revision}, [get_key_range(restored_key)]
                     )
-            return
+            break
         digest_range = get_key_range(digest_key)
         stored = stored or decode_legacy_config(secret, items[LEGACY_CONFIG_KEY])
         if stored is None and (stored := await _recover_definitions(store, items)) is not None:
@@ -266,4 +278,5 @@ async def publish_file(
         if await store.transact(items, puts, obsolete_ranges):
             if is_changed and (changes := "; ".join(describe_changes(previous_chains, stored.chains))):
                 logger.warning("The edits in the file of %s changed the stored config (%s).", node, changes)
-            return
+            break
+    _log_differences(stored, node, chains)

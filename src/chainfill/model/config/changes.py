@@ -18,14 +18,12 @@ def describe_changes(
             yield from (f"{name}: {text}" for text in _describe_chain(old_chains[name], new_chains[name]))
 
 
+def _list_rules(definition: ChainDefinition, source: Source) -> list[object]:
+    return [(definition.sources[rule.parent_index].name, rule.event, rule.path) for rule in source.factories]
+
+
 def is_extension(old: ChainDefinition, new: ChainDefinition) -> bool:
     """Tell whether `new` has the options and every source of `old`, with all events, contracts and blocks."""
-
-    def list_rules(definition: ChainDefinition, source: Source) -> list[object]:
-        return [
-            (definition.sources[rule.parent_index].name, rule.event, rule.path) for rule in source.factories
-        ]
-
     new_sources = {source.name: source for source in new.sources}
     old_end, new_end = (MAX_BLOCK if item.end_block is None else item.end_block for item in (old, new))
     fixed_fields = ("key", "block_timestamps", "finality_depth", "chunk_size")
@@ -37,14 +35,22 @@ def is_extension(old: ChainDefinition, new: ChainDefinition) -> bool:
         and other.matches_any_address == source.matches_any_address
         and set(other.addresses).issuperset(source.addresses)
         and all(event in other.events for event in source.events)
-        and all(rule in list_rules(new, other) for rule in list_rules(old, source))
+        and all(rule in _list_rules(new, other) for rule in _list_rules(old, source))
         for source in old.sources
     )
 
 
 def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[str]:
     old_sources, new_sources = (
-        {source.name: (source.fingerprint, source.events) for source in chain.definition.sources}
+        {
+            source.name: (
+                source.fingerprint,
+                source.events,
+                source.addresses,
+                _list_rules(chain.definition, source),
+            )
+            for source in chain.definition.sources
+        }
         for chain in (old_chain, new_chain)
     )
     for name in old_sources | new_sources:
@@ -54,6 +60,10 @@ def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[
             yield f"source {name} removed"
         elif old_sources[name] != new_sources[name]:
             yield f"source {name} changed"
+    if [name for name in old_sources if name in new_sources] != [
+        name for name in new_sources if name in old_sources
+    ]:
+        yield "order of the sources changed"
     for key in ("chain_id", "end_block", "chunk_size", "finality_depth", "block_timestamps"):
         if getattr(old_chain.definition, key) != getattr(new_chain.definition, key):
             yield f"{key} changed"

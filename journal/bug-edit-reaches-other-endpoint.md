@@ -1,0 +1,17 @@
+# A rotated key removed another applied endpoint of its host
+
+**Found by** an independent tester (a model). The file had `old`, an `apply` set `second` and `new`, and the file was rotated to `new`. The restart left only `new`,
+so the chain stalled when that key failed.
+
+**Cause.** The host stood for the endpoint. `old` was paired with the first stored endpoint of its host, whose URL was then replaced.
+
+**Fix.** URL and headers identify an endpoint wherever they match, before or after the file's edit. The URL alone and then the host are fallbacks, and they pair
+nothing if more stored endpoints fit than the file has. A new key is then added beside them.
+
+**Same mistake.** The history of options was kept by host. A rate that one endpoint had lost was skipped on another (a known issue). And a rate that an `apply`
+had replaced came back if another endpoint still had it. An option's history is now that of its URL and headers, unless the same edit changes those.
+
+**Cost.** Where several endpoints fit, a removal or an edited option takes an `apply`, and a revoked key stays until then. A changed endpoint adds up to three more
+entries to `value_revisions`.
+
+**Tests.** The first three of `tests/supervisor/test_config_differences.py`.
