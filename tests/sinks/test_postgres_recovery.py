@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from psycopg.conninfo import make_conninfo
 
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.sinks.feed_client import POLL_SECONDS, FeedClient
@@ -269,3 +270,26 @@ def test_transaction_needs_no_access_to_pg_settings(copy):
         connection.execute("GRANT CREATE ON DATABASE postgres TO writer; SET ROLE writer")
         with ChainSchema(connection, "main").open_transaction([]):
             assert connection.execute("SHOW tcp_user_timeout").fetchone() != ("0",)
+
+
+def test_copy_finishes_although_the_server_accepts_no_data_for_the_timeout(copy, chain, indexer, testbed):
+    copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+    copy.kill_sinks()
+    copy.run_query(
+        "CREATE FUNCTION delay_insert() RETURNS trigger LANGUAGE plpgsql"
+        " AS 'BEGIN PERFORM pg_sleep(3); RETURN NULL; END';"
+        "CREATE TRIGGER delay BEFORE INSERT ON main.token_named EXECUTE FUNCTION delay_insert()"
+    )
+    label = "x" * 8_000_000  # More than the socket buffers hold.
+    chain.add_log(101, build_log(CONTRACT, "Named(string)", types=["string"], values=[label]))
+    chain.head_block = 101
+    indexer.wait_for_watermark(101)
+
+    dsn = make_conninfo(copy.server.url, tcp_user_timeout=1000)
+    command = [*CHAINFILL_COMMAND, "sink", "postgres", dsn, "--url", indexer.api.url]
+    copy.sinks.append(BackgroundProcess(command, testbed.directory / "sink.log"))
+
+    query = "SELECT length(label) FROM main.token_named"
+    assert wait_until(lambda: copy.run_query(query), "the row", timeout=60) == [{"length": len(label)}]
+    wait_for_copy(copy, chain, indexer)

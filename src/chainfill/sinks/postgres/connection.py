@@ -22,7 +22,8 @@ _REJECTED_LOGIN = re.compile(
 )
 
 
-def open_connection(dsn: str) -> Connection:
+def open_connection(dsn: str, min_timeout_ms: int = 0) -> Connection:
+    """`min_timeout_ms` raises `tcp_user_timeout`, unless `dsn` turns that off."""
     try:
         parameters = conninfo_to_dict(dsn)
     except psycopg.ProgrammingError:
@@ -30,7 +31,10 @@ def open_connection(dsn: str) -> Connection:
         raise ChainfillError(
             "DSN must be postgresql://USER:PASSWORD@HOST:PORT/DATABASE, or `key=value` pairs."
         ) from None
-    conninfo = make_conninfo("", **{**_DEFAULT_PARAMETERS, **parameters, "client_encoding": "UTF8"})
+    parameters = {**_DEFAULT_PARAMETERS, **parameters, "client_encoding": "UTF8"}
+    if (timeout := str(parameters["tcp_user_timeout"])).isdecimal() and 0 < int(timeout) < min_timeout_ms:
+        parameters["tcp_user_timeout"] = min_timeout_ms
+    conninfo = make_conninfo("", **parameters)
     # Behind a transaction pooler, neither a prepared statement nor a setting outlives its transaction.
     connection = psycopg.connect(conninfo, autocommit=True, prepare_threshold=None)
     connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED

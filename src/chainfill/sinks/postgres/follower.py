@@ -22,7 +22,7 @@ from chainfill.sinks.feed_client import FeedClient
 from chainfill.sinks.planner import MAX_SHARED_BLOCKS, Load, is_following_head, plan_correction, plan_loads
 from chainfill.sinks.postgres.connection import is_permanent_error, open_connection
 from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection, extend_primary_key
-from chainfill.table_feed import ChainUpdate
+from chainfill.table_feed import ChainUpdate, TableUpdate
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +31,7 @@ LOG_INTERVAL_SECONDS = 10.0
 LOAD_SECONDS = 20.0
 HEAD_LOAD_SECONDS = 2.0
 """A load is committed after the first time, or after the second while other tables follow the head."""
+MAX_COPY_TIMEOUT_SECONDS = 3600.0
 
 _TEMPORARY_ERRORS = (
     ApiRequestError,
@@ -50,13 +51,15 @@ class ChainFollower:
         self._connection_count = connection_count
         self._has_reached_head = False
         """Finality can overtake a table between two updates, so its watermark alone does not tell."""
+        self._min_timeout_ms = 0
+        """Raises `tcp_user_timeout` after a failed COPY, until the tables are current."""
         self._log_times: dict[int, float] = {}
 
     def run(self) -> NoReturn:
         """Raises only what a retry cannot cure, such as a rejected key or a missing privilege."""
         while True:
             try:
-                with open_connection(self._dsn) as connection:
+                with open_connection(self._dsn, self._min_timeout_ms) as connection:
                     try:
                         self._follow_chain(connection)
                     except psycopg.errors.UniqueViolation as violation:
@@ -72,7 +75,8 @@ class ChainFollower:
                     self._log_periodically(logging.WARNING, f"{' '.join(str(error).split())} (retrying)")
                 time.sleep(RETRY_SECONDS)
 
-    def _follow_chain(self, connection: Connection) -> NoReturn:
+    def _follow_chain(self, connection: Connection) -> None:
+        """Returns when a connection with the normal timeout is to replace `connection`."""
         schema = ChainSchema(connection, self._client.chain)
         is_current = False
         while True:
@@ -89,6 +93,9 @@ class ChainFollower:
             if update.to_block is not None and watermarks:
                 copied_block = max(0, min(watermarks.values()))
                 self._log_periodically(logging.INFO, f"watermark {copied_block:,} of {update.to_block:,}")
+            if is_current and self._min_timeout_ms:
+                self._min_timeout_ms = 0
+                return
 
     def _correct_tables(self, schema: ChainSchema, update: ChainUpdate) -> None:
         schema.define_tables(update.tables)
@@ -123,7 +130,7 @@ class ChainFollower:
         def run_parallel_load(load: Load) -> None:
             # The last one too, or a slow load of the head would leave no time for any reload.
             if time.monotonic() < deadline or load is loads[0] or load is loads[-1]:
-                with open_connection(self._dsn) as connection:
+                with open_connection(self._dsn, self._min_timeout_ms) as connection:
                     run_load(schema.use_connection(connection), load)
 
         if len(loads := plan_loads(update, watermarks, self._has_reached_head)) == 1:
@@ -142,12 +149,22 @@ class ChainFollower:
             for rows, last_block in batches:
                 for table in load.tables:
                     if table.name in rows:
-                        schema.copy_rows(table, rows[table.name])
+                        self._copy_batch(schema, table, rows[table.name])
                 if time.monotonic() > deadline and last_block > load.first_block:
                     for table in load.tables:
                         schema.delete_rows(table, last_block, last_block)
                     return last_block - 1
         return load.last_block
+
+    def _copy_batch(self, schema: ChainSchema, table: TableUpdate, rows: memoryview) -> None:
+        """`tcp_user_timeout` also expires while a busy server reads no data, so the retry gets more time."""
+        start_time = time.monotonic()
+        try:
+            schema.copy_rows(table, rows)
+        except psycopg.OperationalError:
+            timeout = min(2 * (time.monotonic() - start_time), MAX_COPY_TIMEOUT_SECONDS)
+            self._min_timeout_ms = max(self._min_timeout_ms, int(1000 * timeout))
+            raise
 
     def _log_periodically(self, level: int, message: str) -> None:
         if time.monotonic() >= self._log_times.get(level, float("-inf")) + LOG_INTERVAL_SECONDS:
