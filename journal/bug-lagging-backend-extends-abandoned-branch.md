@@ -10,9 +10,9 @@
 
 **Test.** `test_lagging_backend_does_not_bring_the_abandoned_branch_back_block_by_block`.
 
-## Still open: the same before the rollback
+## The same before the rollback
 
-The tester's case still fails on 2 of 96 chains, up to 8.1 and 13.9 s after a poll had shown the new branch. Only the first has a trace.
+The tester's case still failed on 2 of 96 chains, up to 8.1 and 13.9 s after a poll had shown the new branch. Only the first has a trace.
 
 **Cause.** There, no rollback had happened yet. Each poll of the new branch failed, because its headers or its search for the ancestor came from the lagging backend, with nulls
 or the stored hashes. So its head was only a rival. When the lagging backend grew past the tip, `_list_rivals` dropped that rival, and the follower appended and confirmed abandoned
@@ -25,6 +25,29 @@ model's finality depth of 8, and have no test. The change was not kept:
 - Two tests of stopped backends fail, since the right branch then waits until it has reached the height of a longer abandoned one.
 - Without any reorg, a backend that is 12 s late and gets 9 of 10 requests nearly always has a higher rival. The model's longest time without a confirmation rose from 13 to 33 s.
 
-**Not tried.** Reading this poll's block with the rival as the anchor would tell a lagging backend on the same branch from one on another, and a rival that grows is not a stopped backend's.
+**Fix.** Growth still lets a poll store its blocks, so the watermark is never held up. It confirms them only if, for each rival with a later timestamp or height,
+parent hashes lead from the rival to its own head (`head/parent_links.py`). A read beside the rival as the anchor would not do, since a gateway may split batches.
+A single rival that continues a branch which a rollback has removed counts as a stopped backend's, which keeps those two tests passing.
 
-**Test.** `test_lagging_backend_confirms_no_abandoned_block_before_the_rollback` is an expected failure. It passes with the change that was tried.
+The test on real processes then showed two more ways in which the rival was lost:
+
+- If all reads by number reach the lagging backend, the probes miss the rival. It now counts for 10 s after its poll anyway, if the URL has shown a recurring head in the last minute.
+- From a latency of 0.25 s, polls overlap. The lagging backend's poll has less to prefetch and superseded the other, whose head was never recorded.
+  It now yields to an earlier poll with a higher head, and a higher head that arrives too late for its step is recorded.
+
+In the model, with a lag of 12 blocks, 3 polls a block and 40 seeds each:
+
+| Calls on the lagging backend | Seeds that confirm an abandoned block | Without a reorg, block intervals with a confirmation |
+|---|---|---|
+| 50% | 6 before, 0 after | 74% before, 73% after |
+| 67% | 11, 0 | 42%, 38% |
+| 90% | 37, 0 | 60%, 41% |
+
+**Cost.** The last column, and up to 4 requests for headers in a poll with such a rival. Where timestamps follow from the number, the right branch stays unconfirmed
+until it has reached the height of a stopped backend whose branch was never stored.
+
+**Limits.** If the chain returns to an abandoned branch and shows only one head there, while the lagging backend grows, every answer equals that of a stopped backend
+beside a healthy one. The second head tells them apart.
+
+**Tests.** `tests/coordinator/test_lagging_backend_simulation.py`, `test_lagging_backend_confirms_no_abandoned_block_before_the_rollback` and the three tests after it,
+and `test_growing_backend_confirms_no_abandoned_block_after_a_poll_has_shown_the_reorg`.

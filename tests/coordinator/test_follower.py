@@ -62,6 +62,10 @@ class Poller:
         except (StopIteration, InconsistentEndpointError):
             return self.state.confirmation is not None and self.state.confirmation.after_sequence == sequence
 
+    def set_finality_depth(self, depth):
+        definition = replace(DEFINITION, version="deep", finality_depth=depth)
+        self.world.commit([ProposeDefinition(definition), ActivateDefinition()])
+
     def is_on(self, blocks):
         return self.state.tip.hash == blocks[-1].header.hash
 
@@ -344,9 +348,7 @@ def test_broken_link_is_not_accepted_if_reads_by_hash_reach_the_stopped_backend(
 
 
 def test_catch_up_confirms_no_block_of_a_stopped_backend(poller):
-    poller.world.commit(
-        [ProposeDefinition(replace(DEFINITION, version="deep", finality_depth=1_000)), ActivateDefinition()]
-    )
+    poller.set_finality_depth(1_000)
     old = poller.world.chain.blocks
     stopped, new = poller.fork(old, 0, 50), poller.fork(old, 2, 100)
     assert not poller.poll(0, [*stopped, *new[len(stopped) :]])
@@ -354,9 +356,7 @@ def test_catch_up_confirms_no_block_of_a_stopped_backend(poller):
 
 @pytest.mark.xfail(strict=True, reason="Until they link to the head, they look like a stopped backend's")
 def test_catch_up_confirms_the_unfinalized_blocks_of_a_single_node(poller):
-    poller.world.commit(
-        [ProposeDefinition(replace(DEFINITION, version="deep", finality_depth=1_000)), ActivateDefinition()]
-    )
+    poller.set_finality_depth(1_000)
     assert poller.poll(0, poller.fork(poller.world.chain.blocks, 0, 200))
 
 
@@ -396,7 +396,6 @@ def test_lagging_backend_does_not_bring_the_abandoned_branch_back_block_by_block
     assert poller.poll(0, new)
 
 
-@pytest.mark.xfail(strict=True, reason="Growth of the lagging backend drops the higher rival")
 def test_lagging_backend_confirms_no_abandoned_block_before_the_rollback(poller):
     """`FetchAncestors` reaches the lagging backend, so each poll of the new branch fails on null headers."""
     lagging = poller.world.chain.blocks
@@ -413,6 +412,52 @@ def test_lagging_backend_confirms_no_abandoned_block_before_the_rollback(poller)
         assert not poller.poll(0, lagging)
         lagging, new = poller.fork(lagging, 0, 1), poller.fork(new, 0, 1)
         assert not poller.poll(0, lagging)
+
+
+def poll_without_ancestors(poller, blocks):
+    """The step fails, since a lagging backend answers null for each header."""
+    execute = poller.world.execute
+    poller.world.execute = lambda command: (
+        [None] * len(command.blocks) if isinstance(command, FetchAncestors) else execute(command)
+    )
+    assert not poller.poll(0, blocks)
+    poller.world.execute = execute
+
+
+def test_lagging_backend_stores_its_blocks_and_confirms_them_once_they_link_to_the_higher_head(poller):
+    leading = poller.fork(poller.world.chain.blocks, 0, 8)
+    poll_without_ancestors(poller, leading)
+    poller.poll(0, leading[:-8])
+    assert not poller.poll(0, leading[:-7])
+    assert poller.is_on(leading[:-7])
+    route_headers_at_random(poller, leading[:-7], leading)
+    assert poller.poll(0, leading[:-7])
+
+
+@pytest.mark.parametrize(("added_seconds", "is_confirmed"), [(0, False), (60, True)])
+def test_growth_beside_a_higher_branch_is_confirmed_only_by_a_later_block(
+    poller, added_seconds, is_confirmed
+):
+    blocks = poller.world.chain.blocks
+    higher = poller.fork(blocks, 2, 8)
+    add_backends(poller, higher)
+    poll_without_ancestors(poller, higher)
+    poller.poll(0, blocks)
+    last = poller.fork(blocks, 0, 1)[-1]
+    header = replace(last.header, timestamp=last.header.timestamp + added_seconds)
+    assert poller.poll(0, [*blocks, Block(header, last.logs)], seconds=20) == is_confirmed
+
+
+@pytest.mark.parametrize("has_several_backends", [False, True])
+def test_higher_head_that_no_probe_finds_is_a_rival_only_behind_a_gateway(poller, has_several_backends):
+    blocks = poller.world.chain.blocks
+    if has_several_backends:
+        poller.poll(0, blocks[:-1])
+        poller.poll(0, blocks)
+    poll_without_ancestors(poller, poller.fork(blocks, 0, 8))
+    lower = poller.fork(blocks, 0, 1)
+    assert poller.poll(0, lower) != has_several_backends
+    assert poller.poll(0, lower, seconds=10)
 
 
 def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):

@@ -3,7 +3,10 @@
 import itertools
 import time
 
+import pytest
+
 from chainfill.coordinator.head.network_guard import SAMPLE_COUNT
+from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 
@@ -104,3 +107,34 @@ def test_only_one_poll_samples_the_heads_after_a_restart_behind_a_slow_provider(
     indexer.start()
     assert_follows_chain(indexer, "main", chain)
     assert SAMPLE_COUNT < poll_counts[0] < 3 * SAMPLE_COUNT
+
+
+@pytest.mark.parametrize("latency", [0, 0.3], ids=["serial_polls", "overlapping_polls"])
+def test_growing_backend_confirms_no_abandoned_block_after_a_poll_has_shown_the_reorg(testbed, latency):
+    chain = IrregularChain(head_block=100, log_interval=1)
+    lagging, poll_counter = copy_chain(chain), itertools.count()
+
+    def is_routed(request):
+        """Only one of three calls for `latest`, and those for block 104, reach the leading backend."""
+        time.sleep(latency)
+        is_poll = request.get("params", [])[:1] == ["latest"]
+        return next(poll_counter) % 3 > 0 if is_poll else get_header_number(request) != 104
+
+    def wait_for_polls():
+        poll_count = balancer.count_polls() + 6
+        wait_until(lambda: balancer.count_polls() >= poll_count, f"{poll_count} polls", TIMEOUT_SECONDS)
+
+    balancer = LoadBalancer(chain, lagging, is_routed)
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    chain.replace_branch(100, 104)
+    wait_until(lambda: 103 in map(get_header_number, balancer.routed_calls), "a poll of block 104")
+
+    for head_block in (100, 101):
+        lagging.mine_through(head_block)
+        wait_for_polls()
+        page = indexer.api.get_if_available("events", from_block=90, to_block="watermark", timeout=0)
+        keys = {(event["block_number"], event["block_hash"]) for event in page["events"]} if page else set()
+        assert keys <= set(chain.list_event_keys())
+    balancer.remove_stopped_backend()
+    assert_follows_chain(indexer, "main", chain)

@@ -322,16 +322,27 @@ class HeadDriver:
         is_following = self._is_following()
         if head is not None:
             may_store_blocks = is_following or finality is not None or self._follower.is_verifying_tip
+            schedule.prefetching_heads[start_time] = head.number
             branch, has_right_id = await asyncio.gather(
                 self._prefetch_blocks(head, finality, endpoint_index),
                 self._recheck_chain_id(head, may_store_blocks, endpoint_index),
             )
+            del schedule.prefetching_heads[start_time]
             head = head if has_right_id else None
-        if epoch == self._state.branch_epoch:
-            schedule.ready_time = max(schedule.ready_time, start_time)
+        if head is not None and schedule.has_earlier_higher_poll(start_time, head.number):
+            return False
+        if epoch == self._state.branch_epoch and start_time > schedule.ready_time:
+            schedule.ready_time = start_time
+            schedule.ready_block = schedule.ready_block if head is None else head.number
         async with self._lock:
             # A later poll that is ready too may have seen a later branch.
             if start_time < schedule.ready_time or epoch != self._state.branch_epoch:
+                if (
+                    head is not None
+                    and start_time < schedule.ready_time
+                    and head.number > schedule.ready_block
+                ):
+                    self._follower.record_superseded_head(endpoint_index, head, time.monotonic())
                 return False
             if self._finality_checks.get(endpoint_index) == (epoch, finality):
                 del self._finality_checks[endpoint_index]

@@ -169,6 +169,10 @@ class HeadFollower:
         self.views[endpoint_index].observe(head, self._is_outdated(head), now)
         self.views[endpoint_index].is_suspended = True
 
+    def record_superseded_head(self, endpoint_index: int, head: BlockHeader, now: float) -> None:
+        """Record the head of a poll that gets no step, since it may be a rival of later polls."""
+        self._rivals.record_heads(endpoint_index, [head], now)
+
     def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
         self._is_link_pending = False
         try:
@@ -181,7 +185,8 @@ class HeadFollower:
         state, head = self._state, observation.head
         view = self.views[observation.endpoint_index]
         view.is_suspended, view.rival_head = False, None
-        self._rivals.record_heads(observation)
+        heads = filter(None, (*observation.sampled_heads, head))
+        self._rivals.record_heads(observation.endpoint_index, heads, observation.monotonic_time)
         if self.is_behind and not self.is_verifying_tip and head is not None and view.head is not None:
             min_step_size = CATCH_UP_SPEED * (head.number - view.head.number)
             self._step_size = max(self._step_size, min(min_step_size, MAX_BLOCKS_PER_STEP))
@@ -220,8 +225,9 @@ class HeadFollower:
             return
 
         is_contested = self._reorgs.get_contest_reason(observation.monotonic_time, headers) is not None
-        view.rival_head = yield from self._rivals.find_rival(observation, headers, self._reorgs.get_contest)
-        if view.rival_head or (is_contested and head.number == tip.number):
+        rival = yield from self._rivals.find_rival(observation, headers, self._reorgs.get_contest)
+        view.rival_head = rival.head if rival else None
+        if (rival and not rival.allows_append) or (is_contested and head.number == tip.number):
             yield Commit([report])
             return
 
@@ -254,7 +260,7 @@ class HeadFollower:
             bool(headers) and not is_linked and last.number < min(head.number, self._get_end_block())
         )
         # New blocks end a contest, unless their endpoint has had them since its first poll.
-        if (view.has_advanced or not is_contested) and not awaits_link:
+        if (view.has_advanced or not is_contested) and not awaits_link and rival is None:
             report = ReportHead(head.number, last.number, observation.after_sequence)
         if is_following:
             yield from self._extend(head, report, headers, finality)

@@ -44,6 +44,10 @@ class PollSchedule:
     """Both as of the start of the newest poll."""
     ready_time: float = -math.inf
     """The start of the newest poll that is ready for the follower."""
+    ready_block: int = -1
+    """The head of that poll."""
+    prefetching_heads: dict[float, int] = field(default_factory=dict)
+    """By start time, the head of each poll that is not ready yet."""
     finality_time: float = -math.inf
     latency: float = 0.0
     failure_count: int = 0
@@ -73,6 +77,10 @@ class PollSchedule:
         ):
             return interval
         return max(interval, idle_seconds / math.ceil(idle_seconds / max_interval))
+
+    def has_earlier_higher_poll(self, start_time: float, head_block: int) -> bool:
+        """A lagging backend's poll has less to prefetch, and must not supersede the leading backend's."""
+        return any(time < start_time and block > head_block for time, block in self.prefetching_heads.items())
 
     def is_step_due(self, now: float) -> bool:
         """Tell whether the backoff after failed steps has ended."""

@@ -261,6 +261,8 @@ class ReorgPlanner:
         is_return = self.is_abandoned(head) or (
             not entry.has_grown and (yield from self._continues_abandoned_branch(head, ancestor))
         )
+        if is_return:
+            self._rivals.record_abandoned_ancestor(observation.endpoint_index, head)
         is_doubtful = is_return or entry.has_found_tip
         is_doubtful |= self._rivals.is_outdated(observation.endpoint_index, head)
         is_suspect = is_doubtful or head.number <= tip.number or entry.has_recurred

@@ -8,17 +8,23 @@ A *rival* is a head that polls have lately shown, and that is not known to be on
 - is on another branch and not far lower, and is newer or contests the tip.
 
 A poll with a rival stores and confirms nothing, until its branch has grown or the rival has disappeared.
+A backend that lags grows too, also along abandoned blocks. So after growth the poll stores its blocks, but
+confirms them only if each rival descends from its head, is older, or is known to be on an abandoned branch.
 """
 
+import contextlib
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from chainfill.coordinator.head.block_search import relink_headers
 from chainfill.coordinator.head.commands import Observation, ProbeBlock, Steps
+from chainfill.coordinator.head.parent_links import ParentLinks
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
 from chainfill.metastore.preconditions.branch import is_deep_reorg
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 
 CONTEST_SECONDS = 10.0
@@ -42,6 +48,13 @@ class _PolledHead:
     """When a poll has last shown it far below another recent head."""
     served_time: float | None = None
     """When a poll or a probe has last found it. None after a probe that has not."""
+    continues_abandoned_branch: bool = False
+
+
+class Rival(NamedTuple):
+    head: BlockHeader
+    allows_append: bool
+    """The poll may store its blocks, but not confirm them."""
 
 
 class RivalHeads:
@@ -53,13 +66,15 @@ class RivalHeads:
         """Of the last poll."""
         self._last_hashes: dict[int, bytes] = {}
         """By endpoint index, of its last head."""
+        self._links = ParentLinks()
 
-    def record_heads(self, observation: Observation) -> None:
-        index, now = observation.endpoint_index, observation.monotonic_time
-        for head in filter(None, (*observation.sampled_heads, observation.head)):
+    def record_heads(self, index: int, heads: Iterable[BlockHeader], now: float) -> None:
+        """`index` is that of the endpoint."""
+        for head in heads:
             entry = self._entries.pop((index, head.hash), None) or _PolledHead(head, index, now)
             entry.is_recurring |= entry.last_time > -math.inf and self._last_hashes[index] != head.hash
             self._last_hashes[index] = head.hash
+            self._links.add_header(head)
             self._entries[index, head.hash], entry.last_time, entry.served_time = entry, now, now
             if len(self._entries) > MAX_POLLED_HEADS:
                 del self._entries[next(iter(self._entries))]
@@ -69,11 +84,17 @@ class RivalHeads:
             if entry.last_time == now and is_far_below(entry.head, highest_block):
                 entry.lag_time = now
 
-    def _list_recent(self, endpoint_index: int, now: float) -> list[_PolledHead]:
+    def record_abandoned_ancestor(self, endpoint_index: int, head: BlockHeader) -> None:
+        """Record that the polled `head` descends from a block that a rollback has removed."""
+        self._entries[endpoint_index, head.hash].continues_abandoned_branch = True
+
+    def _list_recent(
+        self, endpoint_index: int, now: float, seconds: float = CONTEST_SECONDS
+    ) -> list[_PolledHead]:
         return [
             entry
             for entry in self._entries.values()
-            if entry.endpoint_index == endpoint_index and now - entry.last_time < CONTEST_SECONDS
+            if entry.endpoint_index == endpoint_index and now - entry.last_time < seconds
         ]
 
     def is_outdated(self, endpoint_index: int, head: BlockHeader) -> bool:
@@ -111,13 +132,41 @@ class RivalHeads:
         observation: Observation,
         new_headers: Sequence[BlockHeader],
         get_contest: Callable[[BlockHeader], bool | None],
-    ) -> Steps[BlockHeader | None]:
+    ) -> Steps[Rival | None]:
         """`get_contest` tells whether a head contests the tip, or returns None if that is undecided."""
         assert observation.head is not None
         own = self._entries[observation.endpoint_index, observation.head.hash]
-        for rival in reversed(self._list_rivals(own, new_headers, get_contest)):
+        rivals, blocking_rivals = self._list_rivals(own, new_headers, get_contest)
+        for rival in reversed(blocking_rivals):
             if (yield from _is_served(rival, own)):
-                return rival.head
+                return Rival(rival.head, allows_append=False)
+        later_head = yield from self._find_later_branch(own, rivals)
+        return None if later_head is None else Rival(later_head, allows_append=True)
+
+    def _find_later_branch(self, own: _PolledHead, rivals: list[_PolledHead]) -> Steps[BlockHeader | None]:
+        """Return a head of `rivals` that may come from a reorg which the backend of `own` has yet to see."""
+        head, now = own.head, own.last_time
+        # Behind a gateway, every probe may have reached the backend of `own`.
+        has_several_backends = any(
+            entry.is_recurring for entry in self._list_recent(own.endpoint_index, now, LAG_SECONDS)
+        )
+        rivals = [
+            rival
+            for rival in rivals
+            if (rival.head.timestamp, rival.head.number) >= (head.timestamp, head.number)
+            and (rival.served_time is not None or (has_several_backends and rival.head.number > head.number))
+        ]
+        # A backend that has stopped shows only one head.
+        if len(rivals) == 1 and rivals[0].continues_abandoned_branch:
+            return None
+        for rival in reversed(rivals):
+            if self._links.is_ancestor(head, rival.head):
+                continue
+            if now - rival.last_time < CONTEST_SECONDS or (yield from _is_served(rival, own)):
+                with contextlib.suppress(RpcError):
+                    yield from self._links.fetch_links(rival.head, head.number)
+                if not self._links.is_ancestor(head, rival.head):
+                    return rival.head
         return None
 
     def _list_rivals(
@@ -125,11 +174,13 @@ class RivalHeads:
         own: _PolledHead,
         new_headers: Sequence[BlockHeader],
         get_contest: Callable[[BlockHeader], bool | None],
-    ) -> list[_PolledHead]:
+    ) -> tuple[list[_PolledHead], list[_PolledHead]]:
+        """Return all rivals, and those since which the branch of `own` has not grown."""
         state, head = self._state, own.head
         hashes = {header.number: header.hash for header in (*new_headers, head)}
         abandoned = {value: index for index, value in enumerate(state.header_chain.abandoned_hashes)}
         return_index = abandoned.get(new_headers[0].hash, -1) if new_headers else -1
+        own.continues_abandoned_branch |= return_index >= 0
         rivals, ancestor_time = [], -math.inf
         for entry in self._entries.values():
             other, is_same_endpoint = entry.head, entry.endpoint_index == own.endpoint_index
@@ -139,7 +190,7 @@ class RivalHeads:
             is_contesting = get_contest(other)
             if other.hash == expected_hash or (other.number < head.number and expected_hash is None):
                 ancestor_time = max(ancestor_time, entry.last_time if is_same_endpoint else -math.inf)
-            elif entry.served_time is None or is_contesting is False:
+            elif is_contesting is False:
                 continue
             elif return_index >= 0:
                 rivals += [entry] if abandoned.get(other.hash, -1) < return_index else []
@@ -148,10 +199,10 @@ class RivalHeads:
                 rivals += [entry] if is_contesting or is_newer or other.number >= head.number else []
         rivals = [rival for rival in rivals if not is_deep_reorg(state, rival.head.number - 1)]
         # A backend that has shown an ancestor since the first rival appeared has not stopped before that.
-        has_grown = any(rival.first_time < ancestor_time for rival in rivals)
+        has_grown = any(rival.first_time < ancestor_time for rival in rivals if rival.served_time is not None)
         # A backend that lags also grows, along the abandoned blocks, so a return must reach the rival.
         max_block = head.number if return_index >= 0 else math.inf
-        return [
+        return rivals, [
             rival
             for rival in rivals
             if not has_grown or rival.first_time >= own.first_time or rival.head.number > max_block
@@ -164,7 +215,8 @@ def is_far_below(head: BlockHeader, block_number: int) -> bool:
 
 def _is_served(rival: _PolledHead, own: _PolledHead) -> Steps[bool]:
     """Tell whether a backend still has `rival`. A reorg to the branch of `own` may have replaced it."""
-    assert rival.served_time is not None
+    if rival.served_time is None:
+        return False
     now = own.last_time
     if rival.endpoint_index != own.endpoint_index:
         return now - rival.served_time < CONTEST_SECONDS
