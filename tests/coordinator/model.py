@@ -152,9 +152,12 @@ class Chain:
         head = len(self.blocks) - 1
         if lowest < head:
             ancestor = self.rng.randint(max(lowest, head - 40), head - 1)
-            self.abandoned = (ancestor, self.blocks)
-            self.blocks = self.blocks[: ancestor + 1]
-            self.mine(max(1, head - ancestor + self.rng.randint(-2, 2)))
+            self.replace_blocks(ancestor, max(1, head - ancestor + self.rng.randint(-2, 2)))
+
+    def replace_blocks(self, ancestor, new_block_count):
+        self.abandoned = (ancestor, self.blocks)
+        self.blocks = self.blocks[: ancestor + 1]
+        self.mine(new_block_count)
 
     def get_branch(self, tip_hash):
         blocks = []
@@ -366,6 +369,13 @@ class World:
         """Its commit requests arrive after the next rollback."""
         self.delayed_requests += self.commit_requests
 
+    def abandon_undelivered_record(self):
+        """A reorg below finality replaces the last block of a record that is not delivered yet."""
+        if self.commit_requests:
+            ancestor = max(0, self.rng.choice(self.commit_requests).record.last_block - 3)
+            self.delayed_requests, self.commit_requests = self.delayed_requests + self.commit_requests, []
+            self.chain.replace_blocks(ancestor, len(self.chain.blocks) - ancestor)
+
     def merge_records(self):
         records = plan_merge(self.state, self.scheduler.is_busy, False)
         if records is not None:
@@ -459,6 +469,7 @@ class World:
             (self.expire_lease, 1),
             (self.deliver_commit_requests, 12),
             (self.pause_worker, 2),
+            (self.abandon_undelivered_record, 0.5 * self.crosses_finality),
             (self.merge_records, 2),
             (self.step_follower, 30),
             (lambda: self.step_follower(is_faulty=True), 2),
