@@ -56,6 +56,8 @@ def main():
     ):
         blocks = random.Random(options.seed).sample(range(BLOCK_COUNT // 4, BLOCK_COUNT - 9000), LOOKUP_COUNT)
         lookups = [build_lookups(simulator.chain, block) for block in blocks]
+        config = simulator.config_path.read_text()
+        simulator.config_path.write_text(config.replace("chain_id =", "timestamp_rules = true\nchain_id ="))
         indexer.start().wait_for_head(timeout=600)
         results = [
             {

@@ -14,13 +14,19 @@ No real endpoint was asked. A wrong entry would only cost calls.
 
 **Cost.** One request. An endpoint that lacks block 0 gets no rule: 66 to 69% of the headers instead of 0.03% in [the measurements](timestamps.md).
 
-**Open: a fork of a known network**, such as a development node that forks it, has the same block 0 and may break the rules above its fork point.
+**A fork of a known network**, such as a development node that forks it, has the same block 0 and may break the rules above its fork point.
 
 - No bound helps. Take an honest chain and a copy with one other timestamp. They differ only in the hashes from that block on, which mean nothing to an indexer that knows
   neither chain, and in that one header. So telling them apart takes the header of every block with an event, and so does ruling out one early timestamp.
   With `k` samples among `n` derived blocks, one wrong block is found with probability `k / n`: 4 in 32,768 for a full page.
 - A later known hash proves the rules only below its block. Every block after the release would need its header, as would every block of the time filters there.
-- Dropping the rules was rejected. At 100 calls a second, 40 million blocks with events in two thirds of them take 3 days (extrapolated), during which each time filter on a real network would be refused.
 
-**Tests.** `test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact` and `test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_timestamp`,
-whose `fork` cases are expected to fail, and `test_derived_timestamps_are_kept_only_on_the_known_network`.
+So by default no rule applies: each timestamp comes from its header, and a time filter waits for all that it may need. Only the operator knows that a URL serves the
+public network, and says so with `timestamp_rules = true`.
+
+**Cost of that default**, where logs lack timestamps. At 100 calls a second, 40 million blocks with events in two thirds of them take 3 days (extrapolated), during which a wide
+time filter is refused. That is why it was first rejected, and why the rules were not deleted. Timestamps that are already derived on a known network stay, since
+discarding them at the upgrade would refuse the whole history for as long. `verify` finds the wrong ones.
+
+**Tests.** `test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact`, `test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_timestamp`
+and `test_derived_timestamps_are_kept_only_on_the_known_network`.

@@ -1,6 +1,7 @@
 """What happens to the timestamps that an earlier release has derived by the chain id alone."""
 
 import pytest
+from msgspec.structs import replace
 
 from chainfill.coordinator.timestamps.genesis_check import list_genesis_operations
 from chainfill.metastore.known_networks import GENESIS_HASHES
@@ -23,6 +24,7 @@ def test_derived_timestamps_are_kept_only_on_the_known_network(is_known):
     world.fail_over()
 
     timeline = world.state.timestamps
-    assert timeline.can_assume_order(DEFINITION.chain_id) == is_known
+    assert timeline.can_assume_order(replace(DEFINITION, timestamp_rules=True)) == is_known
+    assert not timeline.can_assume_order(DEFINITION)
     assert timeline.recent.blocks.tolist() == ([5] if is_known else [])
     assert (world.state.feed.epoch == epoch) == is_known

@@ -39,14 +39,11 @@ def test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag(te
     check_answer(sorted(finalized_keys - set(chain.list_event_keys())), [])
 
 
-def parametrize_genesis(reason):
-    """A network that only reuses a chain id, and a fork that also has the public network's block 0."""
-    mark = pytest.mark.xfail(reason=reason, raises=WrongAnswerError, strict=False)
-    cases = [pytest.param(False, id="private_network"), pytest.param(True, id="fork", marks=mark)]
-    return pytest.mark.parametrize("has_genesis", cases)
+# A network that only reuses a chain id, and a fork that also has the public network's block 0.
+parametrize_genesis = pytest.mark.parametrize("has_genesis", [False, True], ids=["private_network", "fork"])
 
 
-@parametrize_genesis("Only samples check that a fork of a known network keeps its block time")
+@parametrize_genesis
 def test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact(testbed, has_genesis):
     chain, indexer = start_untimed_chain(
         testbed, lambda number: START_TIME + 2 * number + (number == 1_230), BASE_CHAIN_ID, has_genesis
@@ -55,7 +52,7 @@ def test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact(testbed, has_ge
     check_answer(event["block_timestamp"], chain.get_timestamp(1_230))
 
 
-@parametrize_genesis("Until a decrease is seen, a fork of a known network is assumed to keep its time order")
+@parametrize_genesis
 def test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_timestamp(testbed, has_genesis):
     chain = start_listed_chain(testbed, 30_000, AVALANCHE_CHAIN_ID, has_genesis)
     chain.get_timestamp = lambda number: START_TIME + (1_005 if number == 25_010 else number)

@@ -35,12 +35,19 @@ def run_sql(indexer, query, **fields):
     return request_json(f"{indexer.api.url}/v1/sql", body={"query": query, **fields})["rows"]
 
 
+def enable_timestamp_rules(config_path):
+    config_path.write_text(
+        config_path.read_text().replace("chain_id =", "timestamp_rules = true\nchain_id =")
+    )
+    return config_path
+
+
 def test_queries_get_exact_timestamps_far_ahead_of_the_frontier(testbed):
     settings = {"chain.block_count": 70_000, "chain.event_count": 80_000, "chain.block_time": 0}
     settings |= {"chain.density_ratio": 1, "provider.requests_per_second": 100}
     settings |= {"chain.chain_id": AVALANCHE_CHAIN_ID}
     simulator = testbed.start_simulator("small,irregular-timestamps,timestamps-zero", settings)
-    chain, indexer = simulator.chain, testbed.start_indexer(simulator.config_path)
+    chain, indexer = simulator.chain, testbed.start_indexer(enable_timestamp_rules(simulator.config_path))
     indexer.wait_for_paused_head(chain)
     api, expected = indexer.api, chain.list_events(from_block=40_000, to_block=66_000)
 
@@ -110,7 +117,7 @@ def test_protocol_rule_saves_headers_or_is_dropped(testbed, profile, chain_id, m
     simulator = testbed.start_simulator(
         f"small,{profile},timestamps-absent", settings | {"chain.chain_id": chain_id}
     )
-    indexer = testbed.start_indexer(simulator.config_path)
+    indexer = testbed.start_indexer(enable_timestamp_rules(simulator.config_path))
     indexer.wait_for_paused_head(simulator.chain)
 
     wait_for_frontier(indexer)
@@ -128,12 +135,13 @@ def start_listed_chain(testbed, head_block, chain_id, has_genesis):
     return chain
 
 
-def start_untimed_chain(testbed, get_timestamp, chain_id=424242, has_genesis=True):
+def start_untimed_chain(testbed, get_timestamp, chain_id=424242, has_genesis=True, has_rules=False):
     chain = start_listed_chain(testbed, 3000, chain_id, has_genesis)
     chain.get_timestamp = get_timestamp
     for block_number in range(10, 3000, 10):
         del add_ping(chain, block_number)["blockTimestamp"]
-    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + format_source()))
+    config_path = testbed.write_config(chain.format_config("main") + format_source())
+    indexer = testbed.start_indexer(enable_timestamp_rules(config_path) if has_rules else config_path)
     indexer.wait_for_watermark(3000)
     wait_for_frontier(indexer)
     return chain, indexer
@@ -147,7 +155,9 @@ def assert_exact_timestamps(indexer, chain):
 
 
 def test_repair_replaces_wrong_derived_timestamps_and_tells_consumers(testbed):
-    chain, indexer = start_untimed_chain(testbed, lambda number: START_TIME + 2 * number, BASE_CHAIN_ID)
+    chain, indexer = start_untimed_chain(
+        testbed, lambda number: START_TIME + 2 * number, BASE_CHAIN_ID, has_rules=True
+    )
     consumer = Consumer(indexer)
     chain.get_timestamp = lambda number: START_TIME + 2 * number + (number == 1500)
 

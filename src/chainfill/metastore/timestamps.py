@@ -23,7 +23,7 @@ from chainfill.metastore.manifest import (
     TimestampMutation,
     TimestampPage,
 )
-from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 
 PAGE_BLOCK_COUNT = 32_768
@@ -50,9 +50,15 @@ class TimestampTimeline(Struct, frozen=True):
     def is_known_network(self, chain_id: int) -> bool:
         return self.genesis_hash.hex() == GENESIS_HASHES.get(chain_id)
 
-    def can_assume_order(self, chain_id: int) -> bool:
+    def can_assume_rules(self, definition: ChainDefinition) -> bool:
+        """A fork has the same block 0, so only the config can state that this is the public network."""
+        return definition.timestamp_rules is True and self.is_known_network(definition.chain_id)
+
+    def can_assume_order(self, definition: ChainDefinition) -> bool:
         """Return whether a known timestamp bounds those that are not fetched. Samples cannot prove that."""
-        return self.is_ordered and chain_id in ORDERED_CHAIN_IDS and self.is_known_network(chain_id)
+        return (
+            self.is_ordered and definition.chain_id in ORDERED_CHAIN_IDS and self.can_assume_rules(definition)
+        )
 
     def get_frontier(self, watermark: int | None) -> int | None:
         """Return the block at or below `watermark` through which every row has its timestamp."""

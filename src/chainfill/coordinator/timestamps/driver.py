@@ -146,8 +146,7 @@ class TimestampDriver:
     async def _locate_times(self, request: TimestampRequest) -> tuple[int, int]:
         """Search the pending blocks for the time bounds of `request`, and return the blocks between them."""
         timeline, known = self._state.timestamps, BlockTimestamps()
-        chain_id = self._client.chain.definition.chain_id
-        if timeline.can_assume_order(chain_id) and (pending := timeline.pending_ranges):
+        if timeline.can_assume_order(self._client.chain.definition) and (pending := timeline.pending_ranges):
             bounds = list_time_bounds(request.from_time, request.to_time)
             known = known.merge(*[await self._reader.read_neighbors(timeline, bound) for bound in bounds])
             # The rows that a scan reads reveal where it ends, so only its start needs a search.

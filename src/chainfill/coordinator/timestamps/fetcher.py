@@ -83,9 +83,9 @@ class TimestampFetcher:
 
     @property
     def eras(self) -> Sequence[Era]:
-        chain_id, timeline = self._client.chain.definition.chain_id, self._state.timestamps
-        has_rule = timeline.is_known_network(chain_id) and not timeline.is_rule_dropped
-        return ERAS_BY_CHAIN_ID.get(chain_id, ()) if has_rule else ()
+        definition, timeline = self._client.chain.definition, self._state.timestamps
+        has_rule = timeline.can_assume_rules(definition) and not timeline.is_rule_dropped
+        return ERAS_BY_CHAIN_ID.get(definition.chain_id, ()) if has_rule else ()
 
     async def run(self) -> None:
         """Commit what has been fetched, once its endpoints are known to have served the stored branch."""

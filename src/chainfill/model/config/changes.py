@@ -26,7 +26,7 @@ def is_extension(old: ChainDefinition, new: ChainDefinition) -> bool:
     """Tell whether `new` has the options and every source of `old`, with all events, contracts and blocks."""
     new_sources = {source.name: source for source in new.sources}
     old_end, new_end = (MAX_BLOCK if item.end_block is None else item.end_block for item in (old, new))
-    fixed_fields = ("key", "block_timestamps", "finality_depth", "chunk_size")
+    fixed_fields = ("key", "block_timestamps", "timestamp_rules", "finality_depth", "chunk_size")
     if any(getattr(old, name) != getattr(new, name) for name in fixed_fields) or new_end < old_end:
         return False
     return all(
@@ -64,7 +64,14 @@ def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[
         name for name in new_sources if name in old_sources
     ]:
         yield "order of the sources changed"
-    for key in ("chain_id", "end_block", "chunk_size", "finality_depth", "block_timestamps"):
+    for key in (
+        "chain_id",
+        "end_block",
+        "chunk_size",
+        "finality_depth",
+        "block_timestamps",
+        "timestamp_rules",
+    ):
         if getattr(old_chain.definition, key) != getattr(new_chain.definition, key):
             yield f"{key} changed"
     if old_chain.endpoints != new_chain.endpoints:

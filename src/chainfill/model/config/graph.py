@@ -43,6 +43,7 @@ def build_definition(
         chunk_size=table.chunk_size,
         finality_depth=table.finality_depth,
         block_timestamps=table.block_timestamps,
+        timestamp_rules=table.timestamp_rules or msgspec.UNSET,
     )
     return add_version(definition)
 

@@ -58,6 +58,11 @@ class ChainDefinition(Struct, frozen=True):
     block_timestamps: bool = True
     divided: "ChainDefinition | None" = None
     """Has the parts as its sources. None if each source is its own only part."""
+    timestamp_rules: bool | UnsetType = UNSET
+    """True applies a known network's block time and time order, which saves up to all but 0.03% of the
+    headers where logs lack timestamps. Off by default, since a fork of that network may break both unseen:
+    set it only for the public network itself (journal/bug-timestamp-rules-by-chain-id.md).
+    Unset rather than false, so that stored definitions keep their versions."""
 
     @property
     def parts(self) -> "ChainDefinition":

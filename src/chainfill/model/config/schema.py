@@ -26,6 +26,7 @@ class ChainTable(Struct):
     chunk_size: PositiveInteger = 50_000
     finality_depth: BlockNumber | None = None
     block_timestamps: bool = True
+    timestamp_rules: bool = False
 
 
 class EndpointTable(Struct):

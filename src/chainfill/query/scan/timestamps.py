@@ -36,7 +36,7 @@ async def narrow_by_time(
     start = bisect_left(highest, from_time or 0)
     stop = len(records) if to_time is None else bisect_right(lowest, to_time)
     # Only on an ordered chain do the records and the timeline bound each other's rows.
-    if timeline.can_assume_order(snapshot.definition.chain_id):
+    if timeline.can_assume_order(snapshot.definition):
         first_block, last_block = await reader.find_ordered_range(timeline, from_time, to_time)
         if start:
             first_block = max(first_block, records[start - 1].last_block + 1)
