@@ -147,6 +147,26 @@ async def test_anchored_request_is_never_answered_under_a_pending_config(deploym
     assert error["code"] == "incomplete_range"
 
 
+async def test_anchor_and_cursor_keep_an_event_that_the_pending_config_removes(deployment, server, leader):
+    await apply_config(deployment.store, CONFIG_KEY, config := build_config(TOKEN_SOURCE_TEXT))
+    await leader.propose_config(config)
+    await leader.save_blocks(0, 110, TOKEN_BIT)
+    await leader.commit(ActivateDefinition())
+    await server.wait_for_status(config_version=leader.definition.version)
+    filters = {"source": "Token", "event": "Transfer", "to_block": 100}
+    events = await server.list_items("events", **filters)
+    cursor = (await server.get("events", limit=1, **filters))["next_cursor"]
+
+    config = build_config(TOKEN_SOURCE_TEXT.replace("Transfer", "Approval"))
+    await apply_config(deployment.store, CONFIG_KEY, config)
+    await leader.propose_config(config)
+    status = await server.wait_for_status(pending_config_version=leader.definition.version)
+
+    anchor = {"branch_epoch": status["branch_epoch"], "anchor_block": 100}
+    assert await server.list_items("events", **filters, **anchor) == events
+    assert await server.list_items("events", **filters, cursor=cursor) == events[1:]
+
+
 async def test_stream_that_resumes_from_a_config_rollback_gets_the_config_message(deployment, server, leader):
     subscriber, config = await server.subscribe(from_block=0), build_config(TOKEN_SOURCE_TEXT)
     await subscriber.read_until("finalized", finalized_block=100)

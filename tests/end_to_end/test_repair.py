@@ -269,3 +269,28 @@ def test_repair_refuses_saved_blocks_above_the_end_block(testbed):
     result = run_repair(indexer, "main", 0, 35)
 
     assert (result.returncode, "watermark" in result.stderr) == (1, True)
+
+
+def test_repair_fails_if_it_leaves_a_record_above_the_end_block(testbed):
+    def format_config(end_block, sources):
+        return f"{chain.format_config('main')}end_block = {end_block}\n{sources}"
+
+    chain = testbed.start_scripted_chain(head_block=500, finality_depth=10)
+    for number in 20, 60:  # Enough rows for segments, which no compaction joins during the test.
+        for _ in range(2000):
+            chain.add_log(number, build_log(CHILD, "Ping()"))
+    sources = CONTRACT_SOURCE + CONTRACT_SOURCE.replace("Contract", "Other").replace(CHILD, LATE_CHILD)
+    indexer = testbed.start_indexer(testbed.write_config(format_config(50, CONTRACT_SOURCE)))
+    indexer.wait_for_watermark(50)
+    for arguments in (100, CONTRACT_SOURCE), (100, sources), (30, sources):
+        apply_config(testbed, indexer, format_config(*arguments), "--wait")
+        indexer.wait_for_watermark(arguments[0])
+    chain.remove_logs(60)
+
+    result = run_repair(indexer, "main", 0, 100)
+
+    if result.returncode:
+        assert "above" in result.stderr
+    else:
+        apply_config(testbed, indexer, format_config(100, sources), "--wait")
+        assert not indexer.api.get("events", from_block=60, to_block=60, limit=1, timeout=20)["events"]

@@ -118,3 +118,27 @@ def test_creation_event_in_a_replaced_segment_gets_its_child(testbed):
     events = wait_until(lambda: read_events(indexer, timeout=0), "the replacement", timeout=90)
 
     assert events == list_expected_events(FACTORY)
+
+
+@pytest.mark.parametrize("kept_source", ["", CHILD_SOURCE.replace("Ping", "Pong")], ids=["source", "event"])
+def test_child_of_a_replaced_segment_is_found_for_a_returning_source(testbed, kept_source):
+    chain = start_chain(testbed, None)
+    for number in 1, 580:
+        for _ in range(1000):
+            chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
+    config = format_config(chain, FACTORY)
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    factory_segments = list((indexer.data_directory / "objects").rglob("*.parquet"))
+    for source in CHILD_SOURCE, kept_source:
+        apply_config(testbed, indexer, config + source, "--wait")
+    assert factory_segments and indexer.stop() == 0
+    for path in factory_segments:
+        path.unlink()
+    set_creator(chain, FACTORY)
+    indexer.start()
+    wait_until(lambda: read_events(indexer, timeout=0), "the replacement", timeout=90)
+
+    apply_config(testbed, indexer, config + CHILD_SOURCE, "--wait")
+
+    assert read_events(indexer, timeout=30) == list_expected_events(FACTORY)

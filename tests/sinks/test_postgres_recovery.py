@@ -293,3 +293,17 @@ def test_copy_finishes_although_the_server_accepts_no_data_for_the_timeout(copy,
     query = "SELECT length(label) FROM main.token_named"
     assert wait_until(lambda: copy.run_query(query), "the row", timeout=60) == [{"length": len(label)}]
     wait_for_copy(copy, chain, indexer)
+
+
+def test_sink_reads_the_local_key_again_after_a_restart_of_the_node(copy, chain, indexer):
+    indexer.wait_for_watermark(chain.head_block)
+    copy.start_sink(indexer.api.url, "--data-dir", str(indexer.data_directory))
+    wait_for_copy(copy, chain, indexer)
+
+    assert indexer.stop() == 0
+    add_ping(chain, 101)
+    chain.head_block = 101
+    indexer.start()
+
+    wait_for_copy(copy, chain, indexer)
+    assert list_pings(copy) == [5, 50, 101]

@@ -64,3 +64,22 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
         }
 
     await wait_for_state(store, replica, is_complete, request.key, list_record_ids, requires_config=True)
+    _check_end_block(replica.state, first_block, last_block)
+
+
+def _check_end_block(state: "ChainState", first_block: int, last_block: int) -> None:
+    """Raise if the range has a record in use that the leader skips: it repairs only through `end_block`."""
+    from chainfill.metastore.source_dependencies import find_used_fingerprints
+
+    if state.definition is None or (end_block := state.definition.end_block) is None:
+        return
+    used = find_used_fingerprints(state)
+    if any(
+        end_block < max(record.first_block, first_block) <= min(record.last_block, last_block)
+        for record in state.records.values()
+        if not used.isdisjoint(record.sources)
+    ):
+        raise ChainfillError(
+            f"Only the blocks through end_block {end_block} were fetched again. "
+            "To repair the saved blocks above it, raise end_block and repeat the command."
+        )

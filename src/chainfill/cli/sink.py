@@ -1,6 +1,7 @@
 """`chainfill sink`."""
 
 import signal
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -34,7 +35,7 @@ def run_postgres_sink(
     configure_logging(is_json=False, process_name="sink")
     run_sink(
         dsn,
-        *resolve_api_access(api_url, api_key, data_directory),
+        partial(resolve_api_access, api_url, api_key, data_directory),
         chains or (),
         is_finalized_only,
         connection_count,

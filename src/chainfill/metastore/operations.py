@@ -81,6 +81,8 @@ class RecordDifference(Struct, frozen=True):
     """The blocks and timestamps of the rows that have one only in the stored record."""
     added_timestamps: frozenset[tuple[int, int]] = frozenset()
     """Likewise for the fetched record. The leader compares both with the timeline or the headers."""
+    is_presumed: bool = False
+    """The stored rows could not be read, so `changes` names all of them."""
 
 
 @dataclass(frozen=True)

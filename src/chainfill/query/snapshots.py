@@ -207,10 +207,17 @@ class ChainReader:
         was_live = now - self._live_time <= LIVE_STALL_SECONDS
         return "live" if is_settled and is_near_head and was_live else "backfilling", None
 
-    def select_definition(self, selection: Selection[FilterT]) -> ChainDefinition:
-        """Return the definition that answers `selection` now."""
+    def select_definition(
+        self, selection: Selection[FilterT], prefers_active: bool = False
+    ) -> ChainDefinition:
+        """Return the definition that answers `selection` now.
+
+        With `prefers_active`, it does not matter if the pending one lacks something that `selection` names.
+        """
         state = self.replica.state
         if state.query_definition is not None and self.is_ready:
+            if prefers_active and selection.is_valid_for(state.query_definition):
+                return state.query_definition
             try:
                 return selection.choose_definition(state.query_definition, state.pending_query_definition)
             except InvalidFilterError:
@@ -305,13 +312,13 @@ class ChainReader:
 
     def _select_anchored_snapshot(self, selection: Selection[FilterT]) -> Snapshot:
         """An epoch identifies only the active definition, since a pending one may be withdrawn."""
-        snapshot = self.get_active_snapshot()
-        if snapshot is None or not selection.is_valid_for(snapshot.definition):
+        state, definition = self.replica.state, self.select_definition(selection, prefers_active=True)
+        if definition is not state.query_definition:
             raise IncompleteRangeError(
                 "A request with anchor_block needs the active config, and its filters need the pending one.",
                 watermark=None,
             )
-        return snapshot
+        return state.get_snapshot(definition)
 
     def _check_anchor(
         self, anchor: Anchor, selection: Selection[FilterT], definition: ChainDefinition
@@ -338,7 +345,9 @@ class ChainReader:
         self, selection: Selection[FilterT], cursor: Cursor | None, to_block: int | None = None
     ) -> Snapshot:
         """Return the snapshot from which `selection` is read now, after `cursor`."""
-        state, definition = self.replica.state, self.select_definition(selection)
+        state, active = self.replica.state, self.replica.state.query_definition
+        is_on_active = cursor is not None and active is not None and cursor.config_version == active.version
+        definition = self.select_definition(selection, prefers_active=is_on_active)
         if cursor is not None and not is_from_other_log(state, cursor, selection):
             self.check_epoch(cursor.branch_epoch)
             definition = choose_cursor_definition(state, cursor, selection, definition, to_block)
@@ -387,7 +396,8 @@ class ChainReader:
 
     def _try_pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
         cursor = request.cursor
-        snapshot = self.select_snapshot(selection, cursor, request.numeric_to_block)
+        if request.anchor is None or cursor is not None:
+            snapshot = self.select_snapshot(selection, cursor, request.numeric_to_block)
         if request.anchor is not None:
             snapshot = self._select_anchored_snapshot(selection)
             self._check_anchor(request.anchor, selection, snapshot.definition)

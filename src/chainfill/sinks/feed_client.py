@@ -1,6 +1,6 @@
 """Reads one chain's change feed and table rows from an API server."""
 
-from collections.abc import Generator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 from urllib.parse import quote, urlencode
@@ -18,6 +18,9 @@ EXPORT_SILENCE_TIMEOUT_SECONDS = 300
 MAX_FILTER_BYTES = 4000
 """Servers limit a request line to about 8 KB. Without a filter, other tables' rows are dropped."""
 
+AccessResolver = Callable[[], tuple[str, str | None]]
+"""Returns the API's URL and key."""
+
 
 class RowBatch(NamedTuple):
     rows: dict[str, memoryview]
@@ -29,10 +32,25 @@ class RowBatch(NamedTuple):
 class FeedClient:
     """Failures raise `ApiRequestError`."""
 
-    def __init__(self, api_url: str, api_key: str | None, chain: str, is_finalized_only: bool) -> None:
+    def __init__(
+        self,
+        api_url: str,
+        api_key: str | None,
+        chain: str,
+        is_finalized_only: bool,
+        resolve_access: AccessResolver | None = None,
+    ) -> None:
         self.chain = chain
         self._access = api_url, api_key
+        self._resolve_access = resolve_access
         self._to_block = "finalized" if is_finalized_only else "latest"
+
+    def refresh_access(self) -> bool:
+        """Return whether the key has changed, as a node's local key does at each start."""
+        previous_access = self._access
+        if self._resolve_access is not None:
+            self._access = self._resolve_access()
+        return self._access != previous_access
 
     def fetch_update(self, cursor: str | None, waits_for_change: bool) -> ChainUpdate:
         parameters = {"to_block": self._to_block, "timeout": POLL_SECONDS * waits_for_change}

@@ -52,7 +52,7 @@ async def compare_records(
                 kind=stored.kind,
             ),
         )
-        difference = RecordDifference(changes)
+        difference = RecordDifference(changes, is_presumed=True)
     if stored.kind is RecordKind.EVENTS or not difference.changes:
         return difference
     return replace(difference, child_set_change=await _compare_children(blobs, stored, fetched, bits))

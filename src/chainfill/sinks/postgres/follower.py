@@ -67,7 +67,7 @@ class ChainFollower:
                             raise
             except _TEMPORARY_ERRORS as error:
                 code = error.code if isinstance(error, ApiRequestError) else None
-                if code == "unauthorized" or (
+                if (code == "unauthorized" and not self._client.refresh_access()) or (
                     isinstance(error, psycopg.OperationalError) and is_permanent_error(error)
                 ):
                     raise

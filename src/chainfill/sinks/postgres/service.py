@@ -10,7 +10,7 @@ import psycopg
 
 from chainfill.api_requests import ApiRequestError, request_json
 from chainfill.runtime.errors import ChainfillError
-from chainfill.sinks.feed_client import SILENCE_TIMEOUT_SECONDS, FeedClient
+from chainfill.sinks.feed_client import SILENCE_TIMEOUT_SECONDS, AccessResolver, FeedClient
 from chainfill.sinks.postgres.connection import open_connection
 from chainfill.sinks.postgres.follower import ChainFollower
 
@@ -19,8 +19,7 @@ CHAIN_POLL_SECONDS = 3.0
 
 def run_sink(
     dsn: str,
-    api_url: str,
-    api_key: str | None,
+    resolve_access: AccessResolver,
     chains: Sequence[str],
     is_finalized_only: bool,
     connection_count: int,
@@ -32,12 +31,13 @@ def run_sink(
     failures: queue.Queue[Exception] = queue.Queue()
 
     def list_chains() -> list[str]:
-        body = request_json(api_url, api_key, "/v1/chains", timeout=SILENCE_TIMEOUT_SECONDS)
+        body = request_json(*resolve_access(), "/v1/chains", timeout=SILENCE_TIMEOUT_SECONDS)
         return [status["chain"] for status in body["chains"]]
 
     def follow_chain(chain: str) -> None:
         try:
-            ChainFollower(dsn, FeedClient(api_url, api_key, chain, is_finalized_only), connection_count).run()
+            client = FeedClient(*resolve_access(), chain, is_finalized_only, resolve_access)
+            ChainFollower(dsn, client, connection_count).run()
         except psycopg.Error as error:
             failures.put(ChainfillError(f"Cannot write chain {chain} to PostgreSQL: {error}"))
         except Exception as error:

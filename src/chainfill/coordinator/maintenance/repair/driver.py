@@ -15,7 +15,7 @@ from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetc
 from chainfill.coordinator.record_prefixes import prepare_invalidation
 from chainfill.coordinator.scheduling.scheduler import Scheduler
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
 from chainfill.metastore.operations import ChildSetChange, FetchContext, Operation, Repair
 from chainfill.metastore.preconditions import Rejection, build_entry
 from chainfill.metastore.preconditions.records import CHANGED_CHILDREN
@@ -32,6 +32,14 @@ from chainfill.storage.timestamp_reader import TimestampReader
 logger = logging.getLogger(__name__)
 
 POLL_SECONDS = 0.25
+
+
+def _is_change_proven(stored: ManifestEntry, repair: Repair) -> bool:
+    """The rows of an unreadable record count as changed, but only other row counts show that they are."""
+    return not repair.difference.is_presumed or any(
+        stored.count_source_rows(fingerprint) != repair.record.count_source_rows(fingerprint)
+        for fingerprint in filter(None, repair.record.sources)
+    )
 
 
 class RepairDriver:
@@ -138,32 +146,47 @@ class RepairDriver:
     async def _prepare_replacement(
         self, repair: Repair, creation_changes: list[tuple[int, int]]
     ) -> Rejection | None:
-        if not creation_changes:
+        if not repair.difference.changes:
             return None
         if isinstance(entry := build_entry(self._state, [repair]), Rejection):
             return entry  # Rows that no second fetch has confirmed must not lower the watermark.
+        is_proven = _is_change_proven(self._state.records[repair.replaced_id], repair)
         try:
-            await self._save_creation_changes(creation_changes)
+            if is_proven:
+                changes = repair.difference.changes
+                first_block = min(change.ancestor_block for change in changes) + 1
+                await self._drop_removed_sources(first_block, max(change.last_block for change in changes))
+            if creation_changes:
+                await self._save_creation_changes(creation_changes, is_proven)
         except MetadataUnavailableError as error:
             return Rejection(str(error))
         return None
 
-    async def _save_creation_changes(self, creation_changes: Iterable[tuple[int, int]]) -> None:
+    async def _drop_removed_sources(self, first_block: int, last_block: int) -> None:
+        if self._tracker.decide_prunes(first_block, last_block):
+            await self._committer.commit(partial(self._tracker.decide_prunes, first_block, last_block))
+
+    async def _save_creation_changes(
+        self, creation_changes: Iterable[tuple[int, int]], is_proven: bool
+    ) -> None:
         """Saved before the commit, which removes the difference that names the blocks."""
         for blocks in creation_changes:
-            self._tracker.add_creation_change(*blocks)
+            self._tracker.add_creation_change(*blocks, is_proven)
         await self._save_progress()
 
     async def _invalidate_sources(
         self, change: ChildSetChange, branch_epoch: int, creation_changes: Iterable[tuple[int, int]] = ()
     ) -> Rejection | None:
+        blocks = change.block_number, change.block_number
         try:
+            if is_proven := change.description != LOST_CHILDREN_DESCRIPTION:
+                await self._drop_removed_sources(*blocks)
             invalidation = await prepare_invalidation(
                 self._state, self._blobs, self._fetch_block_hash, change, branch_epoch
             )
-            if change.description != LOST_CHILDREN_DESCRIPTION:
+            if is_proven:
                 self._tracker.add_creation_events(change)
-            await self._save_creation_changes([*creation_changes, (change.block_number, change.block_number)])
+            await self._save_creation_changes([*creation_changes, blocks], is_proven)
         except (RpcError, ObjectStoreError, MetadataUnavailableError) as error:
             logger.warning("Cannot discard the blocks from %d on: %s", change.block_number, error)
             return Rejection(str(error))

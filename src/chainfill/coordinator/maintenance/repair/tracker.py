@@ -212,12 +212,25 @@ class RepairTracker:
         fingerprints, first_blocks, last_blocks = zip(*ranges, strict=True)
         if request.object_key is not None:
             return [Prune(frozenset(fingerprints), min(first_blocks), max(last_blocks))]
+        return self._build_prunes(fingerprints, min(first_blocks))
+
+    def decide_prunes(self, first_block: int, last_block: int) -> list[Prune]:
+        """Return the operation that drops the removed sources of blocks whose saved rows were wrong.
+
+        Commit it before the correction, or a config that uses them again would undo that.
+        """
+        state = self._state
+        records = (item for kind in RecordKind for item in state.get_records(kind, first_block, last_block))
+        return self._build_prunes((key for record in records for key in record.sources), first_block)
+
+    def _build_prunes(self, fingerprints: Iterable[str], first_block: int) -> list[Prune]:
         # Their children may be wrong too, and have filtered all later rows.
-        return [
-            Prune(
-                frozenset(unused & find_dependent_fingerprints(self._state, fingerprints)), min(first_blocks)
-            )
-        ]
+        unused = find_unused_fingerprints(self._state) & find_dependent_fingerprints(
+            self._state, fingerprints
+        )
+        records = (item for kind in RecordKind for item in self._state.get_records(kind, first_block))
+        has_rows = unused and any(not unused.isdisjoint(record.sources) for record in records)
+        return [Prune(frozenset(unused), first_block)] if has_rows else []
 
     def is_pending(self, record: ManifestEntry) -> bool:
         return any(pending.overlaps(record) for pending in self._pending.values())
@@ -325,8 +338,11 @@ class RepairTracker:
             if not request.first_block <= change.block_number <= request.last_block:
                 self._add_event_block(request, fingerprint, change.block_number)
 
-    def add_creation_change(self, first_block: int, last_block: int) -> None:
-        """Call, and save the progress, before a commit changes creation events or children of the blocks."""
+    def add_creation_change(self, first_block: int, last_block: int, is_proven: bool = False) -> None:
+        """Call, and save the progress, before a commit changes creation events or children of the blocks.
+
+        Without `is_proven`, the change may only be presumed, because the stored rows cannot be read.
+        """
         state = self._state
         records = [item for kind in RecordKind for item in state.get_records(kind, first_block, last_block)]
         requests = [key for key, pending in self._pending.items() if any(map(pending.overlaps, records))]
@@ -335,7 +351,7 @@ class RepairTracker:
             # The request for an object ends with that object, before the other records are repaired.
             range_requests.append(
                 request := RepairRequest(
-                    requests[0].chain_key, None, first_block, last_block, keeps_removed_sources=True
+                    requests[0].chain_key, None, first_block, last_block, keeps_removed_sources=not is_proven
                 )
             )
             self.add_request(request)
