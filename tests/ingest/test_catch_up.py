@@ -11,7 +11,15 @@ from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE, AuditLedger
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import CallReport
 from chainfill.rpc.log_filter import build_head_filter
-from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_index, open_nodes, run_backfill
+from tests.ingest.faulty_node import (
+    FaultyNode,
+    fetch_logs,
+    get_block,
+    get_index,
+    open_nodes,
+    refuse,
+    run_backfill,
+)
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys
 
 AUDITED_BLOCK, HEAD_BLOCK = 1_000, 2_000
@@ -186,15 +194,17 @@ async def test_catch_up_does_not_wait_for_hanging_queries_without_an_address(mon
         raise DelayedCatchUpError("the catch-up took over 10 s")
 
 
-class MissingLogsError(AssertionError):
-    """A catch-up has returned without some of its logs."""
+class RefusedScanNode(FaultyNode):
+    """Once `scan_refusal` is set, every `eth_getLogs` without an address draws it."""
+
+    scan_refusal = None
+
+    def _get_result(self, method, parameter=None, option=None):
+        if method == "eth_getLogs" and self.scan_refusal and "address" not in parameter:
+            refuse(self.scan_refusal)
+        return super()._get_result(method, parameter, option)
 
 
-@pytest.mark.xfail(
-    reason="A window that gets no response is not replaced by another route",
-    raises=MissingLogsError,
-    strict=False,
-)
 async def test_address_filter_that_omits_logs_is_found_if_wider_queries_hang(monkeypatch):
     node = HangingScanNode(3, 3, head_block=HEAD_BLOCK)
     node.omits = omits_from_address_query
@@ -206,5 +216,44 @@ async def test_address_filter_that_omits_logs_is_found_if_wider_queries_hang(mon
             logs = await asyncio.wait_for(fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK), 180)
         finally:
             node.is_hanging = False
-    if list_batch_keys(logs) != node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK):
-        raise MissingLogsError(f"{len(logs)} logs were returned")
+    assert list_batch_keys(logs) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+
+
+@pytest.mark.parametrize("receipts_refusal", [None, "method not found"])
+@pytest.mark.parametrize("scan_refusal", ["Please specify an address in your request", "query timed out"])
+@pytest.mark.parametrize("log_spacing", [3, 50])
+async def test_address_filter_that_omits_logs_is_found_if_wider_queries_are_refused(
+    monkeypatch, log_spacing, scan_refusal, receipts_refusal
+):
+    node = RefusedScanNode(log_spacing, 3, head_block=HEAD_BLOCK)
+    node.omits, node.receipts_refusal = omits_from_address_query, receipts_refusal
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
+        node.scan_refusal = scan_refusal
+        logs = await fetch_until_stalled(node, client, permits)
+    assert list_batch_keys(logs) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+
+
+async def fetch_until_stalled(node, client, permits):
+    """Fetch the new blocks, and end the node's omissions once there is a stall reason."""
+    task = asyncio.create_task(fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK))
+    while not (task.done() or permits.get_stall_reason("test")):
+        await asyncio.sleep(0.05)
+    node.omits = lambda log, query: False
+    return await task
+
+
+@pytest.mark.parametrize("is_faulty", [True, False])
+async def test_catch_up_that_only_blooms_can_check_stalls_while_they_show_omitted_logs(
+    monkeypatch, is_faulty
+):
+    node = RefusedScanNode(3, 3, head_block=HEAD_BLOCK)
+    node.receipts_refusal, node.has_transaction_receipts = "method not found", False
+    node.omits = lambda log, query: is_faulty and omits_from_address_query(log, query)
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
+        node.scan_refusal = "Please specify an address in your request"
+        logs = await fetch_until_stalled(node, client, permits)
+    assert list_batch_keys(logs) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)

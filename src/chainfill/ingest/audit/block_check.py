@@ -154,6 +154,11 @@ class BlockReader:
         return BlockReading(header, logs, is_whole=False)
 
 
+def estimate_false_matches(bloom: int, value_count: int) -> float:
+    """Return how many of `value_count` values are expected to be in `bloom` by chance."""
+    return value_count * (bloom.bit_count() / (8 * BLOOM_BYTES)) ** 3
+
+
 def has_source_bloom(reading: BlockReading, source: Source, children: ChildSet | None) -> bool:
     """Whether the bloom has an event and an address of `source`, by no chance and by no log of `reading`."""
     bloom = int.from_bytes(reading.header.logs_bloom or b"")
@@ -166,6 +171,6 @@ def has_source_bloom(reading: BlockReading, source: Source, children: ChildSet |
         matches = [bits for bits in map(compute_bloom_bits, values) if not bits & ~bloom]
         if not matches:
             return False
-        probability *= len(values) * (bloom.bit_count() / (8 * BLOOM_BYTES)) ** 3
+        probability *= estimate_false_matches(bloom, len(values))
         unexplained_bits = max(bits & ~reading.rebuilt_bloom for bits in matches)
     return bool(unexplained_bits) and probability <= MAX_FALSE_MATCH_PROBABILITY

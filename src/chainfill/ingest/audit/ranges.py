@@ -6,11 +6,12 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from chainfill.ingest.audit.block_samples import BlockSample
 from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_checked_window, read_sample
 from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.index_lag import may_have_events
-from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, unite_logs
+from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, Window, unite_logs
 from chainfill.ingest.audit.sampling import (
     EDGE_SPACINGS,
     STRATUM_COUNT,
@@ -202,8 +203,10 @@ class _RangeAudit:
             await sample.add_block(reader, sampled)
         if served.tail_blocks:
             await self._add_last_blocks(sample)
-        if served.needs_windows:
-            await self._add_windows(sample)
+        if served.needs_windows and not await self._add_windows(sample):
+            blocks = BlockSample(reader, Query(served.log_filter, served.blocks), served.logs)
+            sample.logs = unite_logs(sample.logs, await blocks.read_logs())
+            self.has_missing_logs = blocks.is_inconclusive
 
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
         if reference:
@@ -239,9 +242,9 @@ class _RangeAudit:
         for reading in await asyncio.gather(*reads):
             sample.logs = unite_logs(sample.logs, reading.logs)
 
-    async def _add_windows(self, sample: Sample) -> None:
-        """Read each part of the range with a wider filter."""
-        reader, blocks = self.reference_reader, self._served.blocks
+    async def _add_windows(self, sample: Sample) -> bool:
+        """Read each part of the range with wider filters. Return whether each has an unfiltered window."""
+        reader, blocks, is_covered = self.reference_reader, self._served.blocks, False
         for log_filter, density in self._list_routes((len(self._served.logs) + 1) / len(blocks), 0):
             width = reader.get_window_width(density)
             parts = divide_blocks(blocks, min(math.ceil(len(blocks) / width), STRATUM_COUNT))
@@ -249,8 +252,15 @@ class _RangeAudit:
                 read_checked_window(reader, log_filter, draw_window(part, width), self._served.logs)
                 for part in parts
             )
-            for window in await asyncio.gather(*reads):
+            windows = await asyncio.gather(*reads)
+            for window in windows:
                 sample.logs = unite_logs(sample.logs, window.logs or LogBatch.empty())
+            is_covered |= log_filter is UNFILTERED and all(map(self._is_answered, windows))
+        return is_covered
+
+    def _is_answered(self, window: Window) -> bool:
+        served_logs = self._served.logs.slice_blocks(window.blocks[0], window.blocks[-1])
+        return window.logs is not None and bool(window.logs or not served_logs)
 
     async def _drop_malformed_logs(self, missing: LogBatch) -> LogBatch:
         if missing:

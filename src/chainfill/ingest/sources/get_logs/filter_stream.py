@@ -188,7 +188,12 @@ class FilterStream:
             served = self._add_tail_blocks(served)
             is_first = blocks.start <= max(self._first_block, client.limits.audit.audited_through + 1)
             served = served._replace(needs_windows=is_first or bool(served.tail_blocks))
-        return await audit_range(self._client, served)
+        if await audit_range(self._client, served):
+            return True
+        cause = "the audit of its responses does not pass"
+        self._lag_stall.record_failure(client.endpoint, blocks[0], blocks[-1], cause)
+        await wait_before_retry(self._lag_stall.failure_count)
+        return False
 
     def _add_tail_blocks(self, served: ServedRange) -> ServedRange:
         """Add the blocks up to the task's end and up to its last log, which several ranges may share."""
