@@ -4,7 +4,7 @@ import pytest
 from aiohttp import web
 
 from chainfill.rpc import endpoint_client
-from chainfill.runtime.hedging import MIN_SAMPLE_COUNT
+from chainfill.runtime.hedging import MIN_SAMPLE_COUNT, Hedger
 from tests.rpc.fake_provider import FakeProvider, open_client
 
 
@@ -52,3 +52,11 @@ async def test_failure_of_the_second_request_does_not_end_the_first(monkeypatch)
     await poll_head(monkeypatch, answer_after_failure, fail_request)
 
     assert has_failed.is_set()
+
+
+async def test_hanging_requests_do_not_raise_the_hedge_delay():
+    hedger = Hedger()
+    async with asyncio.timeout(20):
+        for is_hanging in [False] * MIN_SAMPLE_COUNT + [True] * 24:
+            request = asyncio.sleep(3_600 * is_hanging)
+            await hedger.run_request(request, lambda: asyncio.sleep(0), lambda _: True)

@@ -83,23 +83,25 @@ class Hedger:
         is_success: Callable[[Result], bool],
     ) -> Result:
         """Return the result of `request`, or an earlier success of `repeat_request`."""
-        results: list[Result] = []
+        results: list[tuple[Result, float]] = []
         attempts, delay = HedgedAttempts(max_count=2), self._get_delay()
 
         async def make_attempt(is_hedge: bool) -> None:
             nonlocal delay
             delay = max(delay, min(2 * delay, MAX_BACKOFF_SECONDS)) if is_hedge else delay
             attempts.set_hedge_delay(delay)
+            start_time = time.monotonic()
             result = await (repeat_request() if is_hedge else request)
             if is_hedge and not is_success(result):
                 await asyncio.Event().wait()  # Until the next hedge replaces this one.
-            results.append(result)
+            results.append((result, time.monotonic() - start_time))
 
-        start_time = time.monotonic()
         await attempts.run_until(lambda: bool(results), make_attempt)
-        if is_success(results[0]):
-            self._latencies.append(time.monotonic() - start_time)
-        return results[0]
+        result, latency = results[0]
+        if is_success(result):
+            # With the wait for its hedge, each hanging request would double the delay of the next one.
+            self._latencies.append(latency)
+        return result
 
     def _get_delay(self) -> float:
         latencies = sorted(self._latencies) or [0.0]
