@@ -31,7 +31,6 @@ def test_outcome_of_a_run(monkeypatch, provider, blocked_endpoints, timeout, exp
     assert campaign.run_scenario(1, scenario, options).outcome == expected_outcome
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="journal/bug-campaign-stalls.md")
 def test_backfill_of_irregular_logs_does_not_pause(monkeypatch):
     monkeypatch.syspath_prepend(Path(__file__).resolve().parents[2] / "benchmarks")
     campaign, scenarios = map(importlib.import_module, ("provider_faults", "fault_scenarios"))
@@ -40,6 +39,4 @@ def test_backfill_of_irregular_logs_does_not_pause(monkeypatch):
 
     result = campaign.run_scenario(seed, scenarios.draw_scenario(seed, kinds, 0.5), options)
 
-    if result.outcome == "wrongly_stalled":
-        raise TimeoutError("no progress for 40 s")
     assert result.outcome == "right"

@@ -32,6 +32,10 @@ async def is_log_of_block(client: EndpointClient, log: ReferenceLog, header_hash
     return False
 
 
+async def is_log_of_header(client: EndpointClient, log: ReferenceLog, header: BlockHeader) -> bool:
+    return header.hash == log.block_hash or await is_log_of_block(client, log, header.hash)
+
+
 async def check_branch_by_transactions(client: EndpointClient, header: BlockHeader, logs: LogBatch) -> None:
     """Raise `RpcError` unless `header` is still canonical, and lists the transaction of each of `logs`."""
     if header.is_skipped:

@@ -14,6 +14,7 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import Omission, ReferenceLog, Workaround
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.other_log_hashes import is_log_of_header
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 from chainfill.rpc.validation import is_suspicious_count
 
@@ -24,6 +25,8 @@ MAX_COMPARISON_COUNT = 240
 ACCEPTED_SCORE, REJECTED_SCORE, ORIGINAL_PASS_PENALTY = 20, -9, 3
 """A sequential test. A variant that passes no more often than the original reaches 20 in 1 of 200,000."""
 LAG_POLL_SECONDS = 0.5
+MAX_REPEATED_LOG_COUNT = 2_000
+"""A diagnosis sends its query about 60 times, so one with more logs is first tried with a narrower filter."""
 
 
 async def bisect_boundary(good: int, bad: int, is_good: Callable[[int], Awaitable[bool]]) -> int:
@@ -63,13 +66,27 @@ async def diagnose_omission(
         had_logs = not is_proven and len(missing) < len(reference)
         is_recent = block > reader.client.limits.audit.audited_through - index_lag.MAX_RECENT_BLOCKS
         lag_deadline = time.monotonic() + (index_lag.MAX_LAG_SECONDS if awaits_index and is_recent else 0)
+        omission = None
+        if reader.max_log_count > MAX_REPEATED_LOG_COUNT:
+            omission = await _diagnose_range(reader, query.blocks, log, expected)
         diagnosis = _Diagnosis(reader, query, log, expected)
-        omission = await diagnosis.find_omission(is_proven, had_logs, lag_deadline)
+        omission = omission or await diagnosis.find_omission(is_proven, had_logs, lag_deadline)
         reader.has_found_omission = omission is not None
     if omission is not None:
         label = reader.client.endpoint.label
         logger.warning("%s: %s. Workaround: %s", label, omission.reason, omission.workaround or "none")
     return omission
+
+
+async def _diagnose_range(
+    reader: AuditReader, blocks: range, log: LogBatch, expected: LogBatch
+) -> Omission | None:
+    """Return a fault of the range `blocks` that also affects a query for only the event of `log`."""
+    log_filter = build_reference_filter(build_reference_log(log, 0)).apply_workaround(reader.workaround)
+    diagnosis = _Diagnosis(reader, Query(log_filter, blocks), log, expected)
+    omission = await diagnosis.find_omission(is_proven=False, had_logs=False, lag_deadline=0.0)
+    workaround = omission and omission.workaround
+    return omission if workaround and (workaround.max_range or workaround.boundaries) else None
 
 
 class _Diagnosis:
@@ -83,7 +100,7 @@ class _Diagnosis:
         """Only some backends have the fault, so a query works only if it does so every time."""
         self._log_count = 0
         self._may_be_capped = False
-        """Both are of the last response that had logs."""
+        """Both are of the largest response, since backends may omit the same log for different reasons."""
         self._faulty_log_count = 0
         """The most that the original query has returned without the omitted log."""
         self._has_inner_omission = self._has_later_log = False
@@ -97,8 +114,10 @@ class _Diagnosis:
         for _ in range(CONFIRMATION_COUNT):  # Some backends may lag.
             if samples := await self._reader.read_headers([block]):
                 break
-        is_same_branch = samples and samples[0].header.hash == bytes(self._log.block_hash[0])
-        if not (is_same_branch and await self._is_reproducible(is_proven)):
+        log = build_reference_log(self._log, 0)
+        if samples and not await is_log_of_header(self._reader.client, log, samples[0].header):
+            return None
+        if not await self._is_reproducible(is_proven):
             return None
         had_logs |= self._log_count > 0
         may_be_capped = not is_proven and self._may_be_capped
@@ -112,10 +131,11 @@ class _Diagnosis:
         elif not is_proven and self._may_be_capped:
             return None
         elif (workaround := await self._change_filter(narrow)) is None:
-            if self._is_intermittent and not self._has_inner_omission:
+            if not samples or (self._is_intermittent and not self._has_inner_omission):
                 return None
             workaround = await self._read_block(samples[0])
-        if await self._wait_for_index(lag_deadline):
+        # Without the header, only a variant that passes shows that the log is of the backend's own branch.
+        if not (samples or self._depends_on_query) or await self._wait_for_index(lag_deadline):
             return None
         # An outage that has ended or begun during the search would pass for a fault of the original query.
         self._log_count = 0
@@ -170,9 +190,16 @@ class _Diagnosis:
         self._has_inner_omission |= inner_omission_count > 0
         return bool(inner_omission_count) or (omission_count > CONFIRMATION_COUNT // 2 and not pass_count)
 
+    async def _send_query(self, query: Query) -> LogBatch | None:
+        if (stall := self._reader.stall) is not None:
+            cause = f"a response omits a log of block {self._block}, and the audit is searching for the cause"
+            blocks = self._query.blocks
+            stall.record_failure(self._reader.client.endpoint, blocks[0], blocks[-1], cause)
+        return (await self._reader.send_query(query)).logs
+
     async def _fetch_logs(self, query: Query) -> LogBatch | None:
-        logs = (await self._reader.send_query(query)).logs
-        if logs:
+        logs = await self._send_query(query)
+        if logs and len(logs) >= self._log_count:
             self._log_count = len(logs)
             self._may_be_capped = self._reader.may_be_capped(query, logs, self._block)
         return logs
@@ -184,6 +211,7 @@ class _Diagnosis:
 
     async def _is_served(self, query: Query, accepts_cap: bool = False) -> bool:
         has_passed = self._may_be_capped = False
+        self._log_count = 0
         is_unreliable = self._is_intermittent or self._reader.client.limits.has_omitted_logs
         for _ in range(CONFIRMATION_COUNT if is_unreliable else TRIAL_ATTEMPT_COUNT):
             if (logs := await self._fetch_logs(query)) is not None:
@@ -221,7 +249,7 @@ class _Diagnosis:
         return False
 
     async def _has_expected_logs(self, query: Query) -> bool:
-        logs = (await self._reader.send_query(query)).logs
+        logs = await self._send_query(query)
         return logs is not None and not find_missing_logs(self._expected, logs)
 
     async def _change_filter(self, blocks: range) -> Workaround | None:

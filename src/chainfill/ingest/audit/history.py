@@ -43,6 +43,7 @@ from chainfill.rpc.endpoints.audit_findings import (
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.headers import ZERO_HASH
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
+from chainfill.rpc.other_log_hashes import is_log_of_header
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
 
 logger = logging.getLogger(__name__)
@@ -163,13 +164,15 @@ class _HistoryAudit:
         known = self._previous.highest_reference_log
         if known is not None and (highest is None or highest.block_number < known.block_number):
             # Unless a reorg has removed it, the endpoint now omits that log.
-            headers = await self.reader.read_headers([known.block_number])
-            highest = (
-                known if all(sampled.header.hash == known.block_hash for sampled in headers) else highest
-            )
+            highest = highest if await self._is_abandoned(known) else known
         self._history.highest_reference_log = highest
         self._client.report(highest_reference_log=highest)
         return sample
+
+    async def _is_abandoned(self, log: ReferenceLog) -> bool:
+        """Whether `log` was from another network, or from a branch that a reorg has replaced."""
+        headers = await self.reader.read_headers([log.block_number])
+        return bool(headers) and not await is_log_of_header(self._client, log, headers[0].header)
 
     async def _is_audited(self, start_block: int) -> bool:
         """Whether an earlier audit still holds. Pruning would have removed the lowest known log first."""
@@ -183,11 +186,8 @@ class _HistoryAudit:
         if omission.block_number not in self._blocks and omission.log is None:
             return True
         if (log := omission.log) is not None:
-            if any(
-                item.header.hash != log.block_hash
-                for item in await self.reader.read_headers([log.block_number])
-            ):
-                return True  # The log was from another network, or from an abandoned branch.
+            if await self._is_abandoned(log):
+                return True
             if omission.block_number < log.block_number and await self._has_logs_below(
                 omission.block_number + 1
             ):

@@ -33,6 +33,7 @@ from chainfill.rpc.endpoints.audit_findings import AuditReport, FilterShape, Omi
 from chainfill.rpc.endpoints.audit_ledger import SAMPLE_CALL_COUNT
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
+from chainfill.rpc.stall_tracker import StallTracker
 
 GAP_SHARE = 0.02
 GAP_SHARE_WITHOUT_CREDIT = 0.04
@@ -112,7 +113,8 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     audit = _RangeAudit(client, served, target)
     report = AuditReport(sample_count=sample_count)
     try:
-        report.omission = await audit.run(edge_blocks, gap, sample_count > 0, bool(new_shapes))
+        with StallTracker(client.report) as audit.reader.stall:
+            report.omission = await audit.run(edge_blocks, gap, sample_count > 0, bool(new_shapes))
         # Without its cause, the shape is neither trusted nor avoided, so the range is audited again.
         audit.has_missing_logs |= audit.reader.has_inner_omission or audit.reader.client.has_skipped_calls
         report.shape = None if audit.has_missing_logs else audit.audited_shape

@@ -33,6 +33,7 @@ from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.parser.irregular import InvalidLog
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
+from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, is_sequential, sort_logs
 
 WINDOW_LOG_COUNT = 500
@@ -69,6 +70,8 @@ class AuditReader:
         self.workaround = client.limits.audit.workaround
         """As of the start of the audit."""
         self.diagnosis_lock = asyncio.Lock()
+        self.stall: StallTracker | None = None
+        """Set if a task waits for this audit, so that a long diagnosis is a stall."""
         self.has_inner_omission = False
         """A response has lacked a log between two others, which no proof would notice."""
         self.has_found_omission = False
@@ -88,7 +91,7 @@ class AuditReader:
         self._empty_data_keys: set[EventKey] = set()
         self._searched_regions: list[range] = []
         self._batch_size = REGION_BATCH_SIZE
-        self._max_log_count = 0
+        self.max_log_count = 0
         self._is_sequential = True
         """A cap would have left consecutive logs of every response."""
         self._log_filter = log_filter
@@ -106,7 +109,7 @@ class AuditReader:
         inner = later[later < query.blocks[-1]]
         if self._is_sequential and len(inner) and inner[0] < omitted_block < inner[-1]:
             return False
-        limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self._max_log_count))
+        limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self.max_log_count))
         counts = {len(blocks), len(later), len(inner)}
         if limits.has_sent_unrequested_logs:
             counts.update(range(len(inner), len(blocks)))  # It may have added only some of those logs.
@@ -119,7 +122,7 @@ class AuditReader:
             return result
         self._malformed_logs.update(log[1:4] for log in result.invalid_logs if not log.is_assumed_empty)
         self._empty_data_keys.update(list_event_keys(result.logs.take(~has_data(result.logs))))
-        self._max_log_count = max(self._max_log_count, len(result.logs))
+        self.max_log_count = max(self.max_log_count, len(result.logs))
         requested = drop_unrequested_logs(result.logs, query.log_filter, *blocks)
         self._is_sequential &= is_sequential(result.logs, requested, self.client.limits)
         return replace(result, logs=merge_copies(requested))
