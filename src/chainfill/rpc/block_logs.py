@@ -110,7 +110,11 @@ async def _fetch_untruncated(
             continue
         is_truncated = len(logs) > len(partial)
         if len(partial):
-            client.report(log_count=len(partial), truncation_count=len(partial) if is_truncated else None)
+            client.report(
+                log_count=len(partial),
+                truncation_count=len(partial) if is_truncated else None,
+                is_block_truncation=True,
+            )
         if is_truncated and read_logs is not _read_narrower:
             return await renumber_receipt_logs(client, header, log_filter, logs)
         return logs

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import ConflictingLogsError, LogBatch
+from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.errors import InvalidResponseError, PositionConflictError
 from chainfill.rpc.log_filter import LogFilter
@@ -98,5 +99,4 @@ def is_possibly_truncated(log_count: int, limits: EndpointLimits, margin: float 
 
 def is_suspicious_count(log_count: int, limits: EndpointLimits) -> bool:
     """Backends behind one URL may have different caps, so a count far below the maximum can be one too."""
-    is_round = log_count >= 50 and (log_count % 50 == 0 or log_count.bit_count() == 1)
-    return is_round or log_count == limits.truncation_count
+    return is_round_count(log_count) or log_count == limits.truncation_count

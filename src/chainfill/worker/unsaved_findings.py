@@ -30,6 +30,7 @@ class UnsavedFindings:
             has_unrequested_logs=report.has_unrequested_logs,
             omission_count=report.omission_count,
             truncation_count=report.truncation_count,
+            is_block_truncation=report.is_block_truncation,
             unconfirmed_blocks=report.unconfirmed_blocks,
             has_mixed_numbering=report.has_mixed_numbering,
             audit=audit,

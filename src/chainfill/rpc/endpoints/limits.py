@@ -79,7 +79,7 @@ class EndpointCaps:
 
     def restore(self, values: CapValues, now: float) -> None:
         self.values = values
-        for field in (*_EXPIRING_FIELDS.values(), "supports_receipts"):
+        for field in (*_EXPIRING_FIELDS.values(), "supports_receipts", "stated_results"):
             self._set_field(field, getattr(values, field), now)
 
     def get_range_cap(self) -> int | None:
@@ -190,7 +190,7 @@ class EndpointCaps:
         elif report.outcome is Outcome.RANGE_TOO_WIDE:
             self._limit_range(query.block_count, stated, report.error_signature)
         elif report.outcome is Outcome.TOO_MANY_RESULTS:
-            self.limit_results(stated)
+            self.limit_results(stated, now)
             self.values.uncapped_range = report.uncapped_range
         elif report.outcome is Outcome.ADDRESS_REQUIRED and query.address_count == 0:
             self._set_field("requires_address", True, now, report.error_signature)
@@ -199,11 +199,14 @@ class EndpointCaps:
         elif report.outcome is Outcome.UNKNOWN_ERROR:
             self._record_unexplained(query, report.error_signature)
 
-    def limit_results(self, stated: int | None) -> None:
+    def limit_results(self, stated: int | None, now: float) -> None:
+        self._record_result_cap()
+        if stated is not None:
+            self._set_field("stated_results", stated, now)
+
+    def _record_result_cap(self) -> None:
         self.values.has_result_cap = True
         self._result_trial_interval = min(2 * self._result_trial_interval, MAX_TRIAL_INTERVAL)
-        if stated is not None:
-            self.values.stated_results = stated
 
     def require_address(self, now: float) -> None:
         self._set_field("requires_address", True, now)
@@ -217,7 +220,7 @@ class EndpointCaps:
         self._guess_signatures[field] = guess_signature
 
     def _reset_field(self, field: str) -> None:
-        setattr(self.values, field, getattr(DEFAULTS, field))
+        setattr(self.values, field, getattr(CapValues(), field))
         self._expiry_times.pop(field, None)
         self._guess_signatures.pop(field, None)
 
@@ -254,7 +257,7 @@ class EndpointCaps:
             self._range_trial_interval = STATED_RANGE_TRIAL_INTERVAL
         elif block_count <= values.accepted_range or signature in self._result_signatures:
             # A wider range was accepted, so this refusal is about the density.
-            self.limit_results(None)
+            self._record_result_cap()
             return
         elif values.stated_range is not None and block_count <= values.stated_range:
             values.stated_range = None
@@ -297,6 +300,10 @@ class EndpointCaps:
             self._transient_counts.clear()
             self._repeat_counts.clear()
         self._transient_counts[signature] += 1
+
+
+def is_round_count(log_count: int) -> bool:
+    return log_count >= 50 and (log_count % 50 == 0 or log_count.bit_count() == 1)
 
 
 def _round_down(value: int) -> int:

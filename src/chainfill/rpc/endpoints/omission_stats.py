@@ -6,6 +6,7 @@ from msgspec import Struct, field
 
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.audit_ledger import AuditLedger
+from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.rpc.endpoints.permits import CallReport, RecountReport
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange, UnconfirmedRanges
 
@@ -20,6 +21,7 @@ EMPTY_RESPONSES_PER_ANSWER = 100
 """Where no log is known, no check exposes an omission. The first number then falls by one for the second."""
 RECENT_WEIGHT = 1 / 32
 LAG_MEMORY_SECONDS = 600.0
+REFUTING_COUNT_RATIO = 4
 
 
 class SavedOmissionStats(Struct):
@@ -31,6 +33,7 @@ class SavedOmissionStats(Struct):
     unconfirmed_ranges: list[BlockRange] = []
     has_mixed_numbering: bool = False
     audit: AuditLedger = field(default_factory=AuditLedger)
+    block_truncation_count: int | None = None
 
 
 class EndpointOmissionStats:
@@ -38,6 +41,8 @@ class EndpointOmissionStats:
         self.omission_count = 0
         self.has_sent_unrequested_logs = False
         self.truncation_count: int | None = None
+        self._block_truncation_count: int | None = None
+        """Of a later report with `is_block_truncation`."""
         self.lowest_log_block: int | None = None
         self.head_block: int | None = None
         """The highest head seen."""
@@ -70,12 +75,14 @@ class EndpointOmissionStats:
             self.unconfirmed_ranges.list_ranges(),
             self.has_mixed_numbering,
             self.audit,
+            self._block_truncation_count,
         )
 
     def import_state(self, saved: SavedOmissionStats) -> None:
         # The share of omissions is measured anew, from a cautious start.
         self.omission_count = int(saved.has_omitted_logs)
         self.truncation_count = saved.truncation_count
+        self._block_truncation_count = saved.block_truncation_count
         self.lowest_reference_log = saved.lowest_reference_log
         self.has_mixed_numbering, self.audit = saved.has_mixed_numbering, saved.audit
         self.unconfirmed_ranges = UnconfirmedRanges(saved.unconfirmed_ranges)
@@ -99,6 +106,13 @@ class EndpointOmissionStats:
             self.audit.suspect_blocks = None
         if blocks == self.audit.failed_recount_blocks:
             self.audit.failed_recount_blocks = None
+
+    def get_truncation_count(self, max_log_count: int) -> int | None:
+        """Ignore the count of one block if it is unlike a cap, and the endpoint's omissions explain it."""
+        if (count := self._block_truncation_count) is None:
+            return self.truncation_count
+        is_like_cap = is_round_count(count) or REFUTING_COUNT_RATIO * count >= max_log_count
+        return count if is_like_cap or not self.omission_count else self.truncation_count
 
     def get_required_confirmations(self) -> int:
         if not self.omission_count:
@@ -153,8 +167,10 @@ class EndpointOmissionStats:
             self.omission_count += report.omission_count
             retained = (1 - RECENT_WEIGHT) ** report.omission_count
             self._recent_omission_share = 1 - (1 - self._recent_omission_share) * retained
-        if report.truncation_count is not None:
-            self.truncation_count = report.truncation_count
+        if report.truncation_count is not None and report.is_block_truncation:
+            self._block_truncation_count = report.truncation_count
+        elif report.truncation_count is not None:
+            self.truncation_count, self._block_truncation_count = report.truncation_count, None
         if report.finalized_block is not None:
             self.finalized_block = max(self.finalized_block or 0, report.finalized_block)
         if report.head_block is not None:

@@ -206,6 +206,8 @@ class CallReport(Struct, omit_defaults=True):
     truncation_count: int | None = None
     is_truncation_disruptive: bool = False
     """The truncated response was no prefix, so queries must stay below `truncation_count`."""
+    is_block_truncation: bool = False
+    """The truncated response had logs of only one block, like that of a pruned backend that adds them."""
     lacks_receipts: bool = False
     probed_limit: ProbedLimit | None = None
     requires_address: bool = False

@@ -131,7 +131,7 @@ class EndpointState:
             highest_reference_log=trust.highest_reference_log,
             max_log_count=values.max_log_count,
             is_new=trust.is_new,
-            truncation_count=trust.truncation_count,
+            truncation_count=trust.get_truncation_count(values.max_log_count),
             history_start=self.history_start,
             lowest_log_block=trust.lowest_log_block,
             lowest_head=trust.lowest_head,
@@ -166,8 +166,8 @@ class EndpointState:
                 self.is_audited &= not self.trust.audit.findings.lacks_logs
             elif audit.history is not None:
                 self.is_audited, self.needs_history_probe = True, False
-        if report.is_truncation_disruptive:
-            self.caps.limit_results(report.truncation_count)
+        if report.is_truncation_disruptive and not report.is_block_truncation:
+            self.caps.limit_results(report.truncation_count, now)
         if report.requires_address:
             self.caps.require_address(now)
         if (limit := report.probed_limit) is not None:

@@ -512,6 +512,7 @@ class FilterStream:
                 truncation_count=claim.response.log_count if is_truncation else None,
                 is_truncation_disruptive=is_truncation
                 and not (claim.is_tail and claim.response.is_sequential),
+                is_block_truncation=claim.response.has_single_block,
             )
         is_refuted = any(claim.response.query is query for claim in refuted)
         if batch.is_forward and not is_refuted:

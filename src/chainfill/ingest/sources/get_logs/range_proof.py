@@ -57,6 +57,7 @@ class ResponseSummary:
     is_fallback: bool
     """No other healthy endpoint was left to ask."""
     is_forward: bool
+    has_single_block: bool
 
     @property
     def is_confirmation(self) -> bool:
@@ -221,6 +222,7 @@ class RangeProof:
             blocks.item(lowest_row) if lowest_row < runs[1].stop else None,
             is_fallback,
             is_forward,
+            len(blocks) > 0 and blocks.item(0) == blocks.item(-1),
         )
         spans = [_build_span(response, rows) for rows in runs if rows]
         refuted = self._remove_refuted_claims(query) if has_new_logs else []
