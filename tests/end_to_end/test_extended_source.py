@@ -69,7 +69,7 @@ def assert_has_whole_chain(indexer, chain):
 @pytest.mark.parametrize("profile", ["small", "small,address-required"])
 def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(testbed, changes, profile):
     simulator = testbed.start_simulator(profile, {"chain.block_time": 0})
-    chain, options, excess_counts = simulator.chain, FIRST_OPTIONS, []
+    chain, options = simulator.chain, FIRST_OPTIONS
     indexer = testbed.start_indexer(write_first_config(testbed, simulator))
     first_count = event_count = indexer.wait_for_paused_head(chain)["event_count"]
     first_events = indexer.api.list_events(from_block=19_000)
@@ -88,18 +88,28 @@ def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(
         added_count = event_count - previous_count
         # Discovery and the proofs of completeness repeat about 1,000 events. The first config has 34,000.
         served_count = chain.get("served")["events_served"]
-        assert 0 < added_count <= served_count
-        if served_count >= added_count + previous_count // 3:
-            excess_counts.append(served_count - added_count)
+        assert 0 < added_count <= served_count < added_count + previous_count // 3
     assert run_repair(indexer, "sim", 2_900, 3_100).returncode == 0
     assert_has_whole_chain(indexer, chain)
 
     assert apply_options(FIRST_OPTIONS) == first_count
     assert indexer.api.list_events(from_block=19_000, timeout=30) == first_events
     assert chain.get("served")["events_served"] == 0
-    if excess_counts and profile == "small":
-        pytest.xfail(f"A scan by topics that races with discovery has repeated {excess_counts} saved events")
-    assert not excess_counts
+
+
+def test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0, "provider.max_block_range": 2_000})
+    chain, path = simulator.chain, testbed.directory / "first.toml"
+    path.write_text(format_config(simulator, **LAST_OPTIONS | {"rule_count": 2}))
+    indexer = testbed.start_indexer(path)
+    previous_count = indexer.wait_for_paused_head(chain)["event_count"]
+    chain.post("counters/reset")
+
+    apply_config(testbed, indexer, format_config(simulator, **LAST_OPTIONS), "--wait")
+
+    added_count = chain.get("truth")["event_count"] - previous_count
+    assert 0 < added_count <= chain.get("served")["events_served"] < added_count + previous_count // 3
+    assert_has_whole_chain(indexer, chain)
 
 
 def test_removing_an_event_fetches_no_finalized_block(testbed):

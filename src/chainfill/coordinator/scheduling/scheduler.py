@@ -4,12 +4,14 @@ Rules:
 
 - Tasks go out lowest block first, sized from the call density measured nearby. One that proves far
   longer is split.
-- Discovery is a pass of its own where that is nearly free, or where address lists save more than it costs.
+- Discovery is a pass of its own where that is nearly free, where address lists save more than it costs,
+  or where a scan would return saved events.
   Elsewhere under a block range cap, one task scans for both, and only its commit waits for the frontier.
 - Leases only prevent duplicate work. The operations' preconditions keep the records right without them.
 """
 
 from bisect import bisect_left, insort
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from heapq import nlargest
@@ -252,7 +254,7 @@ class Scheduler:
             if lease.task.child_mask
             and not (lease.task.event_mask or lease.task.replaces)
             and lease.task.last_block - lease.status.next_block > MIN_SPLIT_CALLS * range_cap
-            and self._should_combine(lease.task.first_block, range_cap)
+            and self._should_combine(lease.definition, lease.task.first_block, range_cap)
         ]
 
     def find_excess_tasks(self) -> list[str]:
@@ -330,7 +332,7 @@ class Scheduler:
         first_block = find_lowest_unclaimed(timelines)
         if first_block > last_block:
             return data
-        if limits.allows_topic_scans and self._should_combine(first_block, limits.range_cap):
+        if limits.allows_topic_scans and self._should_combine(definition, first_block, limits.range_cap):
             if (
                 data is not None
                 or not self._can_start(self.sizer.data)
@@ -379,15 +381,25 @@ class Scheduler:
         frontier = self._get_gate_frontier(definition, RecordKind.CHILDREN, timeline.source_bit)
         return frontier >= self._get_last_block(definition)
 
-    def _should_combine(self, first_block: int, range_cap: int | None) -> bool:
+    def _should_combine(self, definition: ChainDefinition, first_block: int, range_cap: int | None) -> bool:
         if first_block == self.suspect_block:
             return True
-        if range_cap is None:
+        if range_cap is None or self._has_stored_part(definition, first_block):
             return False
         nearest = self.sizer.data.find_nearest(first_block)
         if nearest is None:
             return True
         return 1 / range_cap > max(MAX_DISCOVERY_SHARE * nearest.calls_per_block, nearest.discovery_gain)
+
+    def _has_stored_part(self, definition: ChainDefinition, block_number: int) -> bool:
+        """Whether a scan for the new part of a child source would also return a saved part's events."""
+        part_counts = Counter(source.name for source in definition.sources if source.factories)
+        for source in definition.sources:
+            first_block = max(block_number, source.start_block)
+            blocks = self._state.coverage.get_blocks(RecordKind.EVENTS, source.fingerprint)
+            if part_counts[source.name] > 1 and blocks.overlaps(first_block, first_block):
+                return True
+        return False
 
     def _is_window_full(self, first_block: int, max_waiting_bytes: int) -> bool:
         """The lowest range is always allowed, since it is the one that the others wait for."""

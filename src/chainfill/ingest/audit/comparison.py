@@ -4,6 +4,8 @@ import math
 import random
 from dataclasses import dataclass
 
+import numpy as np
+
 from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT, diagnose_omission
 from chainfill.ingest.audit.reader import AuditReader, SampledHeader, Window, unite_logs
 from chainfill.ingest.audit.sampling import (
@@ -25,6 +27,7 @@ from chainfill.rpc.validation import drop_unrequested_logs
 NARROW_WINDOW_LOG_COUNT = 3
 REFERENCE_EVENT_COUNT = 8
 SMALL_SAMPLE_LOG_COUNT = 128
+MIN_UNRELATED_LOG_COUNT = 32
 
 
 @dataclass
@@ -118,9 +121,7 @@ async def check_query_shape(
     Return whether it has done so, or why it never does.
     """
     reference = drop_unrequested_logs(reference, UNFILTERED, query.blocks[0], query.blocks[-1])
-    # The events of other sources may be stored, and a wide range would fetch them all again.
-    topics = [event.topic0 for source in reader.client.definition.sources for event in source.events]
-    candidates = reference.take(query.log_filter.match(reference) | ~match_topics(reference, topics))
+    candidates = _drop_stored_events(reader, query.log_filter, reference)
     if not candidates and reference and not (prefers_own or reader.client.limits.audit.covers(query.shape)):
         # A new shape must be tested even so, but needs the whole range only if its width is new.
         candidates = reference
@@ -153,6 +154,19 @@ async def check_query_shape(
             reader.has_inner_omission |= not reader.may_be_capped(query, served, skipped.block_number.item(0))
             missing = skipped
     return await diagnose_omission(reader, query, reference, missing, is_proven=False) or False
+
+
+def _drop_stored_events(reader: AuditReader, log_filter: LogFilter, logs: LogBatch) -> LogBatch:
+    """The events of other sources and parts may be stored, and a wide range would fetch them all again."""
+    topics = [event.topic0 for source in reader.client.definition.sources for event in source.events]
+    is_own, is_declared = log_filter.match(logs), match_topics(logs, topics)
+    candidates = logs.take(is_own | ~is_declared)
+    if not (stored := logs.take(is_declared & ~is_own)):
+        return candidates
+    # A filter returns each of its topics for each of its addresses, so it must not list their contracts.
+    contracts = LogFilter(None, np.unique(stored.address, axis=0))
+    unrelated = candidates.take(log_filter.match(candidates) | ~contracts.match(candidates))
+    return unrelated if len(unrelated) >= MIN_UNRELATED_LOG_COUNT else candidates
 
 
 async def fetch_nonempty_logs(reader: AuditReader, query: Query) -> tuple[LogBatch | None, int]:

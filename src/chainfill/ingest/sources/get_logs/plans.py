@@ -117,10 +117,8 @@ def build_plan(
     listed_groups: dict[object, list[SourceFilter]] = {}
     for source_filter in listed:
         # A filter returns each of its topics for each of its addresses, and an anonymous event lifts the
-        # topic condition. Under a range cap, fetching a stored part again costs less than another filter.
-        needs_own_topics = source_filter.topics is None or (
-            source_filter.has_stored_part and not limits.max_range
-        )
+        # topic condition.
+        needs_own_topics = source_filter.topics is None or source_filter.has_stored_part
         listed_groups.setdefault(source_filter.topics if needs_own_topics else (), []).append(source_filter)
     for source_filters in map(_list_contracts_once, listed_groups.values()):
         address_count = sum(source_filter.address_count or 0 for source_filter in source_filters)
