@@ -18,4 +18,10 @@ The attempt was not kept.
 
 **What holds.** Such a reorg is followed up to 512 blocks below the label, and consumers get a rollback. `finality_depth` sets the operator's own bound.
 
-**Test.** `test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag`, an expected failure.
+**Fixed: the answers after a deeper one.** It waits for `accept-reorg`, since it looks like another network. Meanwhile `to_block=finalized` returned 107 abandoned events with HTTP 200
+after a reorg of 1,000 blocks, and only the status told. The leader now commits `DisputeBlocks`, and readers refuse the blocks above the last shared hash until the rollback, or until a poll
+confirms the stored branch. Finality by the tag or by a configured depth is no guess, so those blocks stay readable.
+
+**Cost.** On a chain without the tag, a URL that serves another history under the same chain id makes all blocks unreadable, unless another endpoint has them.
+
+**Tests.** `test_blocks_finalized_by_the_default_depth_are_refused_while_a_deep_reorg_awaits_acceptance`. `test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag` is an expected failure.

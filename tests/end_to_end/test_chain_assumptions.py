@@ -1,7 +1,12 @@
 """Chains that contradict what is assumed about their finality or their timestamps."""
 
-import pytest
+import re
 
+import pytest
+from typer.testing import CliRunner
+
+from chainfill.cli.main import app
+from chainfill.testbed.http import HttpError
 from tests.end_to_end.test_consumers import add_ping, format_source
 from tests.end_to_end.test_timestamps import (
     AVALANCHE_CHAIN_ID,
@@ -10,6 +15,7 @@ from tests.end_to_end.test_timestamps import (
     start_listed_chain,
     start_untimed_chain,
 )
+from tests.harness.balanced_chain import copy_chain
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 
 
@@ -37,6 +43,32 @@ def test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag(te
 
     finalized_keys = {(event["block_number"], event["block_hash"]) for event in events if event["finalized"]}
     check_answer(sorted(finalized_keys - set(chain.list_event_keys())), [])
+
+
+@pytest.mark.parametrize("is_accepted", [True, False], ids=["accepted", "reverted"])
+def test_blocks_finalized_by_the_default_depth_are_refused_while_a_deep_reorg_awaits_acceptance(
+    testbed, is_accepted
+):
+    chain = IrregularChain(finalized_answer="invalid block tag")
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    original = copy_chain(chain)
+
+    chain.replace_branch(1_000, chain.head_block + 1)
+
+    status = indexer.wait_for_status(
+        lambda status: "accept-reorg" in (status["stall_reason"] or ""), "a stall"
+    )
+    with pytest.raises(HttpError, match="reorg"):
+        indexer.api.get("events", to_block="finalized", timeout=0)
+    if is_accepted:
+        arguments = re.search(r"`chainfill (accept-reorg .*?)`", status["stall_reason"])[1].split()
+        assert CliRunner().invoke(app, [*arguments, "--data-dir", str(indexer.data_directory)]).exit_code == 0
+    else:
+        indexer.kill()
+        assert indexer.start().api.get_if_available("events", to_block=2_000, timeout=0) is None
+        chain.route_to(original)
+    assert_follows_chain(indexer, "main", chain if is_accepted else original)
 
 
 # A network that only reuses a chain id, and a fork that also has the public network's block 0.

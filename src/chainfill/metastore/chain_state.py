@@ -39,6 +39,7 @@ from chainfill.metastore.manifest import (
     DiscardFetches,
     DiscardSources,
     DiscardTimestamps,
+    DisputeBlocks,
     FinalityMode,
     InlineBlob,
     ManifestEntry,
@@ -107,6 +108,7 @@ class _Checkpoint(Struct):
     object_history: ObjectHistory = field(default_factory=ObjectHistory)
     timestamps: TimestampTimeline = field(default_factory=TimestampTimeline)
     suspect_ranges: SetSuspectRanges = SetSuspectRanges()
+    first_disputed_block: int = MAX_BLOCK
     copy_origins: dict[str, CopyOrigin] = field(default_factory=dict)
 
 
@@ -137,6 +139,7 @@ class ChainState:
         self.head_report: ReportHead | None = None
         self.confirmation: ReportHead | None = None
         """The last report that confirmed blocks."""
+        self.first_disputed_block = MAX_BLOCK
         self.stall_reason: str | None = None
         self.suspect_ranges = SetSuspectRanges()
         self.objects = ObjectCatalog()
@@ -378,7 +381,9 @@ class ChainState:
                     if sequence > mutation.after_sequence
                 }
                 if mutation.confirmed_block is not None:
-                    self.confirmation = mutation
+                    self.confirmation, self.first_disputed_block = mutation, MAX_BLOCK
+            case DisputeBlocks(first_block):
+                self.first_disputed_block = first_block
             case ProposeDefinition(definition, narrows_addresses):
                 self._retain_definition(self.pending_query_definition)
                 self._propose_definition(definition, narrows_addresses)
@@ -508,7 +513,7 @@ class ChainState:
             assert self.backfill_end_block is not None and self.finalized_block is not None
             self.backfill_end_block = min(self.backfill_end_block, ancestor)
             self.finalized_block = min(self.finalized_block, ancestor)
-            self.confirmation = None
+            self.confirmation, self.first_disputed_block = None, MAX_BLOCK
         if self.end_block is not None and self.end_block.number > ancestor:
             self.end_block = None
 

@@ -221,6 +221,12 @@ class ReportHead(Struct, frozen=True, array_like=True, tag=6):
     """The poll started after this entry was committed, which lets readers bound its age."""
 
 
+class DisputeBlocks(Struct, frozen=True, array_like=True, tag=18):
+    """Refuse the blocks from `first_block` on, finalized or not, until a rollback or a confirmation."""
+
+    first_block: int
+
+
 class ProposeDefinition(Struct, frozen=True, array_like=True, tag=7):
     definition: ChainDefinition
     narrows_addresses: bool = False
@@ -441,6 +447,7 @@ Mutation = (
     | SetFinalized
     | Rollback
     | ReportHead
+    | DisputeBlocks
     | ProposeDefinition
     | ActivateDefinition
     | SetStallReason

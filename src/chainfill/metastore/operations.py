@@ -26,6 +26,7 @@ from chainfill.metastore.manifest import (
     DiscardFetches,
     DiscardSources,
     DiscardTimestamps,
+    DisputeBlocks,
     FinalityMode,
     ManifestEntry,
     Mutation,
@@ -241,6 +242,7 @@ Bookkeeping = (
     | DiscardFetches
     | RejectLogs
     | ReportHead
+    | DisputeBlocks
     | SetEndBlock
     | ProposeDefinition
     | DeactivateDefinitions

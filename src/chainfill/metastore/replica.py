@@ -122,6 +122,8 @@ class ChainReplica:
     def is_confirmed(self, block_number: int) -> bool:
         """Tell whether the current state's block may be sent now: it is finalized or freshly confirmed."""
         state = self.state
+        if block_number >= state.first_disputed_block:
+            return False
         if state.finalized_block is not None and block_number <= state.finalized_block:
             return True
         confirmation = state.confirmation

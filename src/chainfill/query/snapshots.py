@@ -24,7 +24,7 @@ from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.timestamp_requests import TimestampRequest, submit_timestamp_request
-from chainfill.model.config.model import ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.changed_rows import narrow_change
 from chainfill.query.cursor_checks import (
     choose_cursor_definition,
@@ -300,11 +300,13 @@ class ChainReader:
 
     def _create_stale_error(self, subject: str) -> StaleHeadError:
         snapshot = self.get_active_snapshot()
-        return StaleHeadError(
+        message = (
             f"{subject} that a provider confirmed within the last 5 seconds, and there is none. "
-            "Retry, or ask for to_block=finalized.",
-            finalized_block=snapshot.finalized_block if snapshot else None,
+            "Retry, or ask for to_block=finalized."
         )
+        if (first_block := self.replica.state.first_disputed_block) < MAX_BLOCK:
+            message = f"A reorg may have replaced the blocks from {first_block} on. See stall_reason."
+        return StaleHeadError(message, finalized_block=snapshot.finalized_block if snapshot else None)
 
     def check_epoch(self, branch_epoch: int) -> None:
         if branch_epoch > self.replica.state.feed.epoch:

@@ -40,7 +40,7 @@ from chainfill.coordinator.head.commands import (
 from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS, RivalHeads
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import REORG_REASON, BlockId
+from chainfill.metastore.manifest import REORG_REASON, BlockId, DisputeBlocks, FinalityMode
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE, check_reorg, is_deep_reorg
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
@@ -321,6 +321,8 @@ class ReorgPlanner:
             view.rejection_reason = rejection.reason
             if not rejection.stalls_chain:
                 del self._rejected_searches[observation.endpoint_index]
+            elif not reorg.disagreeing_endpoints:
+                yield from self._dispute_blocks(ancestor.number + 1)
             return None
         # The search may have reached a backend on a third branch, which leaves the stored one further down.
         number = min(max(state.finalized_block or 0, state.backfill_end_block), observation.head.number)
@@ -334,3 +336,9 @@ class ReorgPlanner:
             f"the blocks from {ancestor.number + 1} on are fetched again"
         )
         return replace(reorg, reason=reason)
+
+    def _dispute_blocks(self, first_block: int) -> Steps[None]:
+        """The default depth is only a guess, so it does not outweigh a reorg that awaits `accept-reorg`."""
+        state = self._state
+        if state.finality_mode is FinalityMode.DEFAULT_DEPTH and first_block < state.first_disputed_block:
+            yield Commit([DisputeBlocks(first_block)])
