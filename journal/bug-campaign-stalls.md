@@ -1,4 +1,4 @@
-# Stalls and slow backfills of a provider fault campaign (open)
+# Stalls and slow backfills of a provider fault campaign (causes 2 and 3 are open)
 
 **Found by** the provider fault campaign of 500 runs from seed 789928317. None of the seeds below gave a wrong event. Each also ran once against b550dd0.
 
@@ -15,9 +15,15 @@
 A trace of one task showed `truncation_count` and `max_results` fall to 2. From then on, ranges had one or two blocks, and each was confirmed several times.
 In a second trace, ranges shrank to one block without that cap, after healthy backends had refused the ranges that the nearly empty responses suggested.
 Two of the seeds stayed slow once the faults had ended. In seed 789928758 the backends add up to 1,000 logs, and there are a hidden cap and empty responses too.
-We did not trace it; its audit stored several false shard boundaries, which restarted the repair.
+Its audit stored false shard boundaries and a range limit of 17 blocks. Three changes fix this:
 
-It is open because the same count marks such responses as possibly cut, so ignoring it would weaken the completeness proof.
+- The count of a truncated response with logs of one block no longer lowers `max_results`, since no narrower range helps there. It still marks responses as possibly cut,
+  unless the endpoint is known to omit logs, the count is not round, and a response has had over 4 times as many. Such an endpoint's blocks are compared with their receipts anyway.
+- A stated or inferred result cap expires after 5 minutes, like the other limits, which also frees existing stores. Learning it again costs a refused or truncated query.
+- The diagnosis saw its query fail 12 times in a row, on pruned and on capped backends, and asked only the last response whether a cap explains that. It now asks the largest.
+
+Seed 789928758 then passed in 3 of 3 runs with at most 11,765 calls. Before, it had not ended after 63,632.
+Rejected: trusting responses far above `truncation_count`. A false low count would then hide a real cap.
 We first tried to reproduce it on a mock, and with the children known. Neither was slow: it took the large responses of a task that runs ahead of discovery.
 
 **2. A chain's first block lies among the pruned headers.** The chain starts at block 1,000, and the endpoint has headers from block 18,767. A node that has lost
@@ -27,14 +33,15 @@ the logs of blocks 0 to 999 gives the same answers, so the stall is the safe cho
 show that, but they are read by its header, which no endpoint has. On a mock, 399 logs stall too, and 30 logs or an available header do not.
 It is open because a fix needs another proof that the response is whole.
 
-**After the two fixes,** 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning` gave no wrong event and two more stalls, which we did not analyze.
-Both also occur without the fixes. The first has `test_backfill_of_irregular_logs_does_not_pause`; the second did not recur in one further run.
+**Two pauses without a `stall_reason`** showed in 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning`. Both are fixed.
 
-- Seed 335863005 made no progress for 40 s on irregular logs, without a `stall_reason`. So did b550dd0.
-- Seed 335863010 has to stall, but showed no `stall_reason` within 40 s while 5% of its requests hung. b550dd0 showed it after about 29 s, in one run.
+- Seed 335863005 made no progress for 40 s. The irregular logs only made each response slow: a diagnosis repeated a query with 24,000 logs about 60 times, at 1.1 s each.
+  It now first tries the same range with only the omitted event, and keeps that result if the fault depends on the range. A diagnosis that holds a range for over 5 s is a stall with a reason.
+- Seed 335863010 has to stall, but its audit took 16 to over 40 s while 5% of its requests hung. The latency that sizes the hedge delay included the wait for the hedge,
+  so each hanging request doubled the delay. Each attempt now reports its own.
 
-**Tests.** Expected failures in `tests/ingest/test_slow_progress.py`, one for each cause. The first depends on the backends that are drawn, and failed in 3 of 4 runs.
+Rejected: calling every pause of 30 s a stall. An honest audit under a low rate limit takes longer.
 
-1. `test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range`
-2. `test_chain_with_a_late_first_block_is_read_from_a_node_without_old_headers`
-3. `test_large_block_is_read_from_a_node_without_old_headers`
+**Tests.** Causes 2 and 3 are expected failures in `tests/ingest/test_slow_progress.py`: `test_chain_with_a_late_first_block_is_read_from_a_node_without_old_headers` and
+`test_large_block_is_read_from_a_node_without_old_headers`. The fixes have `test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range`, `tests/rpc/test_truncation_counts.py`,
+`tests/ingest/test_diagnosis.py`, `test_backfill_of_irregular_logs_does_not_pause` and `test_hanging_requests_do_not_raise_the_hedge_delay`.

@@ -14,11 +14,7 @@ stayed below the fault on all 3, for the 200 s of the run.
 
 **Not tried.** Remembering a refusal. One transient timeout would then end the comparison for later catch-ups too.
 
-**A wrong answer remains.** If queries with an address omit logs, and the wider ones also hang or take 8 s, nothing is compared. The chain went live without 232 events,
-on 4 of 4 chains. They are left to the block check. With wider queries of 2 s, or with HTTP 429, the fault was found.
+A window without a response is now [replaced by a sample of blocks](bug-unanswered-window-passes.md). That would make a deadline less harmful, but the sample
+covers at most 1,024 blocks, and a window of a quiet chain far more. So a slow endpoint still keeps its windows.
 
-Reading the receipts of 32 blocks in each failed window kept those events from being served. But the chain then had no watermark after 90 s, and had sent over 10,000 calls
-instead of about 930, on 2 of 2 chains. The cause of those calls was not traced, and the change was left out for lack of time.
-
-**Tests.** Expected failures: `test_catch_up_does_not_wait_for_hanging_queries_without_an_address`, which passes without the windows, and
-`test_address_filter_that_omits_logs_is_found_if_wider_queries_hang`.
+**Test.** The expected failure `test_catch_up_does_not_wait_for_hanging_queries_without_an_address`, which passes without the windows.
