@@ -15,7 +15,7 @@ DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "api.md"
 INTERPRETERS = {"sh": ["sh", "-ec"], "python": [sys.executable, "-c"]}
 
 
-@pytest.mark.skipif(shutil.which("curl") is None, reason="the examples use curl")
+@pytest.mark.skipif(not (shutil.which("curl") or os.environ.get("CI")), reason="the examples use curl")
 def test_examples_run(testbed, tmp_path):
     simulator = testbed.start_simulator("small", {"chain.block_time": 0.2})
     indexer = testbed.start_indexer(simulator.config_path, "run", worker_count=1)

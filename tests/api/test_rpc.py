@@ -1,5 +1,6 @@
 import asyncio
 import json
+import os
 import shutil
 
 import pytest
@@ -84,7 +85,7 @@ async def test_web3_reads_and_decodes_logs(server, leader):
     assert await asyncio.to_thread(read_chain) == (77, 110, list_expected_swaps(leader))
 
 
-@pytest.mark.skipif(shutil.which("node") is None, reason="viem needs Node.js")
+@pytest.mark.skipif(not (shutil.which("node") or os.environ.get("CI")), reason="viem needs Node.js")
 async def test_viem_reads_and_decodes_logs(server, leader):
     modules_directory = await asyncio.to_thread(install_npm_packages)
     arguments = [f"{server.chain_url}/rpc", format_hex(POOL_B), format_hex(WALLETS[1]), SWAP]

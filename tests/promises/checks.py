@@ -5,6 +5,7 @@ holds on some set of chains, each named by its last block. An empty set is a wro
 checks narrow the set: by the earlier pages of the session, by the finalized labels and by time.
 """
 
+import itertools
 import math
 import statistics
 from collections import Counter, defaultdict
@@ -34,6 +35,7 @@ from tests.promises.history import (
     read_history,
 )
 from tests.promises.log_faults import AffectedRows
+from tests.promises.node import ROLES
 from tests.promises.phases import PHASES, count_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
 from tests.promises.sink_checks import SinkChecker
@@ -46,6 +48,7 @@ MAX_RPC_RESULTS = 10_000
 MAX_NULL_COUNT_SECONDS = 60
 """Counting rows after a config change may wait for several node faults, but not for good."""
 DISK_FAULT_KINDS = ("empty-disk", "old-disk", "flip-bits")
+PROCESS_FAULT_KINDS = {f"{kind} {role}" for kind in ("kill", "pause") for role in ROLES}
 
 
 @dataclass
@@ -60,6 +63,8 @@ class Report:
     """By whether the probe was answered."""
     action_counts: Counter = field(default_factory=Counter)
     operation_counts: Counter = field(default_factory=Counter)
+    operation_fault_counts: Counter = field(default_factory=Counter)
+    """By kind of operation, the kills and pauses of single processes that began during one."""
     rollback_counts: Counter = field(default_factory=Counter)
     """By (kind of consumer, reason)."""
     copy_count: int = 0
@@ -90,6 +95,7 @@ class Report:
             f"config switches: {max(self.config_switch_counts.values(), default=0)}",
             f"answers: {self.answer_counts.total()} with {self.row_count} rows {dict(self.answer_counts)}",
             f"operations: {self.operation_counts.total()} {dict(self.operation_counts)}",
+            f"process faults during operations: {dict(self.operation_fault_counts)}",
             f"statuses without an event count: {self.null_count_total}",
             f"consumer copies: {self.copy_count}",
             f"sink snapshots: {self.sink_snapshot_count}; whole copies: {self.sink_copy_count}",
@@ -372,10 +378,10 @@ class Checker:
         finalized_block = status["finalized_block"] or 0
         # One repair can cause two rollbacks with the same text.
         error = status["last_error"] and (status["last_error"], status["last_error_time"])
-        previous_block, previous_error, previous_time = self._finality_by_server.get(
-            exchange.server, (0, None, 0)
+        previous_block, known_errors, previous_time = self._finality_by_server.get(
+            exchange.server, (0, {None}, 0)
         )
-        self._finality_by_server[exchange.server] = finalized_block, error, exchange.sent
+        self._finality_by_server[exchange.server] = finalized_block, known_errors | {error}, exchange.sent
         # The watermark stays below blocks that are found to lack logs, which is no rollback.
         is_withdrawn = finalized_block == status["watermark"] and any(
             fault.affects_range(0, previous_block) for fault in self._list_log_faults(exchange)
@@ -383,7 +389,7 @@ class Checker:
         require(
             finalized_block >= previous_block
             or is_withdrawn
-            or error not in (None, previous_error)
+            or error not in known_errors
             or self._has_operation(["restore"], previous_time, exchange.received),
             Promise.FINALITY,
             f"finalized_block was {previous_block} before",
@@ -601,6 +607,11 @@ def check_history(directory):
             if entry.simulator_time is not None:
                 clock_offsets.append(entry.simulator_time - (entry.sent + entry.received) / 2)
     report.fault_counts = count_faults(faults, statuses, samples)
+    report.operation_fault_counts.update(
+        operation.kind
+        for operation, fault in itertools.product(operations, faults)
+        if fault.kind in PROCESS_FAULT_KINDS and operation.start <= fault.start <= operation.end
+    )
     tree = BlockTree(truth)
     provider = ProviderTimeline(truth, tree, samples, statistics.median(clock_offsets or [0]))
     damage_times = [fault.start for fault in faults if fault.kind.startswith(DISK_FAULT_KINDS)]

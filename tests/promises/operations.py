@@ -17,6 +17,8 @@ from tests.promises.scenarios import start_scenario
 OPERATION_SETTINGS = {"chain.event_count": 12_000}
 COLLECTION_INTERVAL_SECONDS = 3
 ROLE_FAULT_INTERVAL_SECONDS = 1
+STEP_FAULTS = (("kill", "storage"), ("kill", "coordinator"), ("kill", "worker"), ("pause", "metadata"))
+MAX_STEP_FAULT_DELAY_SECONDS = 1.5
 REROUTE_SECONDS = 5
 """Time for an indexer without safeguards to roll the whole chain back."""
 FAULTY_BLOCK_COUNT = 16
@@ -37,6 +39,7 @@ class Operator:
         self._nodes = scenario.deployment.nodes
         self._generator = random.Random(scenario.generator.getrandbits(32))
         self._role_fault_lock = asyncio.Lock()
+        self.step_faults = ()
         self._variant = "initial" if self.recorder.client.initial_config.is_reduced else "full"
 
     def _require(self, promise, failure):
@@ -97,15 +100,39 @@ class Operator:
                 await asyncio.wait_for(stop.wait(), generator.uniform(0, 2 * ROLE_FAULT_INTERVAL_SECONDS))
                 return
             kind, role = generator.choice(("kill", "pause")), generator.choice(ROLES)
-            indexes = [index for index in self._indexes if self._nodes[index].list_processes(role)]
-            if not indexes:
+            if not (indexes := self._list_nodes_with_role(role)):
                 continue
             index, seconds = generator.choice(indexes), generator.choice(FAULT_SECONDS)
             async with self._role_fault_lock:
-                start = time.time()
-                print(f"{start:.3f} {kind} {role} on [{index}] for {seconds} s", flush=True)
-                if await asyncio.to_thread(self._nodes[index].inject_fault, kind, role, seconds, 0):
-                    self.recorder.history.append(Fault(f"{kind} {role}", [index], start, time.time()))
+                await self._inject_role_fault(kind, role, index, seconds)
+
+    def _list_nodes_with_role(self, role):
+        return [index for index in self._indexes if self._nodes[index].list_processes(role)]
+
+    async def _inject_role_fault(self, kind, role, index, seconds):
+        start = time.time()
+        print(f"{start:.3f} {kind} {role} on [{index}] for {seconds} s", flush=True)
+        if await asyncio.to_thread(self._nodes[index].inject_fault, kind, role, seconds, 0):
+            self.recorder.history.append(Fault(f"{kind} {role}", [index], start, time.time()))
+
+    @contextlib.asynccontextmanager
+    async def _inject_step_faults(self):
+        """Inject `step_faults` beside a step that is too short for random faults to hit it reliably."""
+
+        async def inject_fault(kind, role):
+            await asyncio.sleep(self._generator.uniform(0, MAX_STEP_FAULT_DELAY_SECONDS))
+            if indexes := self._list_nodes_with_role(role):
+                await self._inject_role_fault(kind, role, self._generator.choice(indexes), min(FAULT_SECONDS))
+
+        if self.step_faults:
+            await self.recorder.wait_until(
+                lambda: len(self._list_nodes_with_role("storage")) == len(self._nodes)
+            )
+        faults = asyncio.gather(*itertools.starmap(inject_fault, self.step_faults))
+        try:
+            yield
+        finally:
+            await faults
 
     async def run_with_faults(self, run_faults, operation):
         """Await the coroutine `operation` while the method `run_faults` injects its faults."""
@@ -229,7 +256,8 @@ class Operator:
                 node.delete_directory("cache")
                 node.start("--stores-only")
             try:
-                await self._run_command("restore", path)
+                async with self._inject_step_faults():
+                    await self._run_command("restore", path)
             finally:
                 self._scenario.kill_nodes()
                 for node in self._nodes:
@@ -331,7 +359,8 @@ class Operator:
                     await self._scenario.inject_fault("empty-disk", role, [index])
                     # A report from before the node's restart says nothing of its new disk.
                     await self._wait_for_restart(index)
-                    await self.wait_for_replicas()
+                    async with self._inject_step_faults():
+                        await self.wait_for_replicas()
                 self._kill_nodes()
                 for node in self._nodes:
                     node.delete_directory("cache")
@@ -345,7 +374,8 @@ class Operator:
         async with self._chain.action_lock, self._record_operation("drain"):
             await self.wait_for_replicas()
             for node in drained_nodes:
-                await self._run_command("drain", node.name, "--wait")
+                async with self._inject_step_faults():
+                    await self._run_command("drain", node.name, "--wait")
             # During a fault, a segment may be committed with two copies.
             async with self._role_fault_lock, self._chain.hold_outage("http"):
                 await self.recorder.wait_for_status(lambda status: status["state"] == "stalled")

@@ -210,6 +210,14 @@ CASES = {
         ],
         None,
     ),
+    "finalized block falls with an error that returns": (
+        [
+            create_status(0, 10, "old", 11, last_error="repair"),
+            create_status(0, 10, "old", 11),
+            create_status(1, 4, None, 5, finalized_block=4, last_error="repair"),
+        ],
+        Promise.FINALITY,
+    ),
     "finalized block falls": (
         [create_status(0, 10, "old", 11), create_status(1, 4, None, 5, finalized_block=4)],
         Promise.FINALITY,

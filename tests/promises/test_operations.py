@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from tests.promises.checks import check_history
-from tests.promises.operations import OTHER_NETWORKS, Operator, start_operations
+from tests.promises.operations import OTHER_NETWORKS, STEP_FAULTS, Operator, start_operations
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 
@@ -30,6 +30,27 @@ async def test_promises_hold_through_operations(directory):
     assert report.rollback_counts.keys() >= {
         *itertools.product(CONSUMER_KINDS, ["repair", "config", "restore"])
     }
+
+
+@pytest.mark.parametrize(
+    ("kind", "run_operation", "arguments", "node_count"),
+    [
+        ("restore", Operator.restore_backup, ["config"], 3),
+        ("drain", Operator.drain_nodes, [], 5),
+        ("disk replacement", Operator.replace_disks, [], 3),
+    ],
+    ids=["restore", "drain", "disk replacement"],
+)
+async def test_promises_hold_while_processes_fail_during_an_operation(
+    directory, kind, run_operation, arguments, node_count
+):
+    async with start_operations(directory, WORKLOAD, node_count=node_count) as operator:
+        operator.step_faults = STEP_FAULTS
+        await run_operation(operator, *arguments)
+    report = check_history(directory)
+    print(report.format())
+    assert not report.violations, report.format()
+    assert report.operation_fault_counts[kind]
 
 
 async def test_checker_catches_changes_that_consumers_are_not_told(directory):
