@@ -18,7 +18,14 @@ in 6% of the tries. A catch-up was rolled back again and again by a stopped head
 **Cost.** `latest` is refused until the next block while two backends are on different branches and the stopped one is not lower, and for 10 s after a head that vanished before it was stored. 16 calls for each endpoint after a start, one more for a reorg
 that follows another, and up to 32 for a return to an abandoned branch.
 
-**Limits.** The follower knows of a reorg only once a poll reaches a backend that has it. A stopped backend with a longer branch of which no block was ever stored looks like a reorg until the other one grows.
+**A longer branch that was never stored** was served until the right one grew. A URL whose polls alternate between the stored head 100 and another branch's 105 gives the same answers
+whichever backend has stopped. So the rollback stays, but its head is no longer confirmed while polls show the abandoned one again. That costs `latest` after any reorg beside a lagging or stopped backend,
+until the next block or for 10 s after the last such poll. Three tests that expected a confirmation there now expect none before the next block.
+`test_longer_abandoned_branch_that_was_never_stored_is_not_served` shows it.
+
+**Limits.** The follower knows of a reorg only once a request reaches a backend that has it. Until then, the URL answers every call like an honest node whose chain has no new block, and no time without
+a block tells them apart, since some chains mine only on demand. A backend with the share `p` of the requests is missed by `n` of them with probability `(1 - p)^n`.
+An abandoned branch that grows above an idle right one gives the answers of a real reorg beside a stopped backend, which must not be refused for good.
 
 **Tests.** `test_rival_heads.py`, and in `test_follower.py` `test_abandoned_branch_is_not_appended_again_before_the_new_one`, `test_stopped_backend_confirms_nothing_while_a_higher_head_does_not_link` and
 `test_unseen_blocks_of_an_abandoned_branch_cause_no_rollback_while_a_backend_has_the_tip`.

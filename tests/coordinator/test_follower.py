@@ -121,7 +121,8 @@ def test_lagging_backend_on_the_abandoned_branch_is_followed_only_if_the_conflic
     poller.poll(0, new)
     for _ in range(10):
         assert not poller.poll(0, old)
-        assert poller.poll(0, new)
+        assert not poller.poll(0, new)  # Either backend may have stopped.
+        assert poller.is_on(new)
     assert poller.state.branch_epoch == 1
 
     for _ in range(8):
@@ -297,7 +298,8 @@ def test_tip_is_unconfirmed_from_the_first_poll_that_returns_to_an_outgrown_bran
         poller.poll(endpoint_index, second)
     poller.poll(0, first)
     assert not poller.poll(1, second)
-    assert poller.poll(0, second)
+    assert not poller.poll(0, second)
+    assert poller.poll(0, poller.fork(second, 0, 1))
 
 
 def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_parent(poller):
@@ -393,7 +395,9 @@ def test_lagging_backend_does_not_bring_the_abandoned_branch_back_block_by_block
     for head_block in range(ancestor.number, len(old)):
         poller.poll(0, old[: head_block + 1])
         assert poller.state.tip == ancestor
-    assert poller.poll(0, new)
+    assert not poller.poll(0, new)
+    assert poller.is_on(new)
+    assert poller.poll(0, poller.fork(new, 0, 1))
 
 
 def test_lagging_backend_confirms_no_abandoned_block_before_the_rollback(poller):
@@ -458,6 +462,24 @@ def test_higher_head_that_no_probe_finds_is_a_rival_only_behind_a_gateway(poller
     lower = poller.fork(blocks, 0, 1)
     assert poller.poll(0, lower) != has_several_backends
     assert poller.poll(0, lower, seconds=10)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_longer_branch_is_confirmed_beside_the_abandoned_head_only_once_it_grows(poller, has_failover):
+    old = poller.world.chain.blocks
+    longer = poller.fork(old, 2, 6)
+    for _ in range(2):
+        poller.poll(0, longer)
+    if has_failover:
+        poller.follower = HeadFollower(poller.state, ["first"])
+    assert poller.poll(0, longer)
+    for _ in range(5):
+        poller.poll(0, old)
+        assert not poller.poll(0, longer)
+    longer = poller.fork(longer, 0, 2)
+    for _ in range(5):
+        assert poller.poll(0, longer)
+        poller.poll(0, old)
 
 
 def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):

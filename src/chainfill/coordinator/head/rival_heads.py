@@ -140,8 +140,26 @@ class RivalHeads:
         for rival in reversed(blocking_rivals):
             if (yield from _is_served(rival, own)):
                 return Rival(rival.head, allows_append=False)
-        later_head = yield from self._find_later_branch(own, rivals)
-        return None if later_head is None else Rival(later_head, allows_append=True)
+        head = self._find_abandoned_rival(own) or (yield from self._find_later_branch(own, rivals))
+        return None if head is None else Rival(head, allows_append=True)
+
+    def _find_abandoned_rival(self, own: _PolledHead) -> BlockHeader | None:
+        """Return a lower, abandoned head that polls still show, unless the branch of `own` has grown there.
+
+        The rollback may have gone to the longer branch of a stopped backend.
+        """
+        state = self._state
+        for rival in self._list_recent(own.endpoint_index, own.last_time):
+            blocks = range(rival.head.number, own.head.number)
+            is_shown = bool(blocks) and rival.last_time >= own.first_time
+            if is_shown and rival.head.hash in state.header_chain.abandoned_hashes:
+                heads = (entry.head for entry in self._entries.values() if entry.head.number in blocks)
+                has_grown = any(
+                    head.hash in (own.head.parent_hash, state.get_block_hash(head.number)) for head in heads
+                )
+                if not (has_grown or is_deep_reorg(state, rival.head.number - 1)):
+                    return rival.head
+        return None
 
     def _find_later_branch(self, own: _PolledHead, rivals: list[_PolledHead]) -> Steps[BlockHeader | None]:
         """Return a head of `rivals` that may come from a reorg which the backend of `own` has yet to see."""
