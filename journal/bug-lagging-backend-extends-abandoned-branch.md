@@ -43,7 +43,16 @@ In the model, with a lag of 12 blocks, 3 polls a block and 40 seeds each:
 | 67% | 11, 0 | 42%, 38% |
 | 90% | 37, 0 | 60%, 41% |
 
-**Cost.** The last column, and up to 4 requests for headers in a poll with such a rival. Where timestamps follow from the number, the right branch stays unconfirmed
+On real processes, 12 chains with a lag of 3 or 12 s and 50 to 85% of the requests on the lagging backend were read each second for 70 s, in one run of each kind:
+
+| Latency | Chains that served abandoned events over 5 s after the reorg | Answered reads of `latest` |
+|---|---|---|
+| 0 | 3 before, 0 after | 62% before, 66% after |
+| 0.3 s | 5, 1 | 73%, 46% |
+
+That one, at 6 s and 85%, has no trace, so it is not known when a poll first showed its reorg.
+
+**Cost.** The last columns, and up to 4 requests for headers in a poll with such a rival. Where timestamps follow from the number, the right branch stays unconfirmed
 until it has reached the height of a stopped backend whose branch was never stored.
 
 **Limits.** If the chain returns to an abandoned branch and shows only one head there, while the lagging backend grows, every answer equals that of a stopped backend
