@@ -17,7 +17,7 @@ from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.rpc.transport.proxy import NO_PROXY_VARIABLE
 from chainfill.runtime.errors import ChainfillError, get_first_error
 from chainfill.runtime.files import raise_open_file_limit, sync_path
-from chainfill.settings import ProcessSettings, SqliteLocation
+from chainfill.settings import ProcessSettings, S3Location, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
     METADATA_MARKER_FILE,
@@ -52,6 +52,8 @@ logger = logging.getLogger(__name__)
 
 PORT_RELEASE_SECONDS = 1.0
 """The children of a supervisor that was just killed need a moment to exit."""
+BUCKET_CHECK_SECONDS = 2.0
+"""After this, the check continues beside the node's processes, so that an outage does not block the start."""
 
 ProgressDisplay = Callable[[str, str], Coroutine[Any, Any, None]]
 
@@ -160,6 +162,12 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         observed_file = load_observed_file(directory, options.config_path)
         await _join_cluster(deployment, forks.config, observed_file, new_marker, empty_store_reason)
         record_metadata(plans[0].directory)
+        if isinstance(bucket := plans[0].stores.objects, S3Location) and roles != {Role.METADATA}:
+            from chainfill.supervisor.bucket_marker import check_bucket
+
+            await asyncio.wait(
+                [checks.create_task(check_bucket(plans[0], bucket))], timeout=BUCKET_CHECK_SECONDS
+            )
         if file_digest is not None:
             await cleanup.enter_async_context(
                 run_file_observer(plans, directory, options.config_path, file_digest)

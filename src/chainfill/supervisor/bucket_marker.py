@@ -1,0 +1,66 @@
+"""Refuses a node whose bucket is not the cluster's object store.
+
+An object with a random key identifies the bucket. Its name and gateways do not: they can differ between the
+nodes or in a copy, and two stores can have buckets with one name.
+"""
+
+import contextlib
+import secrets
+
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.storage_nodes import STORAGE_PREFIX, read_replication_factor
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.runtime.errors import ChainfillError
+from chainfill.settings import S3Location
+from chainfill.storage.errors import MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.interface import ObjectStore
+from chainfill.supervisor.topology import NodePlan, Role
+from chainfill.supervisor.waiting import Waiter
+
+BUCKET_MARKER_KEY = STORAGE_PREFIX + "bucket-marker"
+"""Holds the marker's object key. A backup omits it, so a restore may use another bucket."""
+WRITER_ROLES = frozenset({Role.COORDINATOR, Role.WORKER})
+
+
+async def check_bucket(plan: NodePlan, location: S3Location) -> None:
+    """Return once `location` is known to be the cluster's bucket, or raise if it is another one."""
+    waiter = Waiter()
+    async with (
+        create_metadata_store(plan.stores.metadata) as store,
+        contextlib.aclosing(ObjectStore.open(location)) as objects,
+    ):
+        while True:
+            reason = "no coordinator or worker has marked it"
+            try:
+                if (key := await store.get(BUCKET_MARKER_KEY)) is not None:
+                    await _check_marker(objects, location.bucket, key.decode())
+                    return
+                if await read_replication_factor(store):
+                    raise ChainfillError(
+                        "The cluster keeps its segments on storage nodes. "
+                        f"Start {plan.name} without --s3-bucket."
+                    )
+                if plan.roles & WRITER_ROLES:
+                    await _create_marker(store, objects)
+                    continue
+            except (MetadataUnavailableError, ObjectStoreError) as error:
+                reason = str(error)
+            await waiter.sleep(f"Cannot check yet that {location.bucket} is the cluster's bucket: {reason}")
+
+
+async def _check_marker(objects: ObjectStore, bucket: str, key: str) -> None:
+    try:
+        await objects.get(key)
+    except MissingObjectError:
+        raise ChainfillError(
+            f"The bucket {bucket} is not the cluster's, since it lacks the object {key}. Use the --s3-bucket "
+            "and --s3-endpoint of the other nodes. If theirs is lost, create that object with any content."
+        ) from None
+
+
+async def _create_marker(store: MetadataStore, objects: ObjectStore) -> None:
+    """The object is written first, so a bucket that does not exist never becomes the cluster's."""
+    key = f"chainfill.markers/{secrets.token_hex(8)}"
+    await objects.put(key, b"Identifies the bucket of a chainfill deployment.\n")
+    if not await store.transact({BUCKET_MARKER_KEY: None}, {BUCKET_MARKER_KEY: key.encode()}):
+        await objects.delete([key])
