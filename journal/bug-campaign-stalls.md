@@ -1,4 +1,4 @@
-# Stalls and slow backfills of a provider fault campaign (causes 2 and 3 are open)
+# Stalls and slow backfills of a provider fault campaign (causes 2 to 4 are open)
 
 **Found by** the provider fault campaign of 500 runs from seed 789928317. None of the seeds below gave a wrong event. Each also ran once against b550dd0.
 
@@ -32,6 +32,9 @@ the logs of blocks 0 to 999 gives the same answers, so the stall is the safe cho
 **3. A large block lies among the pruned headers.** A block with 400 logs, far more than any other, may have been cut by a hidden cap. Its receipts would
 show that, but they are read by its header, which no endpoint has. On a mock, 399 logs stall too, and 30 logs or an available header do not.
 It is open because a fix needs another proof that the response is whole.
+
+**4. A chain skips numbers, and its parent hashes don't link** (seed 41200107, of a later campaign). Only a parent hash proves that a number is skipped. A node that lacks
+that block gives the same answers, so the head waits until the workers fetch it as a finalized block. The expected failure is `test_skipped_number_is_recognized_on_a_chain_with_unlinked_parents`.
 
 **Two pauses without a `stall_reason`** showed in 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning`. Both are fixed.
 

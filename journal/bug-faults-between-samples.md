@@ -14,6 +14,8 @@ other transactions need not have logs. A second endpoint helps only if there is 
 
 The brief's chain then needs 40 million headers, and as many receipts, since most of its blooms match. Its 2 billion logs take 200,000 full
 responses, so that is 400 times the backfill's calls: 9 days at 100 calls a second. A system log is in no header, so it needs a third call.
+The same count holds for a quiet contract that is pruned alone, since only its own few blocks differ. A provider that answers `[]` for a range k times equals an honest one
+until the next repetition, so a higher k costs a call for every sparse range, and only moves the limit.
 If all routes of the only endpoint omit a log, its answers are those of an honest node on a chain without that log, and no number of calls helps.
 
 | Attempt in the audit, before the first save | Result |

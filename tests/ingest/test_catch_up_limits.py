@@ -101,3 +101,18 @@ async def test_failed_transaction_with_bloom_bits_delays_a_catch_up_only_until_t
         await asyncio.wait([task])
         assert not task.cancelled(), "The catch-up has stalled for longer than MAX_LAG_SECONDS"
         assert list_batch_keys(task.result()) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="An old task reads only its last 8 headers")
+@pytest.mark.parametrize("max_range", [None, 500])
+async def test_old_task_does_not_pass_an_index_that_trails_far_at_the_first_start(max_range):
+    node, last_block = FaultyNode(100, head_block=300_000), 296_000
+    node.blocks, node.max_range = list(range(900, node.head_block, 1_000)), max_range
+    node.has_state_roots = False
+    node.omits = lambda log, query: query is not None and get_block(log) > 295_700
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        task = asyncio.create_task(fetch_logs(client, 295_000, last_block))
+        while not (task.done() or permits.get_stall_reason("test")):
+            await asyncio.sleep(0.1)
+        node.omits = lambda log, query: False
+        assert list_batch_keys(await task) == node.list_keys(295_000, last_block)

@@ -89,3 +89,13 @@ async def test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range(
         async with aclosing(aiter(driver.create_fetcher(5_000, 12_000, pending_discovery_mask))) as ranges:
             async for _ in ranges:
                 check_call_count(driver.control.get("counters")["calls_by_method"]["eth_getLogs"], 700)
+
+
+@pytest.mark.xfail(
+    reason="Only a parent hash tells a skipped number from a block that the node lacks", strict=True
+)
+async def test_skipped_number_is_recognized_on_a_chain_with_unlinked_parents():
+    node, fields = FaultyNode(7, head_block=200), {"parentHash": "0x" + "ab" * 32}
+    node.edit_header = lambda header: None if header["number"] == hex(150) else header | fields
+    async with open_nodes(node) as (client, _):
+        assert await client.get_header(150, 0) is not None

@@ -119,6 +119,9 @@ class _HistoryAudit:
         previous, history, start_block = self._previous, self._history, self._blocks.start
         if (omission := previous.audit.omission) is not None:
             history.is_cured = await self._is_cured(omission)
+        else:
+            # An audit that overlapped the cure has reported `history_start` again, and nothing can retest it.
+            history.is_cured = previous.history_start > 0
         if not history.is_cured:
             history.history_start = previous.history_start
         first_block = max(start_block, history.history_start, previous.audit.workaround.first_block)
@@ -237,7 +240,7 @@ class _HistoryAudit:
             if failure is None or failure.outcome is not Outcome.PRUNED:
                 return None
             reason = f"it refuses the logs of block {number}: {failure.message}"
-        return Omission(number, reason)
+        return Omission(number, reason, is_refusal=True)
 
     async def _has_log(
         self, log: ReferenceLog, log_filter: LogFilter | None = None, first_block: int = MAX_BLOCK

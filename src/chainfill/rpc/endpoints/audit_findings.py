@@ -77,6 +77,8 @@ class Omission(Struct, frozen=True, omit_defaults=True):
     """Without one, the endpoint serves only higher blocks."""
     lacks_header: bool = False
     """No log is known to be omitted, but neither headers nor logs have shown that none is."""
+    is_refusal: bool = False
+    """The endpoint answers with an error, which casts no doubt on its other responses."""
 
 
 class HistoryReport(Struct, omit_defaults=True):

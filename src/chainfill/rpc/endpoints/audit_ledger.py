@@ -156,13 +156,15 @@ class AuditLedger(Struct, omit_defaults=True):
             has_state_roots=history.has_state_roots,
             lacks_logs=history.lacks_logs,
         )
-        self.history_start = history.history_start
+        # The audit may have begun before `findings.omission` was known.
+        self.history_start = max(history.history_start, self.history_start if findings.omission else 0)
         self.positions = history.positions or self.positions
 
     def _record_omission(self, omission: Omission, was_served: bool) -> None:
         findings = replace(self.findings, shapes=(), audited_from=None)
         self.credit = CALL_COUNT_AFTER_OMISSION
-        self.extra_sample_count = CALL_COUNT_AFTER_OMISSION // SAMPLE_CALL_COUNT
+        if not omission.is_refusal:
+            self.extra_sample_count = CALL_COUNT_AFTER_OMISSION // SAMPLE_CALL_COUNT
         if omission.workaround is None:
             self.history_start = max(self.history_start, omission.block_number + 1)
         else:

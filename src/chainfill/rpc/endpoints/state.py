@@ -161,7 +161,8 @@ class EndpointState:
         self.needs_history_probe |= report.needs_probe
         if (audit := report.audit) is not None:
             if audit.omission is not None:
-                self.is_audited, self._omission_time, self.last_error = False, now, audit.omission.reason
+                self.is_audited, self.last_error = False, audit.omission.reason
+                self._omission_time = self._omission_time if audit.omission.is_refusal else now
             elif audit.has_first_log:
                 self.is_audited &= not self.trust.audit.findings.lacks_logs
             elif audit.history is not None:
