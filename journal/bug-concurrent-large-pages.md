@@ -6,8 +6,11 @@
 
 **Fix.** A page ends at 8 MiB of data. It needs a slot from 1 MiB on, drops its rows before it waits, and reads them again afterwards.
 
-**Still open.** One run of such a load then peaked at 511 MiB, which leaves no margin. Every open lookup can still read its first MiB at once; bounding that needs a budget for all reads.
+**Second fix.** That left peaks of 374 to 511 MiB. `tracemalloc` showed mostly the JSON of the four pages being rendered, so a page now ends at 4 MiB: 309 to 352 MiB in 6 runs.
+Clients that kept their connections open took the process to 2,708 MiB, since aiohttp keeps each connection's last response. A large body is now released once it is written: 321 to 350 MiB in 4 runs.
+
+**Wrong guesses.** The first MiB of each open lookup was blamed, but held under 20 MiB. One malloc arena, a low mmap threshold, no huge pages and frequent collections each changed nothing.
 
 **Cost.** More pages for large logs, and a second read of 1 MiB after a wait.
 
-**Tests.** `tests/query/test_large_pages.py`, and `test_concurrent_pages_of_large_logs` (`xfail`, not strict).
+**Tests.** `tests/query/test_large_pages.py`, and `test_concurrent_pages_of_large_logs`.

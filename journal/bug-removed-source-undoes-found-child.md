@@ -5,11 +5,12 @@
 **Cause.** Only the repair of a range dropped removed sources. That of an object and a late child corrected only the sources in use.
 
 **Fix.** Before any commit that corrects saved rows, the leader drops the removed sources of those blocks and their descendants. For an unreadable record it takes
-other row counts or children as proof, so [a briefly missing segment](bug-missing-segment-prunes-removed-source.md) still deletes nothing.
+other row counts, digests or children as proof, so [a briefly missing segment](bug-missing-segment-prunes-removed-source.md) still deletes nothing.
 
 **Cost.** Such a source is fetched again from that block when it returns, and the correction can take one more attempt.
 
-**Limit.** Nothing proves a change if the replacement of a lost segment has other rows but as many, and no source in use has its children.
+**Still open.** A second tester got past the row counts with a creation that had another address, so digests now count too. If the lost segment also held the removed source, its digest
+cannot be compared, and the tester's case still lacks the child (the test's `xfail` case). That needs a digest for each source: dropping without proof is the earlier bug.
 
 **Rejected option.** An ordinary repair of the range would also drop them, but could stall on rows that it may not remove.
 

@@ -4,6 +4,7 @@ import io
 import json
 import re
 import socket
+import ssl
 import sys
 import time
 from collections.abc import Iterator
@@ -113,7 +114,7 @@ def open_response(
             time.sleep(1)
     except TimeoutError:
         raise ApiRequestError(f"The connection to {api_url} timed out.") from None
-    except (HTTPException, ConnectionError):
+    except (HTTPException, ConnectionError, ssl.SSLError):
         raise ApiRequestError(
             f"{api_url} ended its response early, as it does after a reorg or a store failure. "
             "Retry, or use --to-block finalized."

@@ -147,7 +147,10 @@ async def test_anchored_request_is_never_answered_under_a_pending_config(deploym
     assert error["code"] == "incomplete_range"
 
 
-async def test_anchor_and_cursor_keep_an_event_that_the_pending_config_removes(deployment, server, leader):
+@pytest.mark.parametrize("is_cursor_older", [False, True])
+async def test_anchor_and_cursor_keep_an_event_that_the_pending_config_removes(
+    deployment, server, leader, is_cursor_older
+):
     await apply_config(deployment.store, CONFIG_KEY, config := build_config(TOKEN_SOURCE_TEXT))
     await leader.propose_config(config)
     await leader.save_blocks(0, 110, TOKEN_BIT)
@@ -156,6 +159,11 @@ async def test_anchor_and_cursor_keep_an_event_that_the_pending_config_removes(d
     filters = {"source": "Token", "event": "Transfer", "to_block": 100}
     events = await server.list_items("events", **filters)
     cursor = (await server.get("events", limit=1, **filters))["next_cursor"]
+    if is_cursor_older:
+        config = build_config(TOKEN_SOURCE_TEXT + TOKEN_SOURCE_TEXT.replace("Token", "Twin"))
+        await apply_config(deployment.store, CONFIG_KEY, config)
+        await leader.propose_config(config)
+        await leader.commit(ActivateDefinition())
 
     config = build_config(TOKEN_SOURCE_TEXT.replace("Transfer", "Approval"))
     await apply_config(deployment.store, CONFIG_KEY, config)

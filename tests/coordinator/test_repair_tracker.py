@@ -216,3 +216,42 @@ def test_range_that_follows_from_a_missing_object_keeps_removed_sources():
 
     assert tracker.finish_request(range_request) == []
     assert len(tracker.finish_request(object_request)) == 1
+
+
+def test_finding_above_a_lowered_end_block_is_repaired_once_that_is_raised(state):
+    lowered = msgspec.structs.replace(DEFINITION, end_block=9, version="lowered")
+    finding = SetSuspectRanges(frozenset([SuspectRange(5, 15, is_incomplete=True)]), 5)
+    state.apply(3, [finding, ProposeDefinition(lowered), ActivateDefinition()])
+    state, ranges, tracker = start_leader(state)
+    for record_id in list_target_ids(tracker):
+        finish_attempt(state, tracker, record_id)
+    commit_progress(state, ranges)
+    assert (state.get_watermark(state.definition), tracker.has_requests) == (9, False)
+    state, ranges, tracker = start_leader(state)
+    assert (ranges.decide_progress(), tracker.has_requests) == ([], False)
+
+    state.apply(state.sequence + 1, [ProposeDefinition(DEFINITION), ActivateDefinition()])
+
+    assert state.get_watermark(state.definition) == 9
+    commit_progress(state, ranges)
+    assert list_target_ids(tracker) == ["children", "high"]
+    for record_id in list_target_ids(tracker):
+        finish_attempt(state, tracker, record_id)
+    commit_progress(state, ranges)
+    assert (state.get_watermark(state.definition), state.suspect_ranges) == (19, SetSuspectRanges())
+
+
+def test_creation_above_a_lowered_end_block_outlives_its_request(state):
+    lowered = msgspec.structs.replace(DEFINITION, end_block=9, version="lowered")
+    state.apply(3, [ProposeDefinition(lowered), ActivateDefinition()])
+    state, ranges, tracker = start_leader(state)
+    tracker.add_request(REQUEST)
+    tracker.add_creation_change(15, 15)
+    commit_progress(state, ranges)
+    tracker.finish_request(REQUEST)
+    commit_progress(state, ranges)
+
+    state.apply(state.sequence + 1, [ProposeDefinition(DEFINITION), ActivateDefinition()])
+    commit_progress(state, ranges)
+
+    assert (state.get_watermark(state.definition), list_target_ids(tracker)) == (14, ["children", "high"])

@@ -2,6 +2,9 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -12,8 +15,27 @@ from tests.harness.scripted_chain import build_log
 MAX_RESIDENT_MIB = 512
 
 
-@pytest.mark.xfail(strict=False, raises=MemoryError, reason="Each open lookup may read 1 MiB before it waits")
-def test_concurrent_pages_of_large_logs(testbed):
+def read_page_and_close(url, _):
+    try:
+        with open_response(url, {"to_block": 1_000, "limit": 10_000}) as response:
+            while response.read(1 << 20):
+                pass
+    except HttpError as error:
+        return error.status
+    return 200
+
+
+def read_page_and_keep_alive(url, cleanups):
+    connection = cleanups.enter_context(closing(HTTPConnection(urlsplit(url).netloc)))
+    connection.request("GET", f"{urlsplit(url).path}?to_block=1000&limit=10000")
+    response = connection.getresponse()
+    while response.read(1 << 20):
+        pass
+    return response.status
+
+
+@pytest.mark.parametrize("read_page", [read_page_and_close, read_page_and_keep_alive])
+def test_concurrent_pages_of_large_logs(testbed, read_page):
     chain = testbed.start_scripted_chain(head_block=1_010, finality_depth=10)
     for number in range(1, 1_001):
         chain.add_log(number, build_log(TOKEN, "Note(bytes)", types=["bytes"], values=[os.urandom(40_000)]))
@@ -22,17 +44,8 @@ def test_concurrent_pages_of_large_logs(testbed):
     indexer.wait_for_watermark(1_010)
     url = f"{indexer.api.chain_url}/events"
 
-    def read_page(_):
-        try:
-            with open_response(url, {"to_block": 1_000, "limit": 10_000}) as response:
-                while response.read(1 << 20):
-                    pass
-        except HttpError as error:
-            return error.status
-        return 200
-
-    with ThreadPoolExecutor(100) as executor:
-        statuses = list(executor.map(read_page, range(200)))
+    with ExitStack() as cleanups, ThreadPoolExecutor(100) as executor:
+        statuses = list(executor.map(lambda _: read_page(url, cleanups), range(200)))
 
     assert 200 in statuses and set(statuses) <= {200, 503}
     (process,) = indexer.list_processes("api")

@@ -120,14 +120,34 @@ def test_creation_event_in_a_replaced_segment_gets_its_child(testbed):
     assert events == list_expected_events(FACTORY)
 
 
-@pytest.mark.parametrize("kept_source", ["", CHILD_SOURCE.replace("Ping", "Pong")], ids=["source", "event"])
-def test_child_of_a_replaced_segment_is_found_for_a_returning_source(testbed, kept_source):
+@pytest.mark.parametrize(
+    ("kept_source", "has_equal_count", "first_source"),
+    [
+        pytest.param("", False, "", id="source"),
+        pytest.param(CHILD_SOURCE.replace("Ping", "Pong"), False, "", id="event"),
+        pytest.param("", True, "", id="equal row count"),
+        pytest.param(
+            "",
+            True,
+            CHILD_SOURCE,
+            id="equal row count in a shared segment",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="No digest covers the factory alone"
+            ),
+        ),
+    ],
+)
+def test_child_of_a_replaced_segment_is_found_for_a_returning_source(
+    testbed, kept_source, has_equal_count, first_source
+):
     chain = start_chain(testbed, None)
+    if has_equal_count:
+        chain.add_log(CREATION_BLOCK, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     for number in 1, 580:
         for _ in range(1000):
             chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     config = format_config(chain, FACTORY)
-    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer = testbed.start_indexer(testbed.write_config(config + first_source))
     indexer.wait_for_watermark(HEAD_BLOCK)
     factory_segments = list((indexer.data_directory / "objects").rglob("*.parquet"))
     for source in CHILD_SOURCE, kept_source:
@@ -141,4 +161,5 @@ def test_child_of_a_replaced_segment_is_found_for_a_returning_source(testbed, ke
 
     apply_config(testbed, indexer, config + CHILD_SOURCE, "--wait")
 
-    assert read_events(indexer, timeout=30) == list_expected_events(FACTORY)
+    events = wait_until(lambda: read_events(indexer, timeout=0), "an answer", timeout=90)
+    assert events == list_expected_events(FACTORY)

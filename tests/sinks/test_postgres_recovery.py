@@ -4,14 +4,17 @@ import os
 import random
 import shutil
 import socket
+import ssl
 import time
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from chainfill import api_requests
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.sinks.feed_client import POLL_SECONDS, FeedClient
 from chainfill.sinks.postgres import follower
@@ -307,3 +310,10 @@ def test_sink_reads_the_local_key_again_after_a_restart_of_the_node(copy, chain,
 
     wait_for_copy(copy, chain, indexer)
     assert list_pings(copy) == [5, 50, 101]
+
+
+def test_broken_tls_record_is_an_error_that_the_sink_retries(monkeypatch):
+    connection = Mock(getresponse=Mock(side_effect=ssl.SSLError("record layer failure")))
+    monkeypatch.setattr(api_requests, "_open_connection", lambda *_: connection)
+    with pytest.raises(api_requests.ApiRequestError):
+        api_requests.request_json("https://127.0.0.1", None, "/v1/chains")

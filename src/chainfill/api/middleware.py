@@ -76,6 +76,8 @@ async def _call_handler(request: web.Request, handler: Handler) -> web.StreamRes
         except BaseException:
             reset_connection(request)
             raise
+        if isinstance(response, web.Response):
+            response.body = None  # aiohttp keeps a connection's last response until its next request.
     return response
 
 

@@ -343,13 +343,19 @@ class ChainReader:
         if not self.replica.is_confirmed(block_number):
             raise self._create_stale_error(f"Block {block_number} is not finalized. It needs a branch")
 
+    def _select_next_definition(
+        self, selection: Selection[FilterT], cursor: Cursor | None
+    ) -> ChainDefinition:
+        """Until the switch, a cursor may name what only the pending definition lacks."""
+        pending = self.replica.state.pending_query_definition
+        needs_active = cursor is not None and pending is not None and not selection.is_valid_for(pending)
+        return self.select_definition(selection, prefers_active=needs_active)
+
     def select_snapshot(
         self, selection: Selection[FilterT], cursor: Cursor | None, to_block: int | None = None
     ) -> Snapshot:
         """Return the snapshot from which `selection` is read now, after `cursor`."""
-        state, active = self.replica.state, self.replica.state.query_definition
-        is_on_active = cursor is not None and active is not None and cursor.config_version == active.version
-        definition = self.select_definition(selection, prefers_active=is_on_active)
+        state, definition = self.replica.state, self._select_next_definition(selection, cursor)
         if cursor is not None and not is_from_other_log(state, cursor, selection):
             self.check_epoch(cursor.branch_epoch)
             definition = choose_cursor_definition(state, cursor, selection, definition, to_block)
@@ -383,7 +389,7 @@ class ChainReader:
         if previous is None or previous is state.query_definition or not self.is_ready:
             return
         definition = choose_cursor_definition(
-            state, cursor, selection, self.select_definition(selection), to_block
+            state, cursor, selection, self._select_next_definition(selection, cursor), to_block
         )
         scope = get_covered_scope(state, cursor, selection, definition)
         snapshots = [state.get_snapshot(previous), state.get_snapshot(definition)]

@@ -487,6 +487,8 @@ def test_edit_leaves_the_rest_of_a_query_unchanged(query):
         "a % 1e18",
         "a // 10 ** 18",
         "fmod(a, 3)",
+        "a + 1::DECIMAL(38, 0)",
+        "a * round(2.5)",
         "(SELECT a INTERSECT SELECT 1e18)",
         "(10 ** 30)::BIGNUM",
         "(2 * 1e30)::BIGNUM",

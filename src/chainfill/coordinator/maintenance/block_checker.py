@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from chainfill.coordinator.maintenance.check_rate import CheckRate
+from chainfill.coordinator.maintenance.suspect_ranges import list_due_ranges
 from chainfill.ingest.audit.block_check import BlockReader, CheckedBlock, has_source_bloom
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, SampledHeader, build_bloom_omission
 from chainfill.ingest.audit.verdicts import MIN_INCOMPLETE_COUNT, Verdict, find_missing_logs
@@ -105,7 +106,7 @@ class BlockChecker:
             )
             for source in definition.sources
         }
-        has_findings = state.suspect_ranges.ranges or any(
+        has_findings = list_due_ranges(state, state.suspect_ranges.ranges) or any(
             stats.list_suspect_ranges() for stats in self._permits.list_trust_states(self._name)
         )
         if self._has_work() or has_findings or state.pending_definition or state.stall_reason:

@@ -2,6 +2,7 @@
 
 No I/O and no clock.
 The ranges and their progress are in the commit log, so a new leader continues their repair.
+Saved blocks above `end_block` cannot be fetched, so their range stays without a request until that is raised.
 """
 
 import logging
@@ -11,7 +12,13 @@ import msgspec
 
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import DiscardFetches, RepairProgress, SetSuspectRanges, SuspectRange
+from chainfill.metastore.manifest import (
+    DiscardFetches,
+    RecordKind,
+    RepairProgress,
+    SetSuspectRanges,
+    SuspectRange,
+)
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
@@ -22,6 +29,16 @@ logger = logging.getLogger(__name__)
 
 MAX_PROGRESS_BYTES = 64 << 10
 """Above it, the earlier progress stays in the log."""
+
+
+def list_due_ranges(state: ChainState, ranges: Iterable[SuspectRange]) -> list[SuspectRange]:
+    """Return those of `ranges` that do not lie above `end_block`."""
+    return [blocks for blocks in ranges if blocks.first_block <= _get_end_block(state)]
+
+
+def _get_end_block(state: ChainState) -> int:
+    end_blocks = (MAX_BLOCK if item.end_block is None else item.end_block for item in state.definitions)
+    return max(end_blocks, default=MAX_BLOCK)
 
 
 class SuspectRanges:
@@ -42,7 +59,7 @@ class SuspectRanges:
             stats.audit.abandon_recount()
 
     def resume_repairs(self) -> None:
-        for blocks in self._state.suspect_ranges.ranges:
+        for blocks in list_due_ranges(self._state, self._state.suspect_ranges.ranges):
             self._resume_request(blocks)
 
     def needs_saved_findings(self, operations: Sequence[Operation]) -> bool:
@@ -81,16 +98,26 @@ class SuspectRanges:
         saved = self._state.suspect_ranges
         ranges = set(saved.ranges)
         prunes: Sequence[Operation] = []
+        # The request that has found a changed creation above `end_block` ends without its other records.
+        creations = self._list_deferred_ranges(
+            SuspectRange(*blocks, is_incomplete=True) for blocks in self._tracker.list_creation_changes()
+        )
+        due_ranges = list_due_ranges(self._state, ranges)
         for blocks in saved.ranges:
+            if blocks not in due_ranges and not self._tracker.has_request(self._create_request(blocks)):
+                continue
             # A log entry holds at most one `Prune`.
             if self._get_first_pending_block(blocks) == MAX_BLOCK and not prunes:
                 prunes = self._tracker.finish_request(self._create_request(blocks))
                 ranges.remove(blocks)
+                ranges.update(self._list_deferred_ranges([blocks]))
         # A new leader may repeat some work, which is no reason to lower the watermark.
         first_block = max(saved.first_pending_block, self._get_first_incomplete_block(ranges))
         first_block = min(first_block, self._tracker.get_first_inconsistent_block())
+        first_block = min([first_block, *(blocks.first_block for blocks in creations)])
+        ranges.update(creations)
         update = SetSuspectRanges(frozenset(ranges), first_block, self._export_progress(ranges))
-        return [] if update == saved else [*prunes, update]
+        return [*prunes] if update == saved else [*prunes, update]
 
     def handle_commit(self, operation: Operation) -> None:
         if isinstance(operation, SetSuspectRanges):
@@ -106,9 +133,20 @@ class SuspectRanges:
         return RepairRequest(self._chain_key, None, blocks.first_block, blocks.last_block)
 
     def _get_first_incomplete_block(self, ranges: Iterable[SuspectRange]) -> int:
-        return min(
-            (self._get_first_pending_block(item) for item in ranges if item.is_incomplete), default=MAX_BLOCK
+        incomplete = [item for item in ranges if item.is_incomplete]
+        pending_blocks = map(self._get_first_pending_block, list_due_ranges(self._state, incomplete))
+        deferred_blocks = (item.first_block for item in self._list_deferred_ranges(incomplete))
+        return min([MAX_BLOCK, *pending_blocks, *deferred_blocks])
+
+    def _list_deferred_ranges(self, ranges: Iterable[SuspectRange]) -> list[SuspectRange]:
+        """Return the parts of `ranges` above `end_block` that have saved events."""
+        end_block = _get_end_block(self._state)
+        parts = (
+            msgspec.structs.replace(item, first_block=max(item.first_block, end_block + 1))
+            for item in ranges
+            if item.last_block > end_block
         )
+        return [item for item in parts if self._state.get_records(RecordKind.EVENTS, *_get_bounds(item))]
 
     def _get_first_pending_block(self, blocks: SuspectRange) -> int:
         return self._tracker.get_first_pending_block(self._resume_request(blocks))
@@ -126,7 +164,8 @@ class SuspectRanges:
     ) -> dict[BlockRange, RepairProgress]:
         """The `restarted` ranges keep only their creation events."""
         progress = {
-            _get_bounds(item): self._tracker.export_progress(self._resume_request(item)) for item in ranges
+            _get_bounds(item): self._tracker.export_progress(self._resume_request(item))
+            for item in list_due_ranges(self._state, ranges)
         }
         if len(msgspec.msgpack.encode(_exclude_empty_progress(progress))) > MAX_PROGRESS_BYTES:
             saved = self._state.suspect_ranges.progress

@@ -49,7 +49,7 @@ from chainfill.storage.timestamp_reader import TimestampReader
 
 PAGE_BUDGET = 500_000
 """The work, in decoded rows, that a page may spend beyond one row group per requested row."""
-MAX_PAGE_DATA_BYTES = 8 << 20
+MAX_PAGE_DATA_BYTES = 4 << 20
 """A page ends early once its logs have this much data."""
 LARGE_PAGE_DATA_BYTES = 1 << 20
 """Also the limit of each read for a page, so that a large page is noticed before it is in memory."""

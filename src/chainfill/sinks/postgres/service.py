@@ -54,7 +54,7 @@ def run_sink(
             threading.Thread(target=follow_chain, args=(chain,), daemon=True).start()
         with contextlib.suppress(queue.Empty):
             raise failures.get(timeout=CHAIN_POLL_SECONDS)
-        with contextlib.suppress(ApiRequestError):
+        with contextlib.suppress(ApiRequestError, OSError):
             served_chains = list_chains()
 
 

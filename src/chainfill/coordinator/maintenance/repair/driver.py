@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from functools import partial
+from operator import attrgetter
 
 from chainfill.coordinator.committer import CommitCallback, Committer
 from chainfill.coordinator.maintenance.repair.child_digests import maintain_child_digests
@@ -33,9 +34,15 @@ logger = logging.getLogger(__name__)
 
 POLL_SECONDS = 0.25
 
+_get_layout = attrgetter("sources", "lacks_timestamps")
+
 
 def _is_change_proven(stored: ManifestEntry, repair: Repair) -> bool:
-    """The rows of an unreadable record count as changed, but only other row counts show that they are."""
+    """The rows of an unreadable record count as changed, but only other digests or row counts prove it."""
+    digests = stored.content_digest, repair.record.content_digest
+    # A digest also covers the source bits, and the timestamps that only some endpoints send.
+    if all(digests) and digests[0] != digests[1] and _get_layout(stored) == _get_layout(repair.record):
+        return True
     return not repair.difference.is_presumed or any(
         stored.count_source_rows(fingerprint) != repair.record.count_source_rows(fingerprint)
         for fingerprint in filter(None, repair.record.sources)

@@ -173,6 +173,9 @@ class RepairTracker:
         ranges = self._iterate_ranges(self._pending[request], RecordKind)
         return min((first_block for _, (first_block, _) in ranges), default=MAX_BLOCK)
 
+    def list_creation_changes(self) -> list[tuple[int, int]]:
+        return [blocks for changes in self._creation_changes.values() for blocks in changes]
+
     def get_first_inconsistent_block(self) -> int:
         """Return the lowest block from which answers could mix old and new creations, or `MAX_BLOCK`."""
         blocks = [

@@ -307,7 +307,8 @@ def has_text(expression: Node) -> bool:
 
 
 def _is_fraction(operand: Node) -> bool:
-    return _get_type(operand["children"][0] if _is_cast(operand) else operand)["id"] in _FRACTION_TYPES
+    type_ = _get_type(operand["children"][0] if _is_cast(operand) else operand)
+    return bool(type_["type_info"]["scale"]) if type_["id"] == "DECIMAL" else type_["id"] in _FRACTION_TYPES
 
 
 def get_function_name(node: Node) -> str:
