@@ -22,6 +22,9 @@ The attempt was not kept.
 after a reorg of 1,000 blocks, and only the status told. The leader now commits `DisputeBlocks`, and readers refuse the blocks above the last shared hash until the rollback, or until a poll
 confirms the stored branch. Finality by the tag or by a configured depth is no guess, so those blocks stay readable.
 
-**Cost.** On a chain without the tag, a URL that serves another history under the same chain id makes all blocks unreadable, unless another endpoint has them.
+At first any confirmation ended the dispute. An independent tester (a model) showed that a second endpoint which had stopped on the old branch then did so at every poll, while one that
+was 2 blocks below the tip never did. It now ends when an endpoint shows the finalized block, and has advanced if another one still disagrees (`test_stopped_endpoint_ends_no_dispute_of_finalized_blocks`).
+
+**Cost.** On a chain without the tag, a URL that serves another history under the same chain id makes all blocks unreadable, unless another endpoint has them and has shown a new block within 30 s.
 
 **Tests.** `test_blocks_finalized_by_the_default_depth_are_refused_while_a_deep_reorg_awaits_acceptance`. `test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag` is an expected failure.

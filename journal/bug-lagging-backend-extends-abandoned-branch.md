@@ -35,7 +35,11 @@ The test on real processes then showed two more ways in which the rival was lost
 - From a latency of 0.25 s, polls overlap. The lagging backend's poll has less to prefetch and superseded the other, whose head was never recorded.
   It now yields to an earlier poll with a higher head, and a higher head that arrives too late for its step is recorded.
 
-In the model, with a lag of 12 blocks, 3 polls a block and 40 seeds each:
+A second independent tester (a model) showed that all of this assumed a higher new branch. With 20 blocks replaced by 10, 5 of 8 chains served abandoned events for up to 15 s.
+Behind a URL with a recurring head, a lower rival now counts too while it is new: for 10 s, or with several of them for 20 s or twice the interval between the last two. A poll that conflicts with a stored hash no longer yields,
+and one that does yield is recorded. So while two branches grow, neither is confirmed.
+
+In the model, before that addition, with a lag of 12 blocks, 3 polls a block and 40 seeds each:
 
 | Calls on the lagging backend | Seeds that confirm an abandoned block | Without a reorg, block intervals with a confirmation |
 |---|---|---|

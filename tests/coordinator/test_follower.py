@@ -19,9 +19,9 @@ from chainfill.coordinator.head.commands import (
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
-from chainfill.metastore.manifest import ActivateDefinition, AppendBlocks, ProposeDefinition
+from chainfill.metastore.manifest import ActivateDefinition, AppendBlocks, DisputeBlocks, ProposeDefinition
 from chainfill.model.config import parse_config
-from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK
 from chainfill.rpc.headers import build_skipped_header
 from tests.coordinator.model import CONFIG, DEFINITION, FINALITY_DEPTH, Block, World
 
@@ -480,6 +480,26 @@ def test_longer_branch_is_confirmed_beside_the_abandoned_head_only_once_it_grows
     for _ in range(5):
         assert poller.poll(0, longer)
         poller.poll(0, old)
+
+
+def test_stopped_endpoint_ends_no_dispute_of_finalized_blocks(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 30, 31)
+    poller.world.commit([DisputeBlocks(5)])
+    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    for _ in range(5):
+        poller.poll(0, new)
+        poller.poll(1, old)
+    assert poller.state.first_disputed_block == 5
+    poller.poll(1, poller.fork(old, 0, 1))
+    assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+def test_endpoint_below_the_tip_ends_a_dispute_of_finalized_blocks(poller):
+    poller.world.commit([DisputeBlocks(5)])
+    poller.follower = HeadFollower(poller.state, ["first"])
+    poller.poll(0, poller.world.chain.blocks[:-2])
+    assert poller.state.first_disputed_block == MAX_BLOCK
 
 
 def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):

@@ -13,8 +13,9 @@ from tests.coordinator.test_follower import Poller
 SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 40))
 POLLS_PER_BLOCK = 3
 LAG_BLOCKS = 12
-REORG_INDEX = 20
-BLOCK_COUNT = 50
+REORG_INDEX = 35
+"""Exceeds the deepest reorg, so that none replaces a finalized block."""
+BLOCK_COUNT = 65
 
 
 class LaggingGateway:
@@ -56,14 +57,16 @@ def has_block(blocks, block):
 
 
 @pytest.mark.parametrize("lagging_share", [0.5, 0.67, 0.9])
-def test_no_abandoned_block_is_confirmed_after_a_poll_has_shown_the_new_branch(lagging_share):
+@pytest.mark.parametrize("removed_count", [0, 16], ids=["longer", "shorter"])
+def test_no_abandoned_block_is_confirmed_after_a_poll_has_shown_the_new_branch(lagging_share, removed_count):
     failed_seeds = set()
     for seed in range(SEED_COUNT):
         gateway, has_shown_reorg = LaggingGateway(seed, lagging_share), False
         poller = gateway.poller
         for index in range(BLOCK_COUNT):
-            depth = gateway.rng.randint(1, 16) if index == REORG_INDEX else 0
-            canonical = poller.fork(gateway.history[-1], depth, depth + 1)
+            replaced_count = gateway.rng.randint(1, 16) if index == REORG_INDEX else 0
+            depth = replaced_count + removed_count if replaced_count else 0
+            canonical = poller.fork(gateway.history[-1], depth, replaced_count + 1)
             gateway.history.append(canonical)
             for _ in range(POLLS_PER_BLOCK):
                 blocks = gateway.choose_backend()

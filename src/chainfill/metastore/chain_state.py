@@ -381,7 +381,7 @@ class ChainState:
                     if sequence > mutation.after_sequence
                 }
                 if mutation.confirmed_block is not None:
-                    self.confirmation, self.first_disputed_block = mutation, MAX_BLOCK
+                    self.confirmation = mutation
             case DisputeBlocks(first_block):
                 self.first_disputed_block = first_block
             case ProposeDefinition(definition, narrows_addresses):

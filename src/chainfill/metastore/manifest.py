@@ -222,7 +222,7 @@ class ReportHead(Struct, frozen=True, array_like=True, tag=6):
 
 
 class DisputeBlocks(Struct, frozen=True, array_like=True, tag=18):
-    """Refuse the blocks from `first_block` on, finalized or not, until a rollback or a confirmation."""
+    """Refuse the blocks from `first_block` on, finalized or not, until a rollback. `MAX_BLOCK` ends it."""
 
     first_block: int
 

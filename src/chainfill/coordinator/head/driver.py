@@ -45,7 +45,7 @@ from chainfill.metastore.manifest import BlockId, DiscardFetches, ManifestEntry,
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.metastore.replica import ChainReplica
-from chainfill.model.config.model import ChainConfig, ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainConfig, ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
@@ -131,7 +131,13 @@ class HeadDriver:
 
     def get_stall_reason(self) -> str | None:
         is_failing = time.monotonic() - self._success_time > STALL_SECONDS
-        return (self._last_error if is_failing else None) or self.network_guard.get_stall_reason()
+        reason = (self._last_error if is_failing else None) or self.network_guard.get_stall_reason()
+        if reason is None and self._state.first_disputed_block < MAX_BLOCK:
+            views = (view for view in self._follower.views if view.rejection_reason)
+            return next(
+                (f"cannot follow the head: {view.label}: {view.rejection_reason}" for view in views), None
+            )
+        return reason
 
     async def fetch_stored_logs(
         self, definition: ChainDefinition, first_block: int, last_block: int
@@ -329,7 +335,12 @@ class HeadDriver:
             )
             del schedule.prefetching_heads[start_time]
             head = head if has_right_id else None
-        if head is not None and schedule.has_earlier_higher_poll(start_time, head.number):
+        if (
+            head is not None
+            and schedule.has_earlier_higher_poll(start_time, head.number)
+            and not self._follower.shows_new_branch(head)
+        ):
+            self._follower.record_superseded_head(endpoint_index, head, time.monotonic())
             return False
         if epoch == self._state.branch_epoch and start_time > schedule.ready_time:
             schedule.ready_time = start_time

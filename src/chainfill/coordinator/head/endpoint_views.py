@@ -59,6 +59,10 @@ class EndpointView:
     def has_advanced(self) -> bool:
         return self.advance_time > float("-inf")
 
+    @property
+    def has_agreed(self) -> bool:
+        return self.agreement_time > float("-inf")
+
     def has_later_block(self, other: "EndpointView", first_tip: int) -> bool:
         """Whether it has advanced, or has begun to answer after `other` with a head above `first_tip`."""
         is_late = self.first_head_time > other.first_head_time + ADVANCE_TOLERANCE_SECONDS

@@ -169,6 +169,10 @@ class HeadFollower:
         self.views[endpoint_index].observe(head, self._is_outdated(head), now)
         self.views[endpoint_index].is_suspended = True
 
+    def shows_new_branch(self, head: BlockHeader) -> bool:
+        is_conflict = self._state.get_block_hash(head.number) not in (None, head.hash)
+        return is_conflict and not self._reorgs.is_abandoned(head)
+
     def record_superseded_head(self, endpoint_index: int, head: BlockHeader, now: float) -> None:
         """Record the head of a poll that gets no step, since it may be a rival of later polls."""
         self._rivals.record_heads(endpoint_index, [head], now)
@@ -325,6 +329,7 @@ class HeadFollower:
         view.conflict_time = view.rejection_reason = None
         if height >= (state.finalized_block or 0):
             view.agreement_time = observation.monotonic_time
+            yield from self._reorgs.resolve_dispute(view, observation.monotonic_time)
         return True
 
     def _get_lag_limit(self) -> int:

@@ -43,7 +43,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import REORG_REASON, BlockId, DisputeBlocks, FinalityMode
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE, check_reorg, is_deep_reorg
-from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 
@@ -342,3 +342,15 @@ class ReorgPlanner:
         state = self._state
         if state.finality_mode is FinalityMode.DEFAULT_DEPTH and first_block < state.first_disputed_block:
             yield Commit([DisputeBlocks(first_block)])
+
+    def resolve_dispute(self, view: EndpointView, now: float) -> Steps[None]:
+        """End a dispute, unless `view`, which has just shown the finalized block, may have stopped."""
+        if self._state.first_disputed_block == MAX_BLOCK:
+            return
+        for other in self._views:
+            if other.conflict_time is not None:
+                if not (view.has_advanced and view.contradicts(other, now)):
+                    return
+            elif other.head is not None and not (other.has_agreed or view.has_advanced):
+                return
+        yield Commit([DisputeBlocks(MAX_BLOCK)])

@@ -9,7 +9,7 @@ A *rival* is a head that polls have lately shown, and that is not known to be on
 
 A poll with a rival stores and confirms nothing, until its branch has grown or the rival has disappeared.
 A backend that lags grows too, also along abandoned blocks. So after growth the poll stores its blocks, but
-confirms them only if each rival descends from its head, is older, or is known to be on an abandoned branch.
+confirms them only if each rival descends from its head, or is evidently that of a stopped backend.
 """
 
 import contextlib
@@ -168,6 +168,7 @@ class RivalHeads:
         has_several_backends = any(
             entry.is_recurring for entry in self._list_recent(own.endpoint_index, now, LAG_SECONDS)
         )
+        new_rivals = _list_new_rivals(rivals, now) if has_several_backends else []
         rivals = [
             rival
             for rival in rivals
@@ -176,8 +177,8 @@ class RivalHeads:
         ]
         # A backend that has stopped shows only one head.
         if len(rivals) == 1 and rivals[0].continues_abandoned_branch:
-            return None
-        for rival in reversed(rivals):
+            rivals = []
+        for rival in [*reversed(rivals), *new_rivals]:
             if self._links.is_ancestor(head, rival.head):
                 continue
             if now - rival.last_time < CONTEST_SECONDS or (yield from _is_served(rival, own)):
@@ -199,7 +200,7 @@ class RivalHeads:
         abandoned = {value: index for index, value in enumerate(state.header_chain.abandoned_hashes)}
         return_index = abandoned.get(new_headers[0].hash, -1) if new_headers else -1
         own.continues_abandoned_branch |= return_index >= 0
-        rivals, ancestor_time = [], -math.inf
+        rivals, older_rivals, ancestor_time = [], [], -math.inf
         for entry in self._entries.values():
             other, is_same_endpoint = entry.head, entry.endpoint_index == own.endpoint_index
             if other.hash == head.hash or other.parent_hash == head.hash:
@@ -214,13 +215,17 @@ class RivalHeads:
                 rivals += [entry] if abandoned.get(other.hash, -1) < return_index else []
             elif is_same_endpoint and other.hash not in abandoned and not is_far_below(other, head.number):
                 is_newer = entry.first_time >= own.first_time
-                rivals += [entry] if is_contesting or is_newer or other.number >= head.number else []
+                if is_contesting or is_newer or other.number >= head.number:
+                    rivals.append(entry)
+                else:
+                    older_rivals.append(entry)
         rivals = [rival for rival in rivals if not is_deep_reorg(state, rival.head.number - 1)]
         # A backend that has shown an ancestor since the first rival appeared has not stopped before that.
         has_grown = any(rival.first_time < ancestor_time for rival in rivals if rival.served_time is not None)
         # A backend that lags also grows, along the abandoned blocks, so a return must reach the rival.
         max_block = head.number if return_index >= 0 else math.inf
-        return rivals, [
+        older_rivals = [rival for rival in older_rivals if not is_deep_reorg(state, rival.head.number - 1)]
+        return older_rivals + rivals, [
             rival
             for rival in rivals
             if not has_grown or rival.first_time >= own.first_time or rival.head.number > max_block
@@ -229,6 +234,19 @@ class RivalHeads:
 
 def is_far_below(head: BlockHeader, block_number: int) -> bool:
     return head.number + MIN_LAG_BLOCKS <= block_number
+
+
+def _list_new_rivals(rivals: list[_PolledHead], now: float) -> list[_PolledHead]:
+    """Return those whose backend may still grow. The head of a shorter reorg is lower, and may be older."""
+    times = sorted(rival.first_time for rival in rivals if now - rival.first_time < LAG_SECONDS)
+    if len(times) < 2:
+        return [
+            rival
+            for rival in rivals
+            if now - rival.first_time < CONTEST_SECONDS and not rival.continues_abandoned_branch
+        ]
+    max_age = 2 * max(CONTEST_SECONDS, times[-1] - times[-2])
+    return [rival for rival in rivals if now - rival.first_time < max_age]
 
 
 def _is_served(rival: _PolledHead, own: _PolledHead) -> Steps[bool]:
