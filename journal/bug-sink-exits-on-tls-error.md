@@ -1,6 +1,6 @@
 # A TLS error could end the sink
 
-**Found by** an independent tester (a model), by reading.
+**Found by** an independent tester (a model). Behind a TLS proxy whose indexer was down, the sink exited in 2 of 4 runs.
 
 **Cause.** The poll for new chains ignored only `ApiRequestError`. A TLS error or an unreachable host during a request is a plain `OSError`.
 

@@ -17,3 +17,5 @@ does a subquery inside a macro. Marking every expression of constants would refu
 `(time, 1) = ('…+02', 1)` looked like this bug, but there DuckDB casts the time to text and converts no string.
 
 **Tests.** `test_folded_conversion_*` and `test_string_that_loses_no_offset_is_accepted` in `tests/query/sql/test_exactness.py`.
+
+A tester found that the first version missed an offset with a JSON escape, and refused `list.list_filter(lambda …)`, whose lambda it took for the list. Each has a test there.

@@ -11,3 +11,6 @@
 **Rejected option.** Casting the values would rename the result's columns, and round `1.5` to an integer that does match.
 
 **Tests.** `test_pivot_refuses_a_value_that_cannot_match` and `test_pivot_value_in_utc_is_matched_or_refused`.
+
+A tester found that a mixed-case address in double quotes was never lowered (`test_pivot_value_may_be_an_identifier`).
+The refusal of `IN (current_date)` looked like a regression, but DuckDB itself reads it as a string and counts 0 for today. `today()` works.

@@ -527,3 +527,25 @@ def test_digits_and_rearranged_lists_keep_the_value(evaluate_expression, value):
     ]:
         clause = f", (SELECT '{low}'::BIGNUM AS x, '{high}'::BIGNUM AS y)"
         assert evaluate_expression(expression, clause) == expected, expression
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"""FROM (SELECT '0x' || repeat('ab', 20) AS h, 1 AS g)
+        PIVOT (count(*) FOR (g, h) IN ((1, "0x{"aB" * 20}")))""",
+        f"""PIVOT (SELECT '0x' || repeat('ab', 20) AS h) ON h IN ("0x{"aB" * 20}") USING count(*)""",
+    ],
+)
+def test_pivot_value_may_be_an_identifier(evaluate_expression, query):
+    assert evaluate_expression(f"({query})") == 1
+
+
+def test_method_call_with_a_time_in_its_lambda_is_accepted(evaluate_expression):
+    expression = "len(l.list_filter(lambda t: t < '2023-11-14 22:20:00'))"
+    assert evaluate_expression(expression, ", (SELECT [make_timestamp(0)] AS l)") == 1
+
+
+def test_folded_conversion_of_an_escaped_offset_is_refused(evaluate_expression):
+    with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
+        evaluate_expression(r"""hour(from_json('"2024-01-01T02:00:00\u002B02:00"', '"TIMESTAMP"'))""")

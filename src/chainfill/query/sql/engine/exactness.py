@@ -13,7 +13,12 @@ from itertools import product
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.hex_literals import TextFields, list_lowered_literals
 from chainfill.query.sql.engine.offset_strings import find_offset_strings
-from chainfill.query.sql.engine.pivots import check_pivot_values, format_entry_values, list_pivots
+from chainfill.query.sql.engine.pivots import (
+    check_pivot_values,
+    convert_hex_identifiers,
+    format_entry_values,
+    list_pivots,
+)
 from chainfill.query.sql.engine.plan_checks import (
     PlanFindings,
     check_plan,
@@ -59,6 +64,7 @@ Edit = tuple[Node, Node]
 def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) -> bool:
     """Make constants and `abs` calls exact, and return whether any was not. Raises `InvalidRequestError`."""
     original_text, has_changed = statement.text, _convert_cast_times(parser, statement.tree)
+    has_changed |= convert_hex_identifiers(parser, statement.tree)
     # DuckDB evaluates these while it binds the query, so the plan does not show their casts.
     pivots = list_pivots(statement.tree)
     entries = [pivot["entries"] for pivot in pivots]

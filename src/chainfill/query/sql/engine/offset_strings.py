@@ -39,7 +39,7 @@ def find_offset_strings(parser: Parser, tree: Node) -> list[Node]:
     found = [
         constant
         for constant in find_nodes(tree, "CONSTANT")
-        if _NESTED_VALUE.match(text := constant["literal"]["text"]) and _OFFSET_TIME.search(text)
+        if _NESTED_VALUE.match(text := constant["literal"]["text"]) and _has_offset_time(text)
     ]
     operations: list[Node] = []
     expanded_operations: list[Node] = []
@@ -53,10 +53,15 @@ def find_offset_strings(parser: Parser, tree: Node) -> list[Node]:
                 aliases[expression["alias"].lower()] = _expand_aliases(expression, aliases)
     for call in find_nodes(tree, "FUNCTION"):
         arguments = list_arguments(call)
-        if any(argument["class"] == "LAMBDA" for argument in arguments) and _has_time_of_day(call):
+        if any(argument["class"] == "LAMBDA" for argument in arguments[1:]) and _has_time_of_day(call):
             found.append(arguments[0])
     texts = _evaluate_texts(parser, expanded_operations) if operations else []
-    return found + [node for node, text in zip(operations, texts, strict=True) if _OFFSET_TIME.search(text)]
+    return found + [node for node, text in zip(operations, texts, strict=True) if _has_offset_time(text)]
+
+
+def _has_offset_time(text: str) -> bool:
+    unescaped = re.sub(r"\\u([0-9a-fA-F]{4})", lambda match: chr(int(match[1], 16)), text)  # As in JSON.
+    return _OFFSET_TIME.search(unescaped) is not None
 
 
 def _has_time_of_day(tree: Node) -> bool:

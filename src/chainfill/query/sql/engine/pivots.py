@@ -1,5 +1,7 @@
 """Refuses the values of a PIVOT that can match no row, since DuckDB compares them as text."""
 
+import re
+
 import duckdb
 
 from chainfill.query.errors import InvalidRequestError
@@ -23,6 +25,18 @@ def list_pivots(tree: object, is_unpivot: bool = False) -> list[Node]:
     """With `is_unpivot`, return the clauses of UNPIVOT instead of those of PIVOT."""
     pivots = [pivot for node in find_nodes(tree, "PIVOT") for pivot in node["pivots"]]
     return [pivot for pivot in pivots if bool(pivot["unpivot_names"]) == is_unpivot]
+
+
+def convert_hex_identifiers(parser: Parser, tree: Node) -> bool:
+    """Write values such as "0xAb" as constants, whose case is adjusted. Return whether there are any."""
+    has_changed = False
+    for pivot in list_pivots(tree):
+        for entry in pivot["entries"]:
+            values = ", ".join(format_entry_values(parser, entry, len(pivot["pivot_expressions"])))
+            if (entry["values"] or find_nodes(entry, "COLUMN_REF")) and re.search(r"'0x\w*[A-F]", values):
+                entry |= {"values": [], "star_expr": parser.parse_expression(f"({values})")}
+                has_changed = True
+    return has_changed
 
 
 def check_pivot_values(parser: Parser, tree: Node) -> None:
