@@ -502,6 +502,25 @@ def test_endpoint_below_the_tip_ends_a_dispute_of_finalized_blocks(poller):
     assert poller.state.first_disputed_block == MAX_BLOCK
 
 
+@pytest.mark.parametrize(
+    "added_seconds",
+    [60, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="The prompt endpoint looks stopped"))],
+)
+def test_delayed_endpoint_causes_no_rollback_to_higher_blocks_of_the_abandoned_branch(poller, added_seconds):
+    old = poller.world.chain.blocks
+    *new, last = poller.fork(old, 2, 1)
+    new.append(Block(replace(last.header, timestamp=last.header.timestamp + added_seconds), last.logs))
+    poller.poll(0, new, seconds=3)
+    assert poller.poll(0, new)
+    for _ in range(3):
+        old = poller.fork(old, 0, 1)
+        for _ in range(2):
+            assert not poller.poll(1, old, seconds=1.5)
+        assert poller.is_on(new)
+    poller.poll(1, new)
+    assert poller.poll(0, new)
+
+
 def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):
     old = poller.world.chain.blocks
     poller.poll(0, poller.fork(old, 3, 4))

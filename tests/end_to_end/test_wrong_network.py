@@ -7,6 +7,7 @@ import pytest
 from typer.testing import CliRunner
 
 from chainfill.cli.main import app
+from tests.harness.balanced_chain import copy_chain
 from tests.harness.irregular_chain import (
     LOG_INTERVAL,
     IrregularChain,
@@ -202,3 +203,22 @@ def test_reorg_below_finality_is_followed_up_to_the_bound_and_beyond_it_once_acc
     assert result.exit_code == 0
     assert_follows_chain(indexer, "main", chain)
     assert indexer.get_clients("main")[0].count_rollbacks() == 2
+
+
+def test_no_block_is_saved_of_a_fork_with_another_chain_id_that_continues_the_tip(testbed):
+    chain = IrregularChain(head_block=100, log_interval=1)
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    fork = copy_chain(chain)
+    fork.chain_id += 1
+    fork.mine_through(105)
+
+    chain.route_to(fork)
+
+    status = indexer.wait_for_status(
+        lambda status: status["stall_reason"] or status["watermark"] > 100, "a stall or a new block"
+    )
+    assert status["watermark"] == 100
+    chain.route_to(chain)
+    chain.mine_through(101)
+    assert_follows_chain(indexer, "main", chain)

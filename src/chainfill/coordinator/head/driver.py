@@ -66,8 +66,6 @@ SAMPLE_TIMEOUT_SECONDS = 1.0
 ANCHOR_RETRY_DELAYS = (0.5, 1.0, 2.0, 4.0)
 """A gateway may answer `latest` from a node that is seconds ahead of those that serve blocks by number."""
 STALL_SECONDS = 5.0
-CHAIN_ID_SECONDS = 4.0
-"""New blocks need a chain id this recent: a fork of the chain may continue the stored branch."""
 
 
 class StaleDecisionError(Exception):
@@ -112,8 +110,8 @@ class HeadDriver:
         self._poll_request_time = float("-inf")
         self._prefetcher = HeadPrefetcher(self._state, self._client)
         self._schedules = [PollSchedule() for _ in chain.endpoints]
-        self._chain_id_times: dict[int, float] = {}
-        """By endpoint, when it last reported the right chain id, unless it has reported another since."""
+        self._identified_endpoints: set[int] = set()
+        """The indexes of those whose last reported chain id is the right one."""
         self._chain_id_check: asyncio.Task[None] | None = None
         self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
         """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
@@ -437,33 +435,32 @@ class HeadDriver:
         return [] if report is None else [ReportHead(report.head_block, None, report.after_sequence)]
 
     async def _check_chain_id(self, endpoint_index: int) -> None:
-        start_time = time.monotonic()
         try:
             await self._client.check_chain_id(endpoint_index)
         except ChainIdMismatchError as error:
-            self._chain_id_times.pop(endpoint_index, None)
+            self._identified_endpoints.discard(endpoint_index)
             self._follower.views[endpoint_index].head = None
             self.network_guard.request_check(endpoint_index)
             reason = f"{error}. {WRONG_NETWORK_ADVICE}"
             label = self._chain.endpoints[endpoint_index].label
             self.network_guard.set_head_conflict(endpoint_index, reason.removeprefix(f"{label}: "))
             raise ChainIdMismatchError(reason) from None
-        self._chain_id_times[endpoint_index] = start_time
+        self._identified_endpoints.add(endpoint_index)
 
     async def _recheck_chain_id(self, head: BlockHeader, may_store_blocks: bool, endpoint_index: int) -> bool:
         """Return False if a new head comes from another chain. A failed call does not stop the head."""
-        age = time.monotonic() - self._chain_id_times.get(endpoint_index, -math.inf)
         is_new = head.hash != self._state.header_chain.get_hash(head.number)
-        if age > CHAIN_ID_SECONDS and may_store_blocks and is_new:
+        # A fork with another chain id may continue the stored branch, so no earlier check counts.
+        if may_store_blocks and is_new:
             try:
                 await self._check_chain_id(endpoint_index)
             except RpcError as error:
                 self._last_error = f"cannot follow the head: {error}"
-        return endpoint_index in self._chain_id_times
+        return endpoint_index in self._identified_endpoints
 
     async def _fetch_head(self, endpoint_index: int) -> BlockHeader | None:
         try:
-            if endpoint_index not in self._chain_id_times:
+            if endpoint_index not in self._identified_endpoints:
                 await self._check_chain_id(endpoint_index)
             head = await self._client.get_header("latest", endpoint_index)
         except RpcError as error:

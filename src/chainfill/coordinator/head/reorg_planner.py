@@ -254,7 +254,8 @@ class ReorgPlanner:
             return f"it is on another branch, which has shown no block after {head.number}"
         for other in () if tip.hash in view.seen_hashes else self._views:
             if other.conflict_time is None and other.head is not None and other.head.number >= tip.number:
-                is_ahead = head.number > other.head.number or other.has_stopped(view)
+                is_later = head.number > other.head.number and head.timestamp >= other.head.timestamp
+                is_ahead = is_later or other.has_stopped(view)
                 if not (entry.has_grown and is_ahead):
                     entry.delayed_view = view
                     return f"it is on another branch, but {other.label} has the stored block {tip.number}"
