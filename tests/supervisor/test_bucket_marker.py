@@ -4,6 +4,7 @@ import pytest
 
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.storage_nodes import read_replication_factor
+from chainfill.metastore.store import get_key_range
 from chainfill.storage.object_store.interface import ObjectStore
 from chainfill.supervisor.bucket_marker import BUCKET_MARKER_KEY
 from chainfill.testbed.waiting import wait_until
@@ -55,6 +56,20 @@ async def test_node_is_refused_with_another_bucket_of_the_same_name_but_not_with
     for key in await source.list_keys(""):
         await target.put(key, await source.get(key))
     assert_indexes_chain(start_with_bucket(node, other_bucket), simulator.chain)
+
+
+async def test_bucket_without_the_segments_does_not_get_the_marker(testbed, bucket, other_bucket):
+    simulator = testbed.start_simulator("small", scale=0.1)
+    cluster = NodeCluster(testbed, peer_count=1, config_path=simulator.config_path).start()
+    node = start_with_bucket(cluster.add_node("coordinator,worker,api"), bucket)
+    assert_indexes_chain(node, simulator.chain)
+    node.kill()
+    async with create_metadata_store(node.stores.metadata) as store:
+        await store.transact({}, {}, [get_key_range(BUCKET_MARKER_KEY)])  # As after an upgrade or a restore.
+    other_node = start_with_bucket(cluster.add_node("worker"), other_bucket)
+    other_node.wait_for_log("Data directory: ")
+    assert_indexes_chain(start_with_bucket(node, bucket), simulator.chain)
+    assert_refused(other_node, "The bucket segments is not the cluster's")
 
 
 async def test_node_with_a_bucket_is_refused_by_a_cluster_of_storage_nodes(testbed, bucket):

@@ -29,6 +29,7 @@ async def store(tmp_path):
         ("a/old a/0", "a/other a/new", "a/new a/0", "a/other a/new"),
         ("a/old", "a/1 a/2", "a/new", "a/1 a/2 a/new"),
         ("a/0#old", "a/0#1 a/0#2", "a/0#new", "a/0#1 a/0#2 a/0#new"),
+        ("a/old a/0", "a/0 a/1", "a/0", "a/0 a/1"),
         ("a/old b/0", "a/1 a/2 b/0", "b/0", "a/1 a/2 b/0"),
     ],
 )

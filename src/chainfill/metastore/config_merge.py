@@ -258,7 +258,11 @@ def _merge_endpoints(
             merged.append(merge_fields(endpoint, endpoint, repetitions.get(endpoint, endpoint)))
         elif (edited := edits.get(original)) is not None:
             merged.append(merge_fields(endpoint, original, edited))
-        elif skips_removals or is_superseded(get_count_value(current, get_host(original))):
+        elif (
+            skips_removals
+            or get_identity(endpoint) != get_identity(original)
+            or is_superseded(get_count_value(current, get_host(original)))
+        ):
             merged.append(endpoint)
     unpaired_hosts = {get_host(endpoint) for endpoint in stored if endpoint not in originals}
     for original, edited in edits.items():

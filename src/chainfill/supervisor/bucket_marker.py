@@ -5,9 +5,12 @@ nodes or in a copy, and two stores can have buckets with one name.
 """
 
 import contextlib
+import random
 import secrets
 
+from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.storage_nodes import STORAGE_PREFIX, read_replication_factor
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError
@@ -20,17 +23,18 @@ from chainfill.supervisor.waiting import Waiter
 BUCKET_MARKER_KEY = STORAGE_PREFIX + "bucket-marker"
 """Holds the marker's object key. A backup omits it, so a restore may use another bucket."""
 WRITER_ROLES = frozenset({Role.COORDINATOR, Role.WORKER})
+SAMPLED_OBJECT_COUNT = 15
 
 
 async def check_bucket(plan: NodePlan, location: S3Location) -> None:
     """Return once `location` is known to be the cluster's bucket, or raise if it is another one."""
-    waiter = Waiter()
+    waiter, may_mark = Waiter(), bool(plan.roles & WRITER_ROLES)
     async with (
         create_metadata_store(plan.stores.metadata) as store,
         contextlib.aclosing(ObjectStore.open(location)) as objects,
     ):
         while True:
-            reason = "no coordinator or worker has marked it"
+            reason = "no coordinator or worker has found the cluster's segments in its bucket"
             try:
                 if (key := await store.get(BUCKET_MARKER_KEY)) is not None:
                     await _check_marker(objects, location.bucket, key.decode())
@@ -40,7 +44,7 @@ async def check_bucket(plan: NodePlan, location: S3Location) -> None:
                         "The cluster keeps its segments on storage nodes. "
                         f"Start {plan.name} without --s3-bucket."
                     )
-                if plan.roles & WRITER_ROLES:
+                if may_mark := may_mark and await _has_committed_objects(store, objects):
                     await _create_marker(store, objects)
                     continue
             except (MetadataUnavailableError, ObjectStoreError) as error:
@@ -56,6 +60,20 @@ async def _check_marker(objects: ObjectStore, bucket: str, key: str) -> None:
             f"The bucket {bucket} is not the cluster's, since it lacks the object {key}. Use the --s3-bucket "
             "and --s3-endpoint of the other nodes. If theirs is lost, create that object with any content."
         ) from None
+
+
+async def _has_committed_objects(store: MetadataStore, objects: ObjectStore) -> bool:
+    """Tell whether `objects` has most of a sample of the commit logs' objects, or those name none."""
+    keys: list[str] = []
+    for chain_key in await list_log_names(store):
+        await (replica := ChainReplica(store, chain_key)).synchronize()
+        keys += replica.state.objects.blobs
+    sample, found_count = random.sample(keys, min(len(keys), SAMPLED_OBJECT_COUNT)), 0
+    for key in sample:
+        with contextlib.suppress(MissingObjectError):
+            await objects.get_range(key, 0, 1)
+            found_count += 1
+    return not sample or 2 * found_count > len(sample)
 
 
 async def _create_marker(store: MetadataStore, objects: ObjectStore) -> None:
