@@ -6,7 +6,8 @@ import random
 import pytest
 
 from tests.ingest.fake_backfill import HEAD_BLOCK, check_backfill, corrupt, fetch_keys
-from tests.rpc.fake_provider import FakeProvider, RefusalError, open_client
+from tests.ingest.faulty_node import FaultyNode, get_block, get_range, open_nodes, run_backfill
+from tests.rpc.fake_provider import FakeProvider, RefusalError, list_batch_keys, open_client
 
 MAX_RANGE = 100
 RANGE_COUNT = HEAD_BLOCK // MAX_RANGE
@@ -81,3 +82,15 @@ async def test_a_few_witness_logs_do_not_prove_the_blocks_after_them():
             await asyncio.sleep(0.01)
         provider.head_block = 2 * HEAD_BLOCK
         assert await task == provider.list_keys(20_000, 25_999)
+
+
+@pytest.mark.parametrize("condition", ["topics", "address"])
+async def test_fault_of_queries_without_a_condition_loses_no_log(condition):
+    node = FaultyNode(200, 3)
+    node.max_range, omitted_blocks = MAX_RANGE, node.blocks[20::20]
+    node.omits = lambda log, query: (
+        bool(get_range(query)) and condition not in query and get_block(log) in omitted_blocks
+    )
+    async with open_nodes(node) as (client, permits):
+        logs = await run_backfill(client, permits, node.head_block)
+    assert list_batch_keys(logs) == node.list_keys(0, node.head_block)

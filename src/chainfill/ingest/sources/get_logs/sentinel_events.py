@@ -1,6 +1,7 @@
 """Widens a quiet filter with other contracts' events, so that its ranges come back with logs.
 
 Under a range cap an empty range costs two queries and checks. One with logs near its end costs one query.
+A widened filter keeps its conditions, since the audit takes queries without them as its reference.
 See journal/completeness-witnesses.md.
 """
 
@@ -26,10 +27,8 @@ MAX_TOLERATED_CALLS = 128
 
 
 class SentinelEvent(Struct, frozen=True, array_like=True):
-    """With both fields None it stands for all logs."""
-
     address: bytes | None
-    topic: bytes | None
+    topic: bytes
 
 
 class SentinelEvents:
@@ -79,20 +78,14 @@ class SentinelEvents:
     def drop_events(self) -> None:
         self.query_filter, self._events = self._log_filter, []
 
-    def _is_allowed(self, topic: bytes | None) -> bool:
-        return not self._saved_topics if topic is None else topic not in self._saved_topics
-
     def _select_events(self, logs: LogBatch, scale: float, limits: EndpointLimits) -> list[SentinelEvent]:
         """Return events of `logs` whose counts, times `scale`, come near `TARGET_LOG_COUNT`."""
         others, max_count = logs.take(~self._log_filter.match(logs)), _get_log_budget(limits) / 2 / scale
-        allows_all_logs = self._is_allowed(None) and not limits.requires_address
-        if len(others) <= min(max_count, 2 * TARGET_LOG_COUNT / scale) and allows_all_logs:
-            return [SentinelEvent(None, None)]
         pairs = [
             SentinelEvent(None if self._log_filter.addresses is None else bytes(others.address[row]), topic)
             for row in range(len(others))
             for topic in others.get_topics(row)[:1]
-            if self._is_allowed(topic)
+            if topic not in self._saved_topics
         ]
         counts = [(event, count) for event, count in Counter(pairs).most_common() if count - 1 <= max_count]
         sufficient = [event for event, count in counts if (count - 1) * scale >= TARGET_LOG_COUNT]
@@ -107,21 +100,17 @@ class SentinelEvents:
 
     def _set_events(self, events: list[SentinelEvent], limits: EndpointLimits) -> None:
         topics, addresses = self._log_filter.topics, self._log_filter.addresses
-        events = [event for event in events if self._is_allowed(event.topic)]
+        events = [event for event in events if event.topic not in self._saved_topics]
         if set(events) == set(self._events) or limits.max_range is None:
             return
-        added_topics, added_addresses = [event.topic for event in events], [event.address for event in events]
+        added_addresses = [event.address for event in events]
         if topics is not None:
-            topics = tuple(sorted({*topics, *filter(None, added_topics)})) if all(added_topics) else None
+            topics = tuple(sorted({*topics, *(event.topic for event in events)}))
         if addresses is not None:
-            addresses = (
-                pack_addresses({*map(bytes, addresses), *filter(None, added_addresses)})
-                if all(added_topics)
-                else None
-            )
+            addresses = pack_addresses({*map(bytes, addresses), *filter(None, added_addresses)})
         widened = LogFilter(topics, addresses)
         # An event that was chosen for a scan has no address, and one for a list may be far busier in a scan.
-        is_suitable = not all(added_topics) or all(added_addresses) == (addresses is not None)
+        is_suitable = all(added_addresses) == (addresses is not None)
         if (
             events
             and is_suitable
