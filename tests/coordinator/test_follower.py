@@ -474,12 +474,32 @@ def test_longer_branch_is_confirmed_beside_the_abandoned_head_only_once_it_grows
         poller.follower = HeadFollower(poller.state, ["first"])
     assert poller.poll(0, longer)
     for _ in range(5):
-        poller.poll(0, old)
+        assert not poller.poll(0, old)
         assert not poller.poll(0, longer)
     longer = poller.fork(longer, 0, 2)
     for _ in range(5):
         assert poller.poll(0, longer)
-        poller.poll(0, old)
+        assert not poller.poll(0, old)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It looks like a reorg beside a stopped backend"
+)
+def test_abandoned_branch_that_grows_above_an_idle_one_is_not_confirmed(poller):
+    canonical = poller.world.chain.blocks
+    abandoned = poller.fork(canonical, 2, 8)
+    add_backends(poller, canonical, abandoned)
+    for blocks in (abandoned[:-2], abandoned[:-2], canonical, abandoned[:-1], canonical):
+        poller.poll(0, blocks)
+    assert not poller.poll(0, abandoned)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its blocks may be on an abandoned branch")
+def test_lagging_backend_is_confirmed_although_all_header_reads_reach_it(poller):
+    leading = poller.fork(poller.world.chain.blocks, 0, 8)
+    poll_without_ancestors(poller, leading)
+    poller.poll(0, leading[:-8])
+    assert poller.poll(0, leading[:-7])
 
 
 def test_stopped_endpoint_ends_no_dispute_of_finalized_blocks(poller):

@@ -12,6 +12,7 @@ from tests.end_to_end.test_timestamps import (
     AVALANCHE_CHAIN_ID,
     BASE_CHAIN_ID,
     START_TIME,
+    enable_timestamp_rules,
     start_listed_chain,
     start_untimed_chain,
 )
@@ -72,20 +73,30 @@ def test_blocks_finalized_by_the_default_depth_are_refused_while_a_deep_reorg_aw
 
 
 # A network that only reuses a chain id, and a fork that also has the public network's block 0.
-parametrize_genesis = pytest.mark.parametrize("has_genesis", [False, True], ids=["private_network", "fork"])
+parametrize_genesis = pytest.mark.parametrize(
+    ("has_genesis", "has_rules"),
+    [(False, False), (False, True), (True, False)],
+    ids=["private_network", "private_network_with_rules", "fork"],
+)
 
 
 @parametrize_genesis
-def test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact(testbed, has_genesis):
+def test_timestamp_that_breaks_the_rule_of_its_chain_id_is_exact(testbed, has_genesis, has_rules):
     chain, indexer = start_untimed_chain(
-        testbed, lambda number: START_TIME + 2 * number + (number == 1_230), BASE_CHAIN_ID, has_genesis
+        testbed,
+        lambda number: START_TIME + 2 * number + (number == 1_230),
+        BASE_CHAIN_ID,
+        has_genesis,
+        has_rules,
     )
     [event] = indexer.api.list_events(from_block=1_230, to_block=1_230, timeout=20)
     check_answer(event["block_timestamp"], chain.get_timestamp(1_230))
 
 
 @parametrize_genesis
-def test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_timestamp(testbed, has_genesis):
+def test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_timestamp(
+    testbed, has_genesis, has_rules
+):
     chain = start_listed_chain(testbed, 30_000, AVALANCHE_CHAIN_ID, has_genesis)
     chain.get_timestamp = lambda number: START_TIME + (1_005 if number == 25_010 else number)
     for block_number in range(10, 30_000, 10):
@@ -94,7 +105,8 @@ def test_time_filter_is_exact_or_refused_if_a_listed_chain_has_a_decreasing_time
     config = chain.format_config("main").replace(
         f'"{chain.url}"', f'{{ url = "{chain.url}", max_requests_per_second = 50 }}'
     )
-    indexer = testbed.start_indexer(testbed.write_config(config + format_source()))
+    config_path = testbed.write_config(config + format_source())
+    indexer = testbed.start_indexer(enable_timestamp_rules(config_path) if has_rules else config_path)
     indexer.wait_for_watermark(30_000)
 
     times = {"from_time": START_TIME + 1_000, "to_time": START_TIME + 1_010}

@@ -6,7 +6,6 @@ import time
 
 import pytest
 
-from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.testbed.waiting import WaitTimeoutError, wait_until
 from tests.end_to_end.test_chain_assumptions import WrongAnswerError, check_answer
 from tests.harness.balanced_chain import LoadBalancer, build_forked_history, copy_chain
@@ -67,7 +66,6 @@ def test_longer_abandoned_branch_that_was_never_stored_is_not_served(testbed):
     stopped.replace_branch(97, 105)
     balancer = route_alternate_polls(chain, stopped)
     wait_for_polls(balancer, 12)
-    time.sleep(MAX_REPORT_AGE_SECONDS)  # The first poll of `stopped` has confirmed its branch for this long.
     check_latest_events(indexer, chain)
 
 

@@ -154,9 +154,10 @@ def assert_exact_timestamps(indexer, chain):
     )
 
 
-def test_repair_replaces_wrong_derived_timestamps_and_tells_consumers(testbed):
+@pytest.mark.parametrize("has_rules", [False, True])
+def test_repair_replaces_wrong_derived_timestamps_and_tells_consumers(testbed, has_rules):
     chain, indexer = start_untimed_chain(
-        testbed, lambda number: START_TIME + 2 * number, BASE_CHAIN_ID, has_rules=True
+        testbed, lambda number: START_TIME + 2 * number, BASE_CHAIN_ID, has_rules=has_rules
     )
     consumer = Consumer(indexer)
     chain.get_timestamp = lambda number: START_TIME + 2 * number + (number == 1500)
