@@ -12,7 +12,7 @@ don't name B are equal, so a client that has not read B's header, receipts or lo
 reading k of N blocks finds it with a probability of k/N. Gaps in log indexes don't help: they restart in each block. Neither do nonces, since a sender's
 other transactions need not have logs. A second endpoint helps only if there is one.
 
-The brief's chain then needs 40 million headers, and as many receipts, since most of its blooms match. Its 2 billion logs take 200,000 full
+The `full` profile's chain then needs 40 million headers, and as many receipts, since most of its blooms match. Its 2 billion logs take 200,000 full
 responses, so that is 400 times the backfill's calls: 9 days at 100 calls a second. A system log is in no header, so it needs a third call.
 The same count holds for a quiet contract that is pruned alone, since only its own few blocks differ. A provider that answers `[]` for a range k times equals an honest one
 until the next repetition, so a higher k costs a call for every sparse range, and only moves the limit.
@@ -43,7 +43,7 @@ It compares with the store, not with a second query, so it also finds faults tha
 - Repairing only the block that lacks a log was considered. An endpoint with one hole probably has others, so all that it served is fetched again, as before.
 
 **Cost.** 2 or 3 calls for each block and endpoint. A fast default would spend a user's quota, and stall an honest chain, so after 50,000 calls it is 2 a second.
-At that rate the brief's chain is never finished; at 1,000 a second it takes 33 hours (calculated). One hole that only receipts fill takes
+At that rate the `full` profile's chain is never finished; at 1,000 a second it takes 33 hours (calculated). One hole that only receipts fill takes
 the watermark down until the endpoint's whole history has been read block by block, or another endpoint has served it.
 
 **Tests.** `tests/end_to_end/test_block_check.py`, `tests/coordinator/test_check_rate.py`, and `benchmarks/provider_faults.py --rare`.

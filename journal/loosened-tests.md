@@ -90,3 +90,20 @@ A review (a model) that wrote none of these four changes checked them, and ran t
 | `test_only_the_first_start_after_a_restore_removes_nothing` makes its last edit on a kept directory (dbe8408) | **Loosened** for new directories: those 2 of its 4 earlier cases fail. They required a removal from a new directory, which is the open bug above and has that expected failure. The test still shows that a start on either kind of directory ends the restore's protection |
 | `test_config_of_the_first_release_is_migrated` loads its store without a restore (dbe8408) | As strict for an upgrade in place, but **loosened** for a restore, where 2 of its 5 earlier cases fail. "edited" required the removal that was the bug, and a new test requires the opposite. The other four had no replacement, and now run as `test_restored_config_of_the_first_release_is_migrated`. Three expect what they did. A rotated key is now added beside the applied one, [a recorded cost](bug-restore-reverts-released-key.md) |
 | `test_inherited_prune_keeps_the_objects_of_the_originals_original` also clears `original_namespace` for format 2 (6dd9994) | As strict. Format 2 (f1caf36) has neither field, so the earlier setup, which now fails, built a state that no release wrote. The expected keys and the case of format 3 are the same |
+
+## Fifth check
+
+A review (a model) that wrote none of these changes read every edit of an existing test since dc06a7a, and ran earlier forms on the new code.
+Edits that are not listed only add cases or assertions, remove an `xfail` or a skip, or move a test unchanged.
+
+| Change | Verdict |
+|---|---|
+| `test_longer_abandoned_branch_that_was_never_stored_is_not_served` slept 4 s before its read (3d15770) | **Loosened** without need. In 4 runs the last abandoned event was served after 3.9 s, and the read comes after 7.5 s. The sleep is removed |
+| Three tests of `test_follower.py` expect no confirmation of a longer branch beside the abandoned head (3d15770) | Justified, and a recorded cost in availability. The earlier forms fail: they required a confirmation on the polls that a stopped backend's longer branch gives too. The new ones require it after the branch grows. The added test now also requires that the abandoned head confirms nothing |
+| The tests of header counts and of queries ahead of the frontier set `timestamp_rules` (27e1c70) | Justified: they test the rules, with the same bounds. 3 of their 4 earlier cases fail, which is [the cost of the new default](bug-timestamp-rules-by-chain-id.md): 11,716 headers instead of under 1,000, and a time filter that is refused after 60 s |
+| The repair of timestamps sets it too | **Loosened** for the default config, where it passes. Both run now |
+| The `private_network` cases of `test_chain_assumptions.py` were not edited | **Loosened** by that default: they no longer reached the check of block 0. They now also run with `timestamp_rules`. The `fork` cases pass only because the rules are off |
+| `stored_chain.py`, `test_genesis_check.py` and `benchmarks/timestamp_lookups.py` set it | As strict: they keep the behavior that they had. `benchmarks/provider_floor.py` does not, so its rows `timestamps-fixed` and `timestamps-slots` no longer measure the rules |
+| The simulation's new action `abandon_undelivered_record` (f17b4cd) | Stricter. Of 500 seeds, 7 detect the removal of `check_branch` and pass with it. None does with the earlier model |
+| The checker rejects a `last_error` that a server has shown before (3185f16) | Stricter |
+| The bound on repeated events is an assertion for both providers (2b16319) | Stricter: it is as at b550dd0 again |
