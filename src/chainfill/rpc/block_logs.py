@@ -30,6 +30,7 @@ from chainfill.rpc.validation import (
     drop_unrequested_logs,
     is_possibly_truncated,
     is_suspicious_count,
+    list_blocks_lacking_topics,
 )
 
 CAP_TEST_BLOCKS = 256
@@ -88,7 +89,7 @@ async def _fetch_untruncated(
             cause = result.failure.message
         if result.logs is not None:
             partial = validate_block_logs(client, result.logs, header, log_filter)
-            is_suspect = len(partial) >= suspect_count
+            is_suspect = len(partial) >= suspect_count or list_blocks_lacking_topics(result.logs, log_filter)
             counts = len(partial), result.raw_log_count
             if not (is_suspect or any(is_possibly_truncated(count, client.limits) for count in counts)):
                 client.report(log_count=len(partial))

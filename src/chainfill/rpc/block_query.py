@@ -23,6 +23,7 @@ from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import (
     drop_unrequested_logs,
     is_possibly_truncated,
+    list_blocks_lacking_topics,
     separate_positions,
     sort_logs,
 )
@@ -67,6 +68,8 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     is_ruled_out = header.logs_bloom is not None and not log_filter.may_match_bloom(header.logs_bloom)
     if result.logs is None or is_ruled_out or len(_select_logs(result.logs, header, log_filter)):
         return result
+    if list_blocks_lacking_topics(result.logs, log_filter):
+        return result  # The unfiltered logs would lack their topics too, so the caller reads the receipts.
     if (all_logs := await _fetch_all_logs(client, header)) is not None:
         if logs := validate_block_logs(client, all_logs, header, log_filter):
             # They may be from receipts. Other filters read the block in the numbering of `eth_getLogs`.

@@ -45,6 +45,14 @@ def list_ambiguous_blocks(logs: LogBatch) -> set[int]:
     return set(positions[counts > 1, 0].tolist())
 
 
+def list_blocks_lacking_topics(logs: LogBatch, log_filter: LogFilter) -> set[int]:
+    """Return the blocks of the `logs` that fail `log_filter` only because they have no topic at all."""
+    if log_filter.topics is None or logs.topic_count.all():
+        return set()
+    logs = logs.take(logs.topic_count == 0)
+    return set(logs.block_number[LogFilter(None, log_filter.addresses).match(logs)].tolist())
+
+
 def separate_positions(logs: LogBatch) -> LogBatch:
     """Raise each repeated `log_index` of one block's receipts to the next free one of its transaction."""
     logs = logs.take(np.lexsort((logs.log_index, logs.transaction_index)))

@@ -41,7 +41,7 @@ from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
-from chainfill.rpc.validation import list_ambiguous_blocks
+from chainfill.rpc.validation import list_ambiguous_blocks, list_blocks_lacking_topics
 from chainfill.runtime.hedging import HedgedAttempts
 
 REQUEST_TIMEOUT = 120.0
@@ -478,6 +478,12 @@ class FilterStream:
         """Return whether the response omits known logs and has no new one. Raises `InvalidResponseError`."""
         limits = context.limits
         endpoint_index = self._endpoint_index = context.permit.endpoint_index
+        if result.logs and (numbers := list_blocks_lacking_topics(result.logs, self._query_filter)):
+            # Only the receipts tell a stray log from one that has lost its topics.
+            unproven = range(max(query.first_block, self._cursor.proof.next_block), query.last_block + 1)
+            if numbers := {number for number in numbers if number in unproven}:
+                self._cursor.exclude_blocks(numbers)
+                return False
         try:
             response, logs = read_response(
                 context, self._query_filter, query, result, self._bounds.get_last_block()
