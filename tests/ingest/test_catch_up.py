@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from chainfill.ingest.audit import index_lag
@@ -12,6 +13,7 @@ from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import CallReport
 from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import (
+    OWN_ADDRESS,
     FaultyNode,
     fetch_logs,
     get_block,
@@ -20,7 +22,7 @@ from tests.ingest.faulty_node import (
     refuse,
     run_backfill,
 )
-from tests.rpc.fake_provider import DEFINITION, list_batch_keys
+from tests.rpc.fake_provider import ADDRESS, DEFINITION, EVENT, SOURCE, list_batch_keys
 
 AUDITED_BLOCK, HEAD_BLOCK = 1_000, 2_000
 
@@ -257,3 +259,49 @@ async def test_catch_up_that_only_blooms_can_check_stalls_while_they_show_omitte
         node.scan_refusal = "Please specify an address in your request"
         logs = await fetch_until_stalled(node, client, permits)
     assert list_batch_keys(logs) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+
+
+@pytest.mark.parametrize("has_receipts", [True, False])
+async def test_omitted_quiet_contract_is_found_beside_a_busy_one(monkeypatch, has_receipts):
+    node = RefusedScanNode(10, head_block=HEAD_BLOCK)
+    node.blocks, node.other_blocks = list(range(1, HEAD_BLOCK + 1)), list(range(1_100, 1_900, 40))
+    node.other_topic = f"0x{EVENT.topic0.hex()}"
+    node.omits = lambda log, query: query is not None and log["address"] != OWN_ADDRESS
+    if not has_receipts:
+        node.receipts_refusal, node.has_transaction_receipts = "method not found", False
+    source = msgspec.structs.replace(SOURCE, addresses=((2).to_bytes(20), ADDRESS))
+    definition = msgspec.structs.replace(DEFINITION, sources=(source,))
+    async with open_nodes(node, definition=definition) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
+        node.scan_refusal = "Please specify an address in your request"
+        logs = await fetch_until_stalled(node, client, permits)
+    assert len(logs) == HEAD_BLOCK - AUDITED_BLOCK + len(node.other_blocks) // 2
+
+
+async def test_failed_transactions_with_bloom_bits_do_not_stall_a_sample_of_blocks():
+    node, failed_blocks = RefusedScanNode(10, head_block=HEAD_BLOCK), range(1_150, 1_800, 100)
+    node.blocks = sorted([*range(100, HEAD_BLOCK + 1, 100), *failed_blocks])
+    node.omits, node.receipts_refusal = lambda log, _: get_block(log) in failed_blocks, "method not found"
+    async with open_nodes(node) as (client, permits), asyncio.timeout(25):
+        await index_history(node, client, permits)
+        node.scan_refusal = "Please specify an address in your request"
+        logs = await fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK)
+    assert logs.block_number.tolist() == list(range(AUDITED_BLOCK + 100, HEAD_BLOCK + 1, 100))
+
+
+class SharedPositionNode(FaultyNode):
+    """All logs of a block have one position."""
+
+    def _list_logs(self, *arguments):
+        return [
+            log | {"transactionIndex": "0x0", "logIndex": "0x0"} for log in super()._list_logs(*arguments)
+        ]
+
+
+async def test_frequent_shared_positions_are_not_taken_for_pruning():
+    node = SharedPositionNode(10, head_block=300)
+    node.blocks = sorted([*range(2, 301, 2)] * 2)
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        logs = await run_backfill(client, permits, node.head_block)
+    assert logs.block_number.tolist() == node.blocks

@@ -9,7 +9,7 @@ from chainfill.ingest.audit.block_check import (
     MAX_FALSE_MATCH_PROBABILITY,
     estimate_false_matches,
 )
-from chainfill.ingest.audit.index_lag import may_have_events
+from chainfill.ingest.audit.index_lag import has_any_receipts, may_have_events
 from chainfill.ingest.audit.reader import (
     REGION_BATCH_SIZE,
     WINDOW_LOG_COUNT,
@@ -33,7 +33,7 @@ class BlockSample:
     def __init__(self, reader: AuditReader, query: Query, served_logs: LogBatch) -> None:
         self._reader = reader
         self._query = query
-        self._served_blocks = set(served_logs.block_number.tolist())
+        self._served_logs = served_logs
         addresses = query.log_filter.addresses
         self._addresses = [] if addresses is None else list(map(bytes, addresses[:MAX_BLOOM_ADDRESS_COUNT]))
         self._lacks_headers = False
@@ -41,12 +41,14 @@ class BlockSample:
         """The blocks whose bloom has one of `_addresses`, although no route shows a log of it."""
         self._expected_unexplained_count = 0.0
 
-    @property
-    def is_inconclusive(self) -> bool:
+    async def is_inconclusive(self) -> bool:
         """Whether the sample's headers are unavailable, or show logs that no route has returned."""
         count = self._unexplained_count
         probability = self._expected_unexplained_count**count / math.factorial(count)
-        return self._lacks_headers or probability <= MAX_FALSE_MATCH_PROBABILITY
+        if self._lacks_headers or probability > MAX_FALSE_MATCH_PROBABILITY:
+            return self._lacks_headers
+        # On some chains a failed transaction has bloom bits and no receipt, while the others have receipts.
+        return not await has_any_receipts(self._reader.client, self._query, self._served_logs)
 
     async def read_logs(self) -> LogBatch:
         strata = divide_blocks(self._query.blocks, STRATUM_COUNT)
@@ -68,11 +70,13 @@ class BlockSample:
         return logs
 
     async def _choose_blocks(self, blocks: range) -> list[SampledHeader]:
-        """Read as many headers as a window would have blocks. Prefer the blocks without a served log."""
+        """Read as many headers as a window would have blocks. Prefer the blocks that seem to lack a log."""
         numbers = random.sample(blocks, min(len(blocks), MAX_HEADER_COUNT))
         matches: list[SampledHeader] = []
-        transaction_count = 0
-        while numbers and len(matches) < MAX_READ_BLOCK_COUNT and transaction_count < WINDOW_LOG_COUNT:
+        suspects: list[SampledHeader] = []
+        # The blocks of a busy contract say nothing about the filter's other addresses.
+        counted, transaction_count = suspects if len(self._addresses) > 1 else matches, 0
+        while numbers and len(counted) < MAX_READ_BLOCK_COUNT and transaction_count < WINDOW_LOG_COUNT:
             batch, numbers = sorted(numbers[:REGION_BATCH_SIZE]), numbers[REGION_BATCH_SIZE:]
             for sampled in await self._read_headers(batch):
                 transaction_count += len(sampled.transaction_hashes)
@@ -80,8 +84,23 @@ class BlockSample:
                 self._expected_unexplained_count += estimate_false_matches(bloom, len(self._addresses))
                 if may_have_events(sampled.header, self._query.log_filter):
                     matches.append(sampled)
-        matches.sort(key=lambda sampled: sampled.header.number in self._served_blocks)
-        return matches[:MAX_READ_BLOCK_COUNT]
+                    if self._is_suspect(sampled.header):
+                        suspects.append(sampled)
+        return sorted(matches, key=lambda sampled: sampled not in suspects)[:MAX_READ_BLOCK_COUNT]
+
+    def _is_suspect(self, header: BlockHeader) -> bool:
+        served_logs = self._served_logs.slice_blocks(header.number, header.number)
+        return not served_logs or bool(self._list_unserved_addresses(header))
+
+    def _list_unserved_addresses(self, header: BlockHeader) -> list[bytes]:
+        """Return the addresses that the bloom has, but no served log of the block."""
+        bloom = int.from_bytes(header.logs_bloom or b"")
+        served = set(map(bytes, self._served_logs.slice_blocks(header.number, header.number).address))
+        return [
+            address
+            for address in self._addresses
+            if not (compute_bloom_bits(address) & ~bloom or address in served)
+        ]
 
     async def _read_headers(self, numbers: list[int]) -> list[SampledHeader]:
         if self._lacks_headers:
@@ -98,9 +117,7 @@ class BlockSample:
 
     async def _explain_bloom(self, header: BlockHeader) -> LogBatch:
         """Return the logs of the addresses in the bloom, which may be of undeclared events."""
-        bloom = int.from_bytes(header.logs_bloom or b"")
-        addresses = [address for address in self._addresses if not compute_bloom_bits(address) & ~bloom]
-        if not addresses or header.number in self._served_blocks:
+        if not (addresses := self._list_unserved_addresses(header)):
             return LogBatch.empty()
         query = Query(LogFilter(None, pack_addresses(addresses)), range(header.number, header.number + 1))
         result = await self._reader.send_query(query)

@@ -66,6 +66,10 @@ async def find_unindexed_block(
     return result if isinstance(result, UnindexedBlock) else None
 
 
+async def has_any_receipts(client: EndpointClient, query: Query, served_logs: LogBatch) -> bool:
+    return await _IndexSearch(client, query, served_logs).has_receipts(served_logs)
+
+
 def may_have_events(header: BlockHeader, log_filter: LogFilter) -> bool:
     """A node that derives the bloom from its receipts sends a zero one until it has indexed them."""
     if header.logs_bloom is None:
@@ -108,7 +112,7 @@ class _IndexSearch:
                 logs = (await self._check_block(sampled, known)).logs
                 if logs and not await self._find_unserved_logs(logs.slice(0, 1)):
                     return build_reference_log(logs, 0)
-                if logs or (sampled.header.logs_bloom and await self._has_receipts()):
+                if logs or (sampled.header.logs_bloom and await self.has_receipts()):
                     lowest_block = min(lowest_block, sampled.header.number - MAX_RECENT_BLOCKS)
             blocks = range(blocks.start, first_block)
         return None
@@ -169,7 +173,7 @@ class _IndexSearch:
         """
         candidates = [sampled for sampled in headers if self._may_match(sampled.header)]
         if any(sampled.header.logs_bloom is None for sampled in candidates):
-            await self._has_receipts(known or self._logs)
+            await self.has_receipts(known or self._logs)
         checks = await asyncio.gather(*(self._check_block(sampled, known) for sampled in candidates))
         complete_stop = indexed_log.block_number if indexed_log else 0
         if known and indexed_log is None:
@@ -219,7 +223,7 @@ class _IndexSearch:
     def _may_match(self, header: BlockHeader) -> bool:
         return may_have_events(header, self._query.log_filter)
 
-    async def _has_receipts(self, logs: LogBatch | None = None) -> bool:
+    async def has_receipts(self, logs: LogBatch | None = None) -> bool:
         """The receipt of a served log tells receipts that trail their block from a gateway that has none."""
         client, limits = self._client, self._client.limits
         if client.has_served_receipts or self._has_tested_receipts:
@@ -248,7 +252,7 @@ class _IndexSearch:
             if (logs := await fetch_receipt_logs(client, header)) is None:
                 logs = await fetch_transaction_logs(client, header)
         except RpcError:
-            is_unread = header.number not in known.block_number and await self._has_receipts()
+            is_unread = header.number not in known.block_number and await self.has_receipts()
             return _BlockCheck(served, is_suspect or is_unread)
         return _BlockCheck(unite_logs(served, logs or LogBatch.empty()), is_suspect)
 

@@ -208,7 +208,7 @@ class _RangeAudit:
         if served.needs_windows and not await self._add_windows(sample):
             blocks = BlockSample(reader, Query(served.log_filter, served.blocks), served.logs)
             sample.logs = unite_logs(sample.logs, await blocks.read_logs())
-            self.has_missing_logs = blocks.is_inconclusive
+            self.has_missing_logs = await blocks.is_inconclusive()
 
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
         if reference:

@@ -34,7 +34,13 @@ from chainfill.rpc.parser.irregular import InvalidLog
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.stall_tracker import StallTracker
-from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, is_sequential, sort_logs
+from chainfill.rpc.validation import (
+    drop_unrequested_logs,
+    is_possibly_truncated,
+    is_sequential,
+    separate_positions,
+    sort_logs,
+)
 
 WINDOW_LOG_COUNT = 500
 WINDOW_SHRINKAGE = 16
@@ -346,7 +352,8 @@ class AuditReader:
                 lacks_transaction_receipt=is_empty,
             )
             self.client.has_served_receipts |= bool(result.logs)
-            return _add_logs(_drop_void_bloom(reading, result), result.logs)
+            logs = result.logs and _separate_conflicting_logs(result.logs)
+            return _add_logs(_drop_void_bloom(reading, result), logs)
         if failure.outcome is Outcome.UNSUPPORTED_METHOD:
             self.client.report(lacks_receipts=True, error_signature=failure.signature)
         self.client.has_served_receipts |= failure.outcome is Outcome.PRUNED
@@ -412,8 +419,14 @@ def _list_receipts(results: Sequence[CallResult]) -> list[dict[str, Any]]:
 
 def _add_receipt_logs(reading: BlockReading, receipts: list[dict[str, Any]]) -> BlockReading:
     with contextlib.suppress(MalformedResponseError):
-        reading = _add_logs(reading, parse_response(msgspec.json.encode({"result": receipts}))[0].logs)
+        logs = parse_response(msgspec.json.encode({"result": receipts}))[0].logs
+        reading = _add_logs(reading, logs and _separate_conflicting_logs(logs))
     return reading
+
+
+def _separate_conflicting_logs(receipt_logs: LogBatch) -> LogBatch:
+    """Different logs that share a position in the receipts all exist."""
+    return merge_copies(receipt_logs) or separate_positions(receipt_logs)
 
 
 def _drop_void_bloom(reading: BlockReading, result: CallResult) -> BlockReading:
