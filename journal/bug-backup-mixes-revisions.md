@@ -2,6 +2,10 @@
 
 **Found by** a review (a model), from reading. The test below reproduced it on SQLite and etcd: one backup had keys of four revisions.
 
+**Symptom.** With real processes, a proxy delayed a backup's reads of etcd by 8 s, while a `repair` added an omitted creation. In 2 of 10 runs with different
+latencies of the provider, the restored deployment served the child and its events without the creation event, still after 15 s. After the fix, none of 6 runs did:
+two at the same latencies, and four in which a compaction made the backup start again during the repair.
+
 **Cause.** `create_backup` read the keys before `log/`, the keys after it, each commit log and the storage nodes, each at its own revision. The leader orders its
 writes so that a crash at any instant is safe. Nothing makes a log safe that is newer than the other keys:
 

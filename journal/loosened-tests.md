@@ -107,3 +107,21 @@ Edits that are not listed only add cases or assertions, remove an `xfail` or a s
 | The simulation's new action `abandon_undelivered_record` (f17b4cd) | Stricter. Of 500 seeds, 7 detect the removal of `check_branch` and pass with it. None does with the earlier model |
 | The checker rejects a `last_error` that a server has shown before (3185f16) | Stricter |
 | The bound on repeated events is an assertion for both providers (2b16319) | Stricter: it is as at b550dd0 again |
+
+## Check of the skips and of the promise checker
+
+A review (a model) compared the sections "Off by default" and "Exemptions of the promise checker" with the code.
+
+| Subject | Result |
+|---|---|
+| An old `last_error` | It was compared only with the previous status, so one that returned counted as new. Now it must be new to that server |
+| A null `event_count`, and -32602 | As described |
+| Nine planted bugs | The suite runs all, without a switch: four in `test_cluster_faults.py`, five in `test_operations.py` |
+| Process faults during a restore, a drain and a disk replacement | **Only `operate` had them**, and the suite never ran the checker's `drain`. `test_promises_hold_while_processes_fail_during_an_operation` now kills a storage process, a coordinator and a worker, where they run, and pauses an etcd member during each. It requires that a fault happened, which showed that `drain` drains nothing on three nodes, so it has five. Only `operate` kills etcd members there |
+| Skips without Chromium, PgBouncer, Node.js or curl | None with `CI` set. The last two were still possible |
+| The skip without Landlock | Stays. It is a feature of the kernel, which no test can install |
+| The skip without recorded responses | Stays. They are third-party data |
+| Quotas, fair sharing, revoked keys, joins, SQL across chains, `export --sql`, an existing etcd or bucket | Still left to their own tests, such as `test_access.py`, `test_admission.py`, `test_sql.py`, `test_engine.py`, `test_export.py` and `test_node.py`. They are not checked under the checker's faults, and neither is the watermark's fall after an audit |
+| Few faults in a backfill, and no large chain, in the last run | One more `run` on one machine, with three nodes, seed 1200, 300,000 events and 8 calls a second: 63 faults, 42 of them in the backfill, 96 reorgs, 24,979 answers, no violation. It is smaller than the runs on separate machines, and has no power loss |
+
+Not done: the suite on 2 cores, `operate` on separate machines, why the crash audit ran 4 times for 10 power losses, and a digest above the watermark after a power loss.
