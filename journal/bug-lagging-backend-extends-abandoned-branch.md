@@ -33,13 +33,15 @@ The test on real processes then showed two more ways in which the rival was lost
 
 - If all reads by number reach the lagging backend, the probes miss the rival. It now counts for 10 s after its poll anyway, if the URL has shown a recurring head in the last minute.
 - From a latency of 0.25 s, polls overlap. The lagging backend's poll has less to prefetch and superseded the other, whose head was never recorded.
-  It now yields to an earlier poll with a higher head, and a higher head that arrives too late for its step is recorded.
+  It now waits for an earlier poll with a higher head, and a higher head that arrives too late for its step is recorded.
 
 A second independent tester (a model) showed that all of this assumed a higher new branch. With 20 blocks replaced by 10, 5 of 8 chains served abandoned events for up to 15 s.
-Behind a URL with a recurring head, a lower rival now counts too while it is new: for 10 s, or with several of them for 20 s or twice the interval between the last two. A poll that conflicts with a stored hash no longer yields,
-and one that does yield is recorded. So while two branches grow, neither is confirmed.
+Behind a URL with a recurring head, a lower rival now counts too while it is new: for 10 s, or with several of them for 20 s or twice the interval between the last two.
 
-In the model, before that addition, with a lag of 12 blocks, 3 polls a block and 40 seeds each:
+The lower poll was at first dropped, and the [chain id call for each new head](bug-fork-with-other-chain-id.md) let a stopped backend's polls overtake those of a shorter reorg. At 0.4 s of latency, that tester
+saw abandoned events on 4 of 28 chains, and on 0 of 20 before these changes. Later polls now wait for one that shows a reorg (`test_overlapping_polls_of_a_stopped_backend_do_not_hide_a_shorter_reorg`).
+
+In the model, before those additions, with a lag of 12 blocks, 3 polls a block and 40 seeds each:
 
 | Calls on the lagging backend | Seeds that confirm an abandoned block | Without a reorg, block intervals with a confirmation |
 |---|---|---|
@@ -58,6 +60,12 @@ That one, at 6 s and 85%, has no trace, so it is not known when a poll first sho
 
 **Cost.** The last columns, and up to 4 requests for headers in a poll with such a rival. Where timestamps follow from the number, the right branch stays unconfirmed
 until it has reached the height of a stopped backend whose branch was never stored.
+
+**Open after a shorter reorg.** The tester's case still failed on 2 of 16 chains, and the model on 4 of 400 seeds at 67% and 11 at 90% (`test_rare_interleaving_confirms_no_abandoned_block_after_a_shorter_reorg`).
+In the 4, the lagging backend's higher head causes a rollback to its branch. Counting the heads that this abandons as rivals while they are new would cover that, and is left to try.
+In the 11, only one head of the new branch was polled, and it expired after 10 s. A longer time is left to try, and would delay `latest` beside a stopped backend.
+The case with a stopped backend and 0.4 s of latency still served abandoned events over 5 s after a call for `latest` had shown the reorg on 6 of 42 chains, and on 9 of 42 before all these changes,
+under a higher load. Its cause is not established. In some traces that call seems to come from the search for skipped blocks, whose heads the follower never sees. Recording those is left to try.
 
 **Limits.** If the chain returns to an abandoned branch and shows only one head there, while the lagging backend grows, every answer equals that of a stopped backend
 beside a healthy one. The second head tells them apart.

@@ -515,6 +515,23 @@ def test_stopped_endpoint_ends_no_dispute_of_finalized_blocks(poller):
     assert poller.state.first_disputed_block == MAX_BLOCK
 
 
+def test_stopped_backend_ends_no_dispute_while_polls_show_the_new_branch(poller):
+    old = poller.world.chain.blocks
+    poller.world.commit([DisputeBlocks(5)])
+    poller.poll(0, poller.fork(old, 30, 31))
+    poller.poll(0, old)
+    assert poller.state.first_disputed_block == 5
+    poller.poll(0, old, seconds=10)
+    assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+@pytest.mark.xfail(strict=True, reason="The other backend looks like one on another network")
+def test_stopped_backend_confirms_nothing_after_a_poll_has_shown_a_reorg_below_finality(poller):
+    old = poller.world.chain.blocks
+    poller.poll(0, poller.fork(old, 30, 31))
+    assert not poller.poll(0, old)
+
+
 def test_endpoint_below_the_tip_ends_a_dispute_of_finalized_blocks(poller):
     poller.world.commit([DisputeBlocks(5)])
     poller.follower = HeadFollower(poller.state, ["first"])

@@ -56,25 +56,36 @@ def has_block(blocks, block):
     return block.number < len(blocks) and blocks[block.number].header.hash == block.hash
 
 
+def confirms_abandoned_block(seed, lagging_share, removed_count):
+    """The new branch is `removed_count` blocks shorter than the old one would be."""
+    gateway, has_shown_reorg = LaggingGateway(seed, lagging_share), False
+    poller = gateway.poller
+    for index in range(BLOCK_COUNT):
+        replaced_count = gateway.rng.randint(1, 16) if index == REORG_INDEX else 0
+        depth = replaced_count + removed_count if replaced_count else 0
+        canonical = poller.fork(gateway.history[-1], depth, replaced_count + 1)
+        gateway.history.append(canonical)
+        for _ in range(POLLS_PER_BLOCK):
+            blocks = gateway.choose_backend()
+            has_shown_reorg |= index >= REORG_INDEX and blocks is canonical
+            if (
+                gateway.poll_backend(blocks)
+                and has_shown_reorg
+                and not has_block(canonical, poller.state.tip)
+            ):
+                return True
+    return False
+
+
 @pytest.mark.parametrize("lagging_share", [0.5, 0.67, 0.9])
 @pytest.mark.parametrize("removed_count", [0, 16], ids=["longer", "shorter"])
 def test_no_abandoned_block_is_confirmed_after_a_poll_has_shown_the_new_branch(lagging_share, removed_count):
-    failed_seeds = set()
-    for seed in range(SEED_COUNT):
-        gateway, has_shown_reorg = LaggingGateway(seed, lagging_share), False
-        poller = gateway.poller
-        for index in range(BLOCK_COUNT):
-            replaced_count = gateway.rng.randint(1, 16) if index == REORG_INDEX else 0
-            depth = replaced_count + removed_count if replaced_count else 0
-            canonical = poller.fork(gateway.history[-1], depth, replaced_count + 1)
-            gateway.history.append(canonical)
-            for _ in range(POLLS_PER_BLOCK):
-                blocks = gateway.choose_backend()
-                has_shown_reorg |= index >= REORG_INDEX and blocks is canonical
-                if (
-                    gateway.poll_backend(blocks)
-                    and has_shown_reorg
-                    and not has_block(canonical, poller.state.tip)
-                ):
-                    failed_seeds.add(seed)
-    assert not failed_seeds, f"{len(failed_seeds)} of {SEED_COUNT} seeds"
+    assert not [
+        seed for seed in range(SEED_COUNT) if confirms_abandoned_block(seed, lagging_share, removed_count)
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-lagging-backend-extends-abandoned-branch.md")
+@pytest.mark.parametrize(("seed", "lagging_share"), [(71, 0.67), (47, 0.9)], ids=["returns", "rival_expires"])
+def test_rare_interleaving_confirms_no_abandoned_block_after_a_shorter_reorg(seed, lagging_share):
+    assert not confirms_abandoned_block(seed, lagging_share, 16)

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from chainfill.coordinator.head.network_guard import SAMPLE_COUNT
+from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
@@ -138,3 +139,33 @@ def test_growing_backend_confirms_no_abandoned_block_after_a_poll_has_shown_the_
         assert keys <= set(chain.list_event_keys())
     balancer.remove_stopped_backend()
     assert_follows_chain(indexer, "main", chain)
+
+
+def test_overlapping_polls_of_a_stopped_backend_do_not_hide_a_shorter_reorg(testbed):
+    chain = IrregularChain(head_block=100, log_interval=1)
+    poll_counter, chain_id_requests = itertools.count(), []
+
+    def is_routed(request):
+        """Only a poll of the new branch needs the chain id, so the next poll is ready before it."""
+        is_poll = request.get("params", [])[:1] == ["latest"]
+        time.sleep(0.3 if is_poll else 0)
+        if request["method"] == "eth_chainId":
+            time.sleep(1)
+            chain_id_requests.append(request)
+        return is_poll and next(poll_counter) % 3 > 0
+
+    balancer = LoadBalancer(chain, copy_chain(chain), is_routed)
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    poll_count = balancer.count_polls() + 8
+    wait_until(lambda: balancer.count_polls() >= poll_count, "a measured latency", TIMEOUT_SECONDS)
+    chain_id_requests.clear()
+
+    chain.replace_branch(96, 98)
+
+    wait_until(lambda: chain_id_requests, "a poll of the new branch", TIMEOUT_SECONDS)
+    time.sleep(MAX_REPORT_AGE_SECONDS + 1)
+    page = indexer.api.get_if_available("events", from_block=90, timeout=0) or {"events": []}
+    assert {(event["block_number"], event["block_hash"]) for event in page["events"]} <= set(
+        chain.list_event_keys()
+    )

@@ -58,6 +58,7 @@ from chainfill.storage.child_index import ChildIndex
 logger = logging.getLogger(__name__)
 
 IDLE_POLL_SECONDS = 2.0
+POLL_ORDER_CHECK_SECONDS = 0.02
 NEAR_HEAD_BLOCKS = 1_024
 PROBE_COUNT = 8
 THOROUGH_PROBE_ROUNDS = 4
@@ -324,33 +325,27 @@ class HeadDriver:
             self._follower.record_suspended_head(endpoint_index, head, schedule.answer_time)
             return False
         is_following = self._is_following()
+        shows_reorg = head is not None and self._follower.shows_new_branch(head)
         if head is not None:
             may_store_blocks = is_following or finality is not None or self._follower.is_verifying_tip
-            schedule.prefetching_heads[start_time] = head.number
+            # Polls of the stored branch wait for one that shows a reorg, whatever its height.
+            schedule.prefetching_heads[start_time] = MAX_BLOCK if shows_reorg else head.number
             branch, has_right_id = await asyncio.gather(
                 self._prefetch_blocks(head, finality, endpoint_index),
                 self._recheck_chain_id(head, may_store_blocks, endpoint_index),
             )
             del schedule.prefetching_heads[start_time]
             head = head if has_right_id else None
-        if (
-            head is not None
-            and schedule.has_earlier_higher_poll(start_time, head.number)
-            and not self._follower.shows_new_branch(head)
-        ):
-            self._follower.record_superseded_head(endpoint_index, head, time.monotonic())
-            return False
+        has_waited = head is not None and await self._wait_for_higher_polls(head, start_time, endpoint_index)
         if epoch == self._state.branch_epoch and start_time > schedule.ready_time:
             schedule.ready_time = start_time
             schedule.ready_block = schedule.ready_block if head is None else head.number
         async with self._lock:
             # A later poll that is ready too may have seen a later branch.
             if start_time < schedule.ready_time or epoch != self._state.branch_epoch:
-                if (
-                    head is not None
-                    and start_time < schedule.ready_time
-                    and head.number > schedule.ready_block
-                ):
+                is_higher = head is not None and head.number > schedule.ready_block
+                may_be_rival = shows_reorg or has_waited or is_higher
+                if head is not None and may_be_rival and start_time < schedule.ready_time:
                     self._follower.record_superseded_head(endpoint_index, head, time.monotonic())
                 return False
             if self._finality_checks.get(endpoint_index) == (epoch, finality):
@@ -373,6 +368,16 @@ class HeadDriver:
             schedule.has_confirmed = confirmation is not None and confirmation.after_sequence >= sequence
             schedule.is_behind = self._follower.is_behind and not has_failed
             return schedule.is_behind and self._state.branch_epoch > epoch
+
+    async def _wait_for_higher_polls(self, head: BlockHeader, start_time: float, endpoint_index: int) -> bool:
+        """Let earlier polls with a higher head take their steps first. Return whether there were any."""
+        schedule, has_waited = self._schedules[endpoint_index], False
+        while schedule.has_earlier_higher_poll(start_time, head.number):
+            if self._follower.shows_new_branch(head):
+                break
+            has_waited = True
+            await asyncio.sleep(POLL_ORDER_CHECK_SECONDS)
+        return has_waited
 
     async def _may_suspend_endpoint(self, head: BlockHeader, endpoint_index: int) -> bool:
         """Tell whether the blocks of an endpoint whose steps fail are left to another one for now.

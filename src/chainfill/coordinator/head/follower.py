@@ -170,7 +170,10 @@ class HeadFollower:
         self.views[endpoint_index].is_suspended = True
 
     def shows_new_branch(self, head: BlockHeader) -> bool:
+        tip = self._state.tip
         is_conflict = self._state.get_block_hash(head.number) not in (None, head.hash)
+        if tip is not None and head.number == tip.number + 1 and not self._links.has_broken_links:
+            is_conflict = head.parent_hash != tip.hash
         return is_conflict and not self._reorgs.is_abandoned(head)
 
     def record_superseded_head(self, endpoint_index: int, head: BlockHeader, now: float) -> None:

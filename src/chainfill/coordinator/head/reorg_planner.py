@@ -348,6 +348,9 @@ class ReorgPlanner:
         """End a dispute, unless `view`, which has just shown the finalized block, may have stopped."""
         if self._state.first_disputed_block == MAX_BLOCK:
             return
+        entries = self._conflicting_heads.values()
+        if any(item.label == view.label and now - item.poll_time < CONTEST_SECONDS for item in entries):
+            return  # Another backend of the same URL may be on the new branch.
         for other in self._views:
             if other.conflict_time is not None:
                 if not (view.has_advanced and view.contradicts(other, now)):
