@@ -36,12 +36,17 @@ It is open because a fix needs another proof that the response is whole.
 **4. A chain skips numbers, and its parent hashes don't link** (seed 41200107, of a later campaign). Only a parent hash proves that a number is skipped. A node that lacks
 that block gives the same answers, so the head waits until the workers fetch it as a finalized block. The expected failure is `test_skipped_number_is_recognized_on_a_chain_with_unlinked_parents`.
 
-**Two pauses without a `stall_reason`** showed in 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning`. Both are fixed.
+Seed 52300700, with half of the responses empty, stray logs and lagging backends, once stalled for 40 s with a reason, and was exact after the faults. We did not analyze it.
+It then passed with 85,552 and 93,446 calls, once with these fixes and once without.
+
+**Two pauses without a `stall_reason`** showed in 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning`. The first is fixed.
 
 - Seed 335863005 made no progress for 40 s. The irregular logs only made each response slow: a diagnosis repeated a query with 24,000 logs about 60 times, at 1.1 s each.
   It now first tries the same range with only the omitted event, and keeps that result if the fault depends on the range. A diagnosis that holds a range for over 5 s is a stall with a reason.
 - Seed 335863010 has to stall, but its audit took 16 to over 40 s while 5% of its requests hung. The latency that sizes the hedge delay included the wait for the hedge,
-  so each hanging request doubled the delay. Each attempt now reports its own.
+  so each hanging request doubled the delay. Each attempt now reports its own. But the reason still took 12 to 29 s to appear, in three runs.
+  The main cause is that a hedge's pruning error does not end the wait, so each hanging request takes its timeout of 3 to 10 s. Accepting that error would let a fast pruned backend
+  always beat a slow archive behind the same URL. The expected failure is `test_pruning_error_of_a_hedge_ends_the_wait_for_a_hanging_request`.
 
 Rejected: calling every pause of 30 s a stall. An honest audit under a low rate limit takes longer.
 

@@ -60,3 +60,17 @@ async def test_hanging_requests_do_not_raise_the_hedge_delay():
         for is_hanging in [False] * MIN_SAMPLE_COUNT + [True] * 24:
             request = asyncio.sleep(3_600 * is_hanging)
             await hedger.run_request(request, lambda: asyncio.sleep(0), lambda _: True)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="The hanging request may have reached an archive")
+async def test_pruning_error_of_a_hedge_ends_the_wait_for_a_hanging_request(monkeypatch):
+    async def refuse_header():
+        return web.json_response({"id": 1, "error": {"code": 4444, "message": "pruned history unavailable"}})
+
+    monkeypatch.setattr(endpoint_client, "FIRST_TIMEOUT", 20)
+    provider = StallingProvider()
+    async with open_client(provider) as (client, _):
+        for _ in range(MIN_SAMPLE_COUNT):
+            await client.get_header("latest", 0)
+        provider.handlers += [asyncio.Event().wait, *[refuse_header] * 100]
+        assert await asyncio.wait_for(client.get_header(5, 0), 2) is None
