@@ -125,3 +125,5 @@ A review (a model) compared the sections "Off by default" and "Exemptions of the
 | Few faults in a backfill, and no large chain, in the last run | One more `run` on one machine, with three nodes, seed 1200, 300,000 events and 8 calls a second: 63 faults, 42 of them in the backfill, 96 reorgs, 24,979 answers, no violation. It is smaller than the runs on separate machines, and has no power loss |
 
 Not done: the suite on 2 cores, `operate` on separate machines, why the crash audit ran 4 times for 10 power losses, and a digest above the watermark after a power loss.
+
+Another review (a model) confirmed the rows on `last_error`, the planted bugs, the process faults and the skips in the code, and repeated none of the runs. One more skip exists: `test_heap.py` needs glibc.

@@ -18,7 +18,7 @@ from tests.harness.irregular_chain import (
 
 
 class RefusalError(AssertionError):
-    """The API has refused `latest`."""
+    """The API has refused a read."""
 
 
 def start_live_chain(testbed):
@@ -105,3 +105,19 @@ def test_reorg_of_12_blocks_is_indexed_although_70_percent_of_requests_reach_a_s
         return (indexer.api.get_status()["watermark"] or 0) > 100
 
     wait_until(has_passed_fork, "block 101", 30)
+
+
+@pytest.mark.xfail(strict=False, raises=RefusalError, reason="The idle endpoint looks like a stopped one")
+def test_idle_chain_stays_readable_beside_an_endpoint_with_another_history(testbed):
+    chain, other = (IrregularChain(finalized_answer="invalid block tag") for _ in range(2))
+    indexer = start_irregular_indexer(testbed, {"main": [chain, other]})
+    assert_follows_chain(indexer, "main", chain)
+
+    other.replace_branch(1_000, other.head_block + 1)
+
+    deadline = time.monotonic() + 45
+    while time.monotonic() < deadline:
+        if indexer.api.get_if_available("events", to_block=2_000, limit=1, timeout=0) is None:
+            raise RefusalError("to_block=2000 was refused")
+        other.mine_through(other.head_block + 1)
+        time.sleep(0.5)
