@@ -1,0 +1,62 @@
+"""A hidden result cap that is applied before the logs are sorted by block drops logs of inner blocks."""
+
+import asyncio
+
+import pytest
+
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_index, open_nodes
+from tests.rpc.fake_provider import list_batch_keys
+
+LAST_BLOCK = 4_000
+OVERSIZED_BLOCK = 3_100
+PARTITION_COUNT = 7
+
+
+async def check_backfill(node):
+    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+        assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
+
+
+def truncate_by_partition(logs, result_cap):
+    by_partition = sorted(logs, key=lambda log: get_index(log) % PARTITION_COUNT)
+    return sorted(by_partition[:result_cap], key=get_index)
+
+
+def create_capped_node(result_cap, capped_share):
+    node = FaultyNode(20, head_block=LAST_BLOCK)
+    node.blocks = sorted(
+        [*node.blocks, *list(range(2_300, 2_340)) * 30, *[OVERSIZED_BLOCK] * (result_cap + 40)]
+    )
+
+    def apply_cap(logs, *_):
+        if node.random.random() >= capped_share:
+            return logs
+        return truncate_by_partition(logs, result_cap)
+
+    node.corrupt = node.corrupt_block = apply_cap
+    return node
+
+
+@pytest.mark.parametrize(("result_cap", "capped_share"), [(199, 1), (333, 1), (500, 1), (500, 0.5)])
+async def test_cap_that_drops_inner_logs_loses_no_event(result_cap, capped_share):
+    await check_backfill(create_capped_node(result_cap, capped_share))
+
+
+@pytest.mark.parametrize("logs_per_block", [25, 50, 333])
+@pytest.mark.parametrize("block_count", [1, 2, 6])
+async def test_complete_responses_with_suspect_counts_need_no_receipts(logs_per_block, block_count):
+    node = FaultyNode(20, head_block=LAST_BLOCK)
+    node.blocks = sorted([*node.blocks, *list(range(2_300, 2_300 + block_count)) * logs_per_block])
+    node.receipts_refusal, node.has_transaction_receipts = "method not found", False
+    await check_backfill(node)
+
+
+@pytest.mark.xfail(
+    reason="the cap is neither round nor the largest count", raises=AssertionError, strict=False
+)
+async def test_cap_below_an_earlier_response_loses_no_event():
+    node = FaultyNode(20, head_block=LAST_BLOCK)
+    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+        await fetch_logs(client, 0, LAST_BLOCK)
+        node.corrupt = lambda logs, *_: truncate_by_partition(logs, 77)
+        assert list_batch_keys(await fetch_logs(client, 0, 3_500)) == node.list_keys(0, 3_500)
