@@ -80,3 +80,25 @@ def test_simulation_detects_unanchored_reads(monkeypatch):
     with pytest.raises(AssertionError):
         for seed in range(200):
             run_seed(seed)
+
+
+def test_late_backend_replaces_no_finalized_block_after_a_reorg_of_the_tip():
+    world = BalancedWorld(1)
+    chain = world.chain
+    world.run_until_live()
+    chain.mine(10)
+    abandoned_blocks = list(chain.blocks)
+    chain.replace_blocks(len(chain.blocks) - 7, 20)
+    for _ in range(100):
+        world.step_follower()
+    finalized_block = world.state.finalized_block
+    assert finalized_block > len(abandoned_blocks)
+    chain.replace_blocks(len(chain.blocks) - 2, 1)
+
+    world.choose_backend, world.poll = lambda: world.stopped_blocks, None
+    for block_count in range(len(abandoned_blocks) - 3, len(abandoned_blocks)):
+        world.stopped_blocks = abandoned_blocks[:block_count]
+        for _ in range(100):
+            world.step_follower()
+
+    assert world.state.finalized_block == finalized_block

@@ -9,6 +9,7 @@ An endpoint, or one backend behind it, may also have stopped on an abandoned bra
 - to an abandoned head, to one that is not above the tip or is outdated, or to one that has not grown and
   continues an abandoned branch or forks below finality, while any backend still has the tip,
 - below finality to a head below the tip, until its branch has grown,
+- to a head below the finalized block, while any backend still has that block,
 - for one of several endpoints, until it has advanced or left the tip in this term, or all have left the
   stored branch, or
 - for an endpoint that has never shown the tip while another one has it, until its branch has overtaken that.
@@ -273,6 +274,11 @@ class ReorgPlanner:
         if is_suspect and (yield ProbeBlock(tip, is_doubtful)):
             entry.has_found_tip = True
             return f"it is on another branch, but one of its backends has the stored block {tip.number}"
+        # An ordinary reorg may have replaced the tip on the healthy backends.
+        number = self._state.finalized_block or 0
+        block_hash = self._state.get_block_hash(number) if head.number < number < tip.number else None
+        if block_hash and (yield ProbeBlock(BlockId(number, block_hash), True)):
+            return f"it is on another branch, but one of its backends has the stored block {number}"
         return None
 
     def _continues_abandoned_branch(self, head: BlockHeader, ancestor: BlockId) -> Steps[bool]:
