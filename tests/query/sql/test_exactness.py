@@ -5,6 +5,7 @@ import duckdb
 import pytest
 
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql.engine.syntax import Parser
 from tests.query.sql.local_engine import LocalEngine
 
 LOCAL_TIME = "'2024-05-01 00:30:00+02:00'"
@@ -549,3 +550,13 @@ def test_method_call_with_a_time_in_its_lambda_is_accepted(evaluate_expression):
 def test_folded_conversion_of_an_escaped_offset_is_refused(evaluate_expression):
     with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
         evaluate_expression(r"""hour(from_json('"2024-01-01T02:00:00\u002B02:00"', '"TIMESTAMP"'))""")
+
+
+def test_table_function_is_not_evaluated_as_a_list(evaluate_expression, monkeypatch):
+    queries, fetch_rows = [], Parser.fetch_rows
+    monkeypatch.setattr(
+        Parser, "fetch_rows", lambda parser, query: queries.append(query) or fetch_rows(parser, query)
+    )
+
+    assert evaluate_expression("(SELECT count(*) = 5 FROM range(2 + 3))")
+    assert queries and not any("range" in query for query in queries)

@@ -71,6 +71,8 @@ def _has_time_of_day(tree: Node) -> bool:
 def _list_operands(tree: object) -> list[Node]:
     """Return the expressions of `tree` that are within neither another one nor a subquery."""
     if isinstance(tree, dict):
+        if tree.get("type") == "TABLE_FUNCTION":  # As an expression, `range` is a list of all its rows.
+            return _list_operands(list_arguments(tree["function"]))
         values = [value for key, value in tree.items() if key not in ("subquery", "cte_map", "children")]
         return [tree] if "class" in tree else _list_operands(values)
     return [node for item in tree for node in _list_operands(item)] if isinstance(tree, list) else []
