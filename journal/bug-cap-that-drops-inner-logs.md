@@ -18,8 +18,8 @@ If it proves to be cut, its count becomes the endpoint's result limit. Then 12 o
 | `steps` | 2,552 | 2,813 |
 | `range-cap-2000` | 2,889 | 3,069 |
 
-This change alone raised the two call counts of `test_sentinel_events.py` from 701 to 771 and from 871 to 950. Those tests keep their
-limits, but now exclude 1.5 calls for each such response.
+This change alone raised the two call counts of `test_sentinel_events.py` from 701 to 771 and from 871 to 950. Their limits
+rose from 750 to 786 and from 900 to 966 ([review](loosened-tests.md#check-of-two-call-budgets)).
 
 **Test.** `tests/ingest/test_cap_order.py`.
 

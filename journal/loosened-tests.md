@@ -108,6 +108,19 @@ Edits that are not listed only add cases or assertions, remove an `xfail` or a s
 | The checker rejects a `last_error` that a server has shown before (3185f16) | Stricter |
 | The bound on repeated events is an assertion for both providers (2b16319) | Stricter: it is as at b550dd0 again |
 
+## Check of two call budgets
+
+A review (a model) that did not write 96b32a0 checked its edit of `test_sentinel_events.py`. Verdict: higher limits are justified by
+[the fix's cost](bug-cap-that-drops-inner-logs.md), but they were **looser than it needs**. The tests subtracted 1.5 calls for each response
+with a suspect count, up to 74 of them. The code under test determines that number, so a needless call with such a response lowered the result.
+Both tests count all calls against a constant again, with the same seeds and workloads.
+
+| Test | Limit before | At 96b32a0 | Calls in 12 runs | Limit now |
+|---|---|---|---|---|
+| `test_an_empty_range_costs_less_than_three_calls`, with other contracts | 750 | Up to 861 | 771 | 786 |
+| The same, without | 1,620 | Up to 1,731 | 1,613 | 1,620 |
+| `test_witnesses_that_exceed_the_result_cap_are_dropped` | 900 | Up to 1,011 | 950 or 951 | 966 |
+
 ## Check of the skips and of the promise checker
 
 A review (a model) compared the sections "Off by default" and "Exemptions of the promise checker" with the code.
