@@ -11,6 +11,20 @@
 **Rejected.** Failing the call. That would stall a node that ignores the topic condition, as soon as a declared contract emits `LOG0`.
 
 **Cost.** For each such block, its header, its logs by hash and its receipts, and the range's query is repeated in parts.
-Without any receipts, the block stalls the chain if it has no other matching log, and is accepted otherwise.
+Without any receipts, the block stalls the chain unless its bloom excludes the filter.
+
+**Two faults of the first fix**, found by another independent tester (a model):
+
+- It treated the block as possibly truncated. Without `eth_getBlockReceipts`, narrower queries came before the transactions' receipts,
+  found no cap, and accepted the block without the damaged log if it had an intact one too. Now only receipts decide.
+- A regression: a stray `LOG0` alone in its block stalled an endpoint without receipts. Now a bloom that excludes the filter
+  proves it stray, as it proves an empty response. The remaining stall's reason names the missing topics.
+
+**Still open**, each with an `xfail` test. Neither happened while such logs were dropped.
+
+- Without any receipts, a stray `LOG0` stalls the chain if its block has a matching log or no usable bloom. The logs and the bloom
+  are then the same as for a damaged log, so accepting the block could lose an event.
+- Frequent stray logs make a backfill read block by block. With one in every 4th block and 50 calls a second, the tester saw 270 of 3,000 blocks
+  after 25 s, against 5 s for all. Not tried: reading these blocks in batches.
 
 **Test.** `tests/ingest/test_missing_topics.py`.

@@ -4,8 +4,24 @@ import asyncio
 
 import pytest
 
-from tests.ingest.faulty_node import FaultyNode, get_block, open_nodes, run_backfill
-from tests.rpc.fake_provider import list_batch_keys
+from chainfill.rpc.block_logs import fetch_whole_block
+from chainfill.rpc.errors import OversizedBlockError
+from chainfill.rpc.headers import parse_header
+from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from tests.ingest.faulty_node import (
+    OWN_ADDRESS,
+    FaultyNode,
+    compute_bloom,
+    fetch_logs,
+    get_block,
+    get_index,
+    open_nodes,
+    run_backfill,
+)
+from tests.rpc.fake_provider import ADDRESS, EVENT, format_hash, list_batch_keys
+
+AFFECTED_BLOCK = 505
+LAST_BLOCK = 1_000
 
 
 @pytest.mark.parametrize("is_stray", [False, True])
@@ -23,3 +39,73 @@ async def test_block_with_a_log_without_topics_is_read_from_receipts(topics, is_
     node.corrupt = node.corrupt_block = remove_topics
     async with open_nodes(node) as (client, permits), asyncio.timeout(25):
         assert list_batch_keys(await run_backfill(client, permits)) == node.list_keys(0, node.head_block)
+
+
+def create_node_without_block_receipts(matching_log_count):
+    """`AFFECTED_BLOCK` has `matching_log_count` logs of the declared contract."""
+    node = FaultyNode(10, head_block=LAST_BLOCK)
+    node.blocks = sorted([*range(1, LAST_BLOCK, 10), *[AFFECTED_BLOCK] * matching_log_count])
+    node.receipts_refusal = "method not found"
+    return node
+
+
+async def test_log_without_topics_beside_an_intact_one_is_read_from_transaction_receipts():
+    node = create_node_without_block_receipts(matching_log_count=2)
+    damaged_index = node.blocks.index(AFFECTED_BLOCK)
+    node.corrupt = node.corrupt_block = lambda logs, *_: [
+        log | {"topics": None} if get_index(log) == damaged_index else log for log in logs
+    ]
+    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+        assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
+
+
+@pytest.mark.parametrize(
+    "matching_log_count",
+    [
+        0,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                reason="the bloom matches the filter", raises=OversizedBlockError, strict=True
+            ),
+        ),
+    ],
+)
+async def test_stray_log_without_topics_needs_no_receipts(matching_log_count):
+    node = create_node_without_block_receipts(matching_log_count)
+    node.has_transaction_receipts = False
+    stray_log = node._list_true_logs(1, 1)[0] | {
+        "blockNumber": hex(AFFECTED_BLOCK),
+        "blockHash": format_hash(AFFECTED_BLOCK),
+        "transactionHash": format_hash(AFFECTED_BLOCK << 32 | 0xFFFF),
+        "transactionIndex": "0xffff",
+        "logIndex": "0xffff",
+        "topics": [],
+    }
+    node.corrupt = node.corrupt_block = lambda logs, *_: [*logs, stray_log]
+    node.edit_header = lambda header: (
+        header
+        | {
+            "logsBloom": f"0x{int(header['logsBloom'], 16) | compute_bloom(OWN_ADDRESS):0512x}",
+            "transactions": [*header["transactions"], stray_log["transactionHash"]],
+        }
+    )
+    header = parse_header(node._format_header(AFFECTED_BLOCK, False), AFFECTED_BLOCK)
+    log_filter = LogFilter((EVENT.topic0,), pack_addresses([ADDRESS]))
+    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+        logs = await fetch_whole_block(client.select_endpoint(0, priority=0), header, log_filter)
+    assert list_batch_keys(logs) == node.list_keys(AFFECTED_BLOCK, AFFECTED_BLOCK)
+
+
+@pytest.mark.xfail(reason="each block with a stray log is read singly", raises=AssertionError, strict=True)
+async def test_frequent_stray_logs_without_topics_cost_less_than_a_call_each():
+    def add_stray_logs(logs, *_):
+        stray_logs = [log | {"topics": [], "logIndex": hex(0xFFFF + get_index(log))} for log in logs]
+        return sorted(logs + stray_logs, key=get_block)
+
+    node = FaultyNode(10, head_block=LAST_BLOCK)
+    node.blocks = list(range(1, LAST_BLOCK, 4))
+    node.corrupt = node.corrupt_block = add_stray_logs
+    async with open_nodes(node) as (client, _), asyncio.timeout(120):
+        await fetch_logs(client, 0, LAST_BLOCK)
+    assert node.call_count < len(node.blocks)

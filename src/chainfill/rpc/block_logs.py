@@ -11,6 +11,7 @@ from chainfill.rpc.block_query import (
     MissingLogsError,
     fetch_receipt_logs,
     fetch_transaction_logs,
+    is_excluded_by_bloom,
     query_block,
     validate_block_logs,
 )
@@ -83,13 +84,18 @@ async def _fetch_untruncated(
 ) -> LogBatch:
     partial = LogBatch.empty()
     cause = "eth_getLogs may be truncated or is refused"
+    may_lack_topics = False
     if is_filter_allowed(client, log_filter):
         result = await query_block(client, header, log_filter)
         if result.failure is not None:
             cause = result.failure.message
         if result.logs is not None:
             partial = validate_block_logs(client, result.logs, header, log_filter)
-            is_suspect = len(partial) >= suspect_count or list_blocks_lacking_topics(result.logs, log_filter)
+            if list_blocks_lacking_topics(result.logs, log_filter) and (
+                partial or not is_excluded_by_bloom(header, log_filter)
+            ):
+                may_lack_topics, cause = True, "eth_getLogs returns a log without topics"
+            is_suspect = len(partial) >= suspect_count or may_lack_topics
             counts = len(partial), result.raw_log_count
             if not (is_suspect or any(is_possibly_truncated(count, client.limits) for count in counts)):
                 client.report(log_count=len(partial))
@@ -98,7 +104,8 @@ async def _fetch_untruncated(
     routes = [_read_receipts, _read_transactions] if may_use_receipts else []
     # A filter that is only too long costs less in partitions than the receipts do.
     is_too_long = log_filter.exceeds(client.limits) and not client.limits.audit.workaround.reads_blocks
-    routes.insert(0 if is_too_long else 1, _read_narrower)
+    if not may_lack_topics:  # A narrower query would return the same log without its topics.
+        routes.insert(0 if is_too_long else 1, _read_narrower)
     for read_logs in routes:
         if (complete := await read_logs(client, header, log_filter, partial)) is None:
             continue

@@ -65,7 +65,7 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
             client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS if has_omitted_logs(client) else 1
         )
     result = await _request_logs(client, header, log_filter)
-    is_ruled_out = header.logs_bloom is not None and not log_filter.may_match_bloom(header.logs_bloom)
+    is_ruled_out = is_excluded_by_bloom(header, log_filter)
     if result.logs is None or is_ruled_out or len(_select_logs(result.logs, header, log_filter)):
         return result
     if list_blocks_lacking_topics(result.logs, log_filter):
@@ -84,6 +84,10 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
         )
     client.has_omitted_block_logs |= bool(result.logs)
     return result
+
+
+def is_excluded_by_bloom(header: BlockHeader, log_filter: LogFilter) -> bool:
+    return header.logs_bloom is not None and not log_filter.may_match_bloom(header.logs_bloom)
 
 
 def has_system_logs(logs: LogBatch, headers: Sequence[BlockHeader]) -> bool:
