@@ -39,6 +39,9 @@ that block gives the same answers, so the head waits until the workers fetch it 
 Seed 52300700, with half of the responses empty, stray logs and lagging backends, once stalled for 40 s with a reason, and was exact after the faults. We did not analyze it.
 It then passed with 85,552 and 93,446 calls, once with these fixes and once without.
 
+**Not analyzed.** 150 runs from seed 531928970 at 3d15770, and 200 from 1056561990 at 90310be, had five more stalls. Each was exact once its faults had ended.
+Seeds 531929014, 531929109 and 1056562003 had a `stall_reason`; 531929069 and 1056562081 had none.
+
 **Two pauses without a `stall_reason`** showed in 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning`. The first is fixed.
 
 - Seed 335863005 made no progress for 40 s. The irregular logs only made each response slow: a diagnosis repeated a query with 24,000 logs about 60 times, at 1.1 s each.

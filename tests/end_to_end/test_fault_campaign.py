@@ -10,6 +10,11 @@ CHAIN = {"chain.block_count": 2_000, "chain.event_count": 5_000, "chain.block_ti
 UNDETECTABLE_OMISSION = {"log_faults": [{"sources": ["V3Pool"], "share": 0.01}]}
 
 
+def import_campaign(monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).resolve().parents[2] / "benchmarks")
+    return map(importlib.import_module, ("provider_faults", "fault_scenarios"))
+
+
 @pytest.mark.parametrize(
     ("provider", "blocked_endpoints", "timeout", "expected_outcome"),
     [
@@ -20,8 +25,7 @@ UNDETECTABLE_OMISSION = {"log_faults": [{"sources": ["V3Pool"], "share": 0.01}]}
     ],
 )
 def test_outcome_of_a_run(monkeypatch, provider, blocked_endpoints, timeout, expected_outcome):
-    monkeypatch.syspath_prepend(Path(__file__).resolve().parents[2] / "benchmarks")
-    campaign, scenarios = map(importlib.import_module, ("provider_faults", "fault_scenarios"))
+    campaign, scenarios = import_campaign(monkeypatch)
     changes = [scenarios.Change(0, 0, provider)]
     scenario = scenarios.Scenario(
         "small", CHAIN, 1, [], initial_changes=changes, blocked_endpoints=blocked_endpoints
@@ -32,11 +36,18 @@ def test_outcome_of_a_run(monkeypatch, provider, blocked_endpoints, timeout, exp
 
 
 def test_backfill_of_irregular_logs_does_not_pause(monkeypatch):
-    monkeypatch.syspath_prepend(Path(__file__).resolve().parents[2] / "benchmarks")
-    campaign, scenarios = map(importlib.import_module, ("provider_faults", "fault_scenarios"))
+    campaign, scenarios = import_campaign(monkeypatch)
     seed, kinds = 335863005, ["range_start", "irregularities", "pruned_headers", "selective_pruning"]
     options = Namespace(runs=1, timeout=40, executable=None, output_directory=None)
 
     result = campaign.run_scenario(seed, scenarios.draw_scenario(seed, kinds, 0.5), options)
 
     assert result.outcome == "right"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-pruning-without-index-gaps.md")
+def test_pruned_contract_stalls_a_chain_that_numbers_logs_by_transaction(monkeypatch):
+    campaign, scenarios = import_campaign(monkeypatch)
+    seed, options = 1056562125, Namespace(runs=1, timeout=20, executable=None, output_directory=None)
+
+    assert campaign.run_scenario(seed, scenarios.draw_scenario(seed), options).outcome != "wrong_digest"
