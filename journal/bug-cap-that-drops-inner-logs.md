@@ -37,3 +37,7 @@ but proves nothing about the next response if the cap applies to only some calls
   Only reading every range twice would exclude it.
 - The audit takes an omission between a response's logs for a fault of the range, and adds a `max_range` or `boundaries` workaround.
   That costs calls, but it also fetches the served blocks again, which is the only early defence in the case above.
+- A regression in cost, found by an independent tester (a model) and attributed to this fix by reading. With a constant log rate and a round range cap,
+  every count is round. One log a block took 683 `eth_getLogs` calls instead of 64 under a cap of 1,000 blocks, and 148 under one of 997. 100 logs a block without
+  `eth_getBlockReceipts` took 5,531 calls of all methods instead of 149. No event was wrong, so the fix stays. Not tried: choosing range sizes whose
+  expected count is not round. `test_constant_log_rate_costs_less_than_three_calls_per_range` is its `xfail` test.

@@ -60,3 +60,19 @@ async def test_cap_below_an_earlier_response_loses_no_event():
         await fetch_logs(client, 0, LAST_BLOCK)
         node.corrupt = lambda logs, *_: truncate_by_partition(logs, 77)
         assert list_batch_keys(await fetch_logs(client, 0, 3_500)) == node.list_keys(0, 3_500)
+
+
+@pytest.mark.xfail(reason="a response with a round count proves nothing", raises=AssertionError, strict=True)
+async def test_constant_log_rate_costs_less_than_three_calls_per_range():
+    node = FaultyNode(20, head_block=LAST_BLOCK)
+    node.blocks, node.max_range = list(range(1, LAST_BLOCK + 1)), 100
+    log_counts = []
+
+    def record_response(logs, *_):
+        log_counts.append(len(logs))
+        return logs
+
+    node.corrupt = record_response
+    async with open_nodes(node) as (client, _), asyncio.timeout(120):
+        await fetch_logs(client, 0, LAST_BLOCK)
+    assert len(log_counts) < 3 * LAST_BLOCK / node.max_range
