@@ -21,9 +21,6 @@ If it proves to be cut, its count becomes the endpoint's result limit. Then 12 o
 This change alone raised the two call counts of `test_sentinel_events.py` from 701 to 771 and from 871 to 950. Their limits
 rose from 750 to 786 and from 900 to 966 ([review](loosened-tests.md#check-of-two-call-budgets)).
 
-A constant number of logs in each block makes most counts round. A tester measured 683 `eth_getLogs` calls instead of 64 for one log a block under a
-1,000-block cap, and 5,531 calls instead of 149 for 100 logs a block without `eth_getBlockReceipts`. The events were exact, so the fix stays.
-
 **Test.** `tests/ingest/test_cap_order.py`.
 
 **Rejected.** Trusting an endpoint once narrower responses have shown that it cuts only at an end. That would save most of the cost,
