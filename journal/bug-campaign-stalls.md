@@ -41,6 +41,7 @@ It then passed with 85,552 and 93,446 calls, once with these fixes and once with
 
 **Not analyzed.** 150 runs from seed 531928970 at 3d15770, and 200 from 1056561990 at 90310be, had five more stalls. Each was exact once its faults had ended.
 Seeds 531929014, 531929109 and 1056562003 had a `stall_reason`; 531929069 and 1056562081 had none.
+Of 100 runs with `--kinds cut_start` at 1307c04, seed 837253437 stalled likewise, with a reason.
 
 **Two pauses without a `stall_reason`** showed in 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning`. The first is fixed.
 

@@ -115,11 +115,13 @@ A review (a model) that did not write 96b32a0 checked its edit of `test_sentinel
 with a suspect count, up to 74 of them. The code under test determines that number, so a needless call with such a response lowered the result.
 Both tests count all calls against a constant again, with the same seeds and workloads.
 
-| Test | Limit before | At 96b32a0 | Calls in 12 runs | Limit now |
+| Test | Limit before | At 96b32a0 | Calls in 12 runs | Reviewed limit |
 |---|---|---|---|---|
 | `test_an_empty_range_costs_less_than_three_calls`, with other contracts | 750 | Up to 861 | 771 | 786 |
 | The same, without | 1,620 | Up to 1,731 | 1,613 | 1,620 |
 | `test_witnesses_that_exceed_the_result_cap_are_dropped` | 900 | Up to 1,011 | 950 or 951 | 966 |
+
+That fix was then undone, and the tests have their earlier limits again.
 
 ## Check of the skips and of the promise checker
 

@@ -21,7 +21,7 @@ def create_provider(other_count, seed=1):
     return provider
 
 
-@pytest.mark.parametrize(("other_count", "max_calls_per_range"), [(60_000, 1.31), (0, 2.7)])
+@pytest.mark.parametrize(("other_count", "max_calls_per_range"), [(60_000, 1.25), (0, 2.7)])
 async def test_an_empty_range_costs_less_than_three_calls(other_count, max_calls_per_range):
     provider = create_provider(other_count)
     await check_backfill(provider)
@@ -52,7 +52,7 @@ async def test_witnesses_that_exceed_the_result_cap_are_dropped():
 
     provider.corrupt = refuse_many
     await check_backfill(provider)
-    assert provider.call_count < 1.61 * RANGE_COUNT
+    assert provider.call_count < 1.5 * RANGE_COUNT
 
 
 @pytest.mark.parametrize("other_count", [0, 60_000])

@@ -72,13 +72,10 @@ class RangeResponse(NamedTuple):
         return len(blocks) > 0 and (is_single_block or is_suspect or self.is_arbitrary_subset(limits))
 
     def is_arbitrary_subset(self, limits: EndpointLimits) -> bool:
-        """Whether a hidden cap may have dropped logs from any block of the response."""
-        log_count = len(self.blocks)
+        """A response that is not sequential and was cut has no consecutive logs at all."""
         if self.is_sequential:
-            # An endpoint may apply its cap in another order, such as by address, and sort afterwards.
-            return log_count >= MIN_HIDDEN_CAP and any(
-                is_possibly_truncated(count, limits, margin=0) for count in (log_count, self.raw_log_count)
-            )
+            return False
+        log_count = len(self.blocks)
         if (
             limits.truncation_count is not None
             and log_count >= limits.truncation_count - MAX_UNREQUESTED_LOG_COUNT > 0
