@@ -53,9 +53,6 @@ def test_pruned_contract_stalls_a_chain_that_numbers_logs_by_transaction(monkeyp
     assert campaign.run_scenario(seed, scenarios.draw_scenario(seed), options).outcome != "wrong_digest"
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-trailing-receipts-without-blooms.md"
-)
 def test_catch_up_without_blooms_waits_for_trailing_receipts(monkeypatch):
     campaign, _ = import_campaign(monkeypatch)
     seed, options = 223340219, Namespace(runs=1, timeout=20, executable=None, output_directory=None)

@@ -162,8 +162,19 @@ async def fetch_block_receipts(client: EndpointClient, header: BlockHeader) -> C
     client.has_served_receipts |= bool(logs)
     is_doubtful = result.is_empty_array or header.logs_bloom or has_omitted_logs(client)
     if not result.raw_log_count and header.has_transactions and is_doubtful:
-        logs = await fetch_transaction_logs(client, header) or logs
+        transaction_logs = await fetch_transaction_logs(client, header)
+        if transaction_logs is None and result.is_empty_array:
+            return CallResult()  # Like null, it says nothing about the block's transactions.
+        logs = transaction_logs or logs
     return replace(result, logs=validate_receipt_logs(client, logs, header))
+
+
+def has_partial_receipts(header: BlockHeader, receipt_count: int, logs: LogBatch) -> bool:
+    """Return whether `receipt_count` receipts with `logs` cover some, but not all of the transactions."""
+    transaction_count = header.transaction_count or 0
+    return 0 < receipt_count < transaction_count and (
+        len(set(map(bytes, logs.transaction_hash))) < transaction_count
+    )
 
 
 def validate_receipt_logs(client: EndpointClient, logs: LogBatch, header: BlockHeader) -> LogBatch:

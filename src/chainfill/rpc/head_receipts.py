@@ -22,6 +22,7 @@ from chainfill.rpc.block_query import (
     fetch_block_receipts,
     fetch_transaction_logs,
     has_omitted_logs,
+    has_partial_receipts,
     query_block,
     validate_block_logs,
     validate_receipt_logs,
@@ -319,17 +320,24 @@ class ReceiptChecker:
             older = None if known_log else await self._find_older_header(header)
             if block_hash := known_log.block_hash if known_log else older and older.hash:
                 [result] = await client.call([build_receipts_call(block_hash)], is_conclusive)
-                self._block_method.has_answered |= bool(result.logs)
+                self._block_method.has_answered |= bool(result.logs or result.receipt_count)
         return None
 
     async def _find_older_header(self, header: BlockHeader) -> BlockHeader | None:
         """Its receipts tell receipts that trail the head from a method that always answers `null`."""
-        for distances in OLDER_BLOCK_DISTANCES:
-            numbers = sorted(header.number - distance for distance in distances if distance < header.number)
+        known_log = self._client.limits.highest_reference_log or self._client.limits.lowest_reference_log
+        known_distances = [header.number - known_log.block_number] if known_log else []
+        without_bloom = None
+        for distances in *OLDER_BLOCK_DISTANCES, known_distances:
+            numbers = sorted(
+                header.number - distance for distance in distances if 0 < distance < header.number
+            )
             for older in await self._client.get_headers(numbers, raises_if_pruned=False) if numbers else ():
                 if older is not None and older.logs_bloom is not None:
                     return older
-        return None
+                if older is not None and older.transaction_count:
+                    without_bloom = without_bloom or older
+        return without_bloom
 
     async def _add_system_logs(self, header: BlockHeader, receipts: _BlockContent) -> LogBatch | None:
         """Return all logs if `eth_getLogs` has those that `receipts` lack, as with system transactions."""
@@ -352,12 +360,19 @@ class ReceiptChecker:
     async def _fetch_trailing_receipts(self, header: BlockHeader, known: LogBatch | None) -> LogBatch | None:
         """Like `_fetch_transaction_logs`, but find out whether missing receipts only trail the head."""
         try:
-            return await self._fetch_transaction_logs(header, known)
+            logs = await self._fetch_transaction_logs(header, known)
         except MissingLogsError:
-            if not self._transaction_method.has_answered and (older := await self._find_older_header(header)):
-                last_logs = await fetch_transaction_logs(self._client, older, older.transaction_count or 0)
-                self._transaction_method.has_answered |= last_logs is not None
+            await self._test_transaction_method(header)
             raise
+        # Without a bloom, `null` raises no error until the endpoint has served a receipt.
+        if logs is None and "eth_getTransactionReceipt" not in self._client.unanswered_methods:
+            await self._test_transaction_method(header)
+        return logs
+
+    async def _test_transaction_method(self, header: BlockHeader) -> None:
+        if not self._transaction_method.has_answered and (older := await self._find_older_header(header)):
+            last_logs = await fetch_transaction_logs(self._client, older, older.transaction_count or 0)
+            self._transaction_method.has_answered |= last_logs is not None
 
     async def _fetch_transaction_logs(self, header: BlockHeader, known: LogBatch | None) -> LogBatch | None:
         """If the `known` logs skip no index, only the transactions from their last one on can have more."""
@@ -369,10 +384,7 @@ class ReceiptChecker:
 
     def _find_defect(self, header: BlockHeader, content: _BlockContent) -> str | None:
         """Return how `header` shows that `content` is incomplete."""
-        transaction_count = header.transaction_count or 0
-        if 0 < content.receipt_count < transaction_count and (
-            len(set(map(bytes, content.logs.transaction_hash))) < transaction_count
-        ):
+        if has_partial_receipts(header, content.receipt_count, content.logs):
             return "some of its transactions have no receipt"
         if not content.invalid_log_count and self._has_unexplained_bloom(header, content.logs):
             return "its bloom shows logs that are not served"

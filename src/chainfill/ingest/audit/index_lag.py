@@ -13,7 +13,7 @@ from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, Sampl
 from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_query import fetch_block_receipts, fetch_receipt_logs, fetch_transaction_logs
+from chainfill.rpc.block_query import fetch_block_receipts, fetch_transaction_logs, has_partial_receipts
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
@@ -47,6 +47,7 @@ class _BlockCheck(NamedTuple):
     """From the routes that need no log index."""
     is_suspect: bool
     """The header shows a log or a transaction that none of them has."""
+    has_all_receipts: bool = False
 
 
 async def check_log_index(client: EndpointClient, query: Query, reads_quiet_blocks: bool) -> IndexResult:
@@ -86,6 +87,8 @@ class _IndexSearch:
         self._log_filter = query.log_filter.apply_workaround(self._reader.workaround)
         self._logs = logs
         self._has_tested_receipts = False
+        self._has_example: bool | None = None
+        self._example_lock = asyncio.Lock()
 
     async def search_blocks(self, quiet_block_count: int) -> IndexResult:
         """Read from the end down to the highest log that the index has."""
@@ -109,7 +112,7 @@ class _IndexSearch:
             # The window may be too narrow, refused or always empty, so a log is also requested by address.
             active = [sampled for sampled in headers if sampled.header.has_transactions]
             for sampled in ([item for item in active if item.header.logs_bloom] or active)[-1:]:
-                logs = (await self._check_block(sampled, known)).logs
+                logs = (await self._read_block(sampled, known)).logs
                 if logs and not await self._find_unserved_logs(logs.slice(0, 1)):
                     return build_reference_log(logs, 0)
                 if logs or (sampled.header.logs_bloom and await self.has_receipts()):
@@ -189,7 +192,7 @@ class _IndexSearch:
                 continue
             if later_log:
                 # The receipts may have caught up since the block was read.
-                logs = (await self._check_block(sampled, known)).logs
+                logs = (await self._read_block(sampled, known)).logs
                 check = _BlockCheck(unite_logs(check.logs, logs), is_suspect=False)
             elif check.is_suspect and (later_header := await self._find_later_receipts(number)):
                 check = await self._recheck_block(sampled, check.logs, later_header)
@@ -239,6 +242,34 @@ class _IndexSearch:
         return client.has_served_receipts
 
     async def _check_block(self, sampled: SampledHeader, known: LogBatch) -> _BlockCheck:
+        check = await self._read_block(sampled, known)
+        if check.is_suspect or check.has_all_receipts:
+            return check
+        return check._replace(is_suspect=await self._has_trailing_receipts(sampled, check.logs))
+
+    async def _has_trailing_receipts(self, sampled: SampledHeader, logs: LogBatch) -> bool:
+        """Tell whether the block lacks receipts although an older one has all, which no bloom need show."""
+        hashes = {f"0x{value.tobytes().hex()}" for value in logs.transaction_hash}
+        has_later_log = any(number > sampled.header.number for number in self._list_reference_blocks())
+        if has_later_log or hashes.issuperset(sampled.transaction_hashes[-1:]) or self._has_example is False:
+            return False
+        return not await self._serves_receipts(sampled.header) and await self._has_complete_example()
+
+    def _list_reference_blocks(self) -> list[int]:
+        logs = self._client.limits.lowest_reference_log, self._client.limits.highest_reference_log
+        return sorted({log.block_number for log in logs if log})
+
+    async def _has_complete_example(self) -> bool:
+        """Tell whether an indexed block has all receipts. On some chains, each block lacks one."""
+        async with self._example_lock:
+            if self._has_example is None:
+                headers = await self._reader.read_headers(self._list_reference_blocks())
+                self._has_example = any(
+                    [await self._serves_receipts(item.header, needs_all=True) for item in headers]
+                )
+            return self._has_example
+
+    async def _read_block(self, sampled: SampledHeader, known: LogBatch) -> _BlockCheck:
         client, reader, header = self._client, self._reader, sampled.header
         served, is_suspect = known.slice_blocks(header.number, header.number), False
         if header.logs_bloom is not None:
@@ -249,12 +280,15 @@ class _IndexSearch:
             if reading.receipt_logs or reading.has_exact_bloom or (served and not self._may_match(header)):
                 return _BlockCheck(served, is_suspect)
         try:
-            if (logs := await fetch_receipt_logs(client, header)) is None:
+            result = await fetch_block_receipts(client, header)
+            has_all_receipts = result.receipt_count >= (header.transaction_count or 0)
+            if (logs := result.logs) is None:
                 logs = await fetch_transaction_logs(client, header)
+                has_all_receipts = logs is not None
         except RpcError:
             is_unread = header.number not in known.block_number and await self.has_receipts()
             return _BlockCheck(served, is_suspect or is_unread)
-        return _BlockCheck(unite_logs(served, logs or LogBatch.empty()), is_suspect)
+        return _BlockCheck(unite_logs(served, logs or LogBatch.empty()), is_suspect, has_all_receipts)
 
     async def _find_later_receipts(self, number: int) -> BlockHeader | None:
         """A node stores receipts in block order too, so a later one shows that it has passed `number`."""
@@ -267,10 +301,14 @@ class _IndexSearch:
                 return header
         return None
 
-    async def _serves_receipts(self, header: BlockHeader) -> bool:
+    async def _serves_receipts(self, header: BlockHeader, needs_all: bool = False) -> bool:
+        """Without `needs_all`, some of them suffice on a chain whose indexed blocks lack receipts too."""
         with contextlib.suppress(RpcError):
-            if (await fetch_block_receipts(self._client, header)).receipt_count:
-                return True
+            if (result := await fetch_block_receipts(self._client, header)).receipt_count:
+                is_partial = has_partial_receipts(
+                    header, result.receipt_count, result.logs or LogBatch.empty()
+                )
+                return not (is_partial and (needs_all or await self._has_complete_example()))
             last_index = header.transaction_count or 0
             return await fetch_transaction_logs(self._client, header, last_index) is not None
         return False
