@@ -10,7 +10,7 @@ can be folded. The query is refused if that plan converts one to TIMESTAMP, or i
 
 **Cost.** One more statement for a query with such an expression: under 10 ms for `now() - INTERVAL 1 DAY`, and 2 s for a list of 3,000 sums.
 
-**Limit.** A lambda's body cannot be evaluated alone. It is checked only if a constant of its call has a time of day.
+Lambdas and tuples needed [a later fix](bug-sql-comparison-as-text.md).
 
 **Wrong guesses.** `enable_optimizer = false` does not stop this folding. A volatile marker does not bring a table function's arguments into the plan, nor
 does a subquery inside a macro. Marking every expression of constants would refuse computed formats, which must stay constant.

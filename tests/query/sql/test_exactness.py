@@ -560,3 +560,67 @@ def test_table_function_is_not_evaluated_as_a_list(evaluate_expression, monkeypa
 
     assert evaluate_expression("(SELECT count(*) = 5 FROM range(2 + 3))")
     assert queries and not any("range" in query for query in queries)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "({time}, 1) = ({text}, 1)",
+        "({time}, a) IN (({text}, 0), ({text}, a))",
+        "[{time}] IS NOT DISTINCT FROM [{text}]",
+        "{{'x': [{time}]}} = {{'x': [{text}]}}",
+        "map([1], [{time}]) = map([1], [{text}])",
+        "[{time}]::TIMESTAMP[] = [{text}]",
+        "nullif(({time}, 1), ({text}, 1)) IS NULL",
+        "abs((({time}, 1) = ({text}, 1))::INT) = 1",
+        "abs([(t, 1) = ({text}, 1) FOR t IN [{time}]][1]::INT) = 1",
+        "EXISTS (FROM (SELECT {time} AS x) JOIN (SELECT {text} AS y) ON (x, 1) = (y, 1))",
+        "EXISTS (SELECT {time} INTERSECT SELECT {text})",
+        "NOT EXISTS (SELECT {time} EXCEPT VALUES ({text}))",
+    ],
+)
+@pytest.mark.parametrize("text", ["'1970-01-01 02:00:00+02'", "'1970-01-01'"])
+def test_comparison_of_a_time_as_text_needs_a_cast(evaluate_expression, expression, text):
+    with pytest.raises(InvalidRequestError, match="as text"):
+        evaluate_expression(expression.format(time="make_timestamp(0)", text=text))
+    assert evaluate_expression(expression.format(time="make_timestamp(0)", text=f"{text}::TIMESTAMP")) is True
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(make_timestamp(0), 10) IN (('1970-01-01 00:00:00', '10'), (NULL, '11'))",
+        "[10]::TEXT[] <> ['010']",
+        "(SELECT y FROM (SELECT [10]::TEXT[] AS x, x <> ['010'] AS y))",
+        "EXISTS (SELECT 10 INTERSECT VALUES ('0'), ('10'))",
+        "EXISTS (SELECT a::VARCHAR EXCEPT SELECT 'total')",
+        "EXISTS (SELECT 1 UNION SELECT 'total')",
+    ],
+)
+def test_explicit_or_equivalent_comparison_as_text_is_accepted(evaluate_expression, expression):
+    assert evaluate_expression(expression) is True
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "abs([make_timestamp(0) = concat(x, '+02') FOR x IN [make_timestamp(7200000000)]][1]::INT)",
+        "hour([cast_to_type(concat(x, '+02'), t) FOR x IN [make_timestamp(0)]][1])",
+        "['1970-01-01 02:00:00'] AS l, abs(l.apply(lambda x: make_timestamp(0) = x || '+02')[1]::INT)",
+    ],
+)
+def test_folded_conversion_in_a_lambda_is_refused(evaluate_expression, expression):
+    with pytest.raises(InvalidRequestError, match="TIMESTAMPTZ"):
+        evaluate_expression(expression, ", (SELECT make_timestamp(0) AS t)")
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "quantile_disc(1, [x / 10 FOR x IN [5]])[1]",
+        "(SELECT COLUMNS(lambda name: name = 'b') FROM (SELECT 1 AS b))",
+        "(FROM unnest([x FOR x IN [1] IF x < a]))",
+    ],
+)
+def test_lambda_without_a_conversion_is_accepted(evaluate_expression, expression):
+    assert evaluate_expression(expression) == 1

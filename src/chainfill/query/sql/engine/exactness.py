@@ -6,13 +6,12 @@ Types are known only in the plan. Its expressions are matched to those of the tr
 import json
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Set
-from contextlib import suppress
 from decimal import Decimal
 from itertools import product
 
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.hex_literals import TextFields, list_lowered_literals
-from chainfill.query.sql.engine.offset_strings import find_offset_strings
+from chainfill.query.sql.engine.offset_strings import find_offset_strings, list_constant_operations
 from chainfill.query.sql.engine.pivots import (
     check_pivot_values,
     convert_hex_identifiers,
@@ -38,6 +37,7 @@ from chainfill.query.sql.engine.syntax import (
     replace_node,
     walk_nodes,
 )
+from chainfill.query.sql.engine.text_comparisons import check_text_comparisons
 
 MAX_PASSES = 50
 """One pass makes all independent edits, so this limits only how deeply they nest."""
@@ -56,6 +56,8 @@ _JOINED_OFFSET = r"regexp_replace({}, ' +([-+][\d:]+|Z) *$', '\1')"
 """Removes the space before an offset, which a cast to TIMESTAMPTZ does not accept."""
 _UNREADABLE_PREFIX = "x"
 """No cast reads a time that starts with it, so DuckDB cannot fold the cast."""
+_TIME_PARAMETER = "_time"
+_DROPPED_OFFSET_MESSAGE = "An implicit cast may drop the UTC offset of a string. Cast it to TIMESTAMPTZ."
 
 Edit = tuple[Node, Node]
 """An expression of the syntax tree, and the fields to set in it."""
@@ -103,6 +105,8 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
         for node, fields in [*edits, *_edit_copies(tree, edits, use_counts)]:
             node.update(fields)
         if not edits and not findings.errors:
+            check_text_comparisons(tree, plan, lineage)
+            _check_folded_comparisons(parser, tree)
             _check_folded_times(parser, copy_tree(tree), utc_times)
         _remove_markers(tree)
         if not edits:
@@ -195,20 +199,70 @@ def _check_folded_times(parser: Parser, tree: Node, utc_times: dict[str, str]) -
         for constant in _find_literals(tree, "STRING")
         if constant["literal"]["text"] in utc_times and id(constant) not in skipped_ids
     ]
-    if not strings and not constants:
-        return
     # A marker would make a constant a VARCHAR, which has fewer implicit casts.
     for constant in constants:
         constant["literal"]["text"] = _UNREADABLE_PREFIX + constant["literal"]["text"]
+    # A lambda may compute any string. A call that binds alone gets no marker, since it may have to be folded.
+    skipped_ids.update(map(id, walk_nodes([star["expr"] for star in find_nodes(tree, "STAR")])))
+    calls = [call for call in find_nodes(tree, "FUNCTION") if id(call) not in skipped_ids]
+    for call in _check_expressions(parser, list(filter(_list_lambda_bodies, calls)), utc_times):
+        strings += _list_lambda_bodies(call)
+    if not strings and not constants:
+        return
     markers = [(node, "_unfolded") for node in strings]
     _wrap_expressions(parser, markers + _list_enclosing_markers(tree, strings + constants))
-    with suppress(InvalidRequestError):
-        plan = parser.bind_query(parser.format_query(tree))
-        findings = check_plan(plan, PlanLineage(plan))
+    if not _check_conversions(parser, parser.format_query(tree), utc_times):
+        raise InvalidRequestError(_DROPPED_OFFSET_MESSAGE)
+
+
+def _list_lambda_bodies(call: Node) -> list[Node]:
+    """Return those among the arguments of `call`, except that of `_format_zoned_conversion`."""
+    lambdas = (argument for argument in list_arguments(call) if argument["class"] == "LAMBDA")
+    return [node["expr"] for node in lambdas if node["lhs"].get("column_names") != [_TIME_PARAMETER]]
+
+
+def _check_folded_comparisons(parser: Parser, tree: Node) -> None:
+    """Apply `check_text_comparisons` to the comparisons of constants, which the query's plan may lack."""
+    comparisons = [
+        node
+        for node in list_constant_operations(tree)[1]
+        if node["type"].startswith(("COMPARE_", "CASE")) or node.get("function_name", "").lower() == "nullif"
+    ]
+    _check_expressions(parser, comparisons, utc_times=None)
+
+
+def _check_expressions(
+    parser: Parser, expressions: list[Node], utc_times: dict[str, str] | None
+) -> list[Node]:
+    """Apply `_check_conversions` to each of `expressions` alone, and return those that do not bind."""
+    if not expressions:
+        return []
+    select_list = [expression | {"alias": ""} for expression in expressions]
+    query = parser.format_select(parser.parse_select("SELECT 1") | {"select_list": select_list})
+    if _check_conversions(parser, query, utc_times):
+        return []
+    if (middle := len(expressions) // 2) == 0:
+        return expressions
+    halves = expressions[:middle], expressions[middle:]
+    return [node for half in halves for node in _check_expressions(parser, half, utc_times)]
+
+
+def _check_conversions(parser: Parser, query: str, utc_times: dict[str, str] | None) -> bool:
+    """Return whether `query` binds.
+
+    Raises `InvalidRequestError` for a comparison as text and, unless `utc_times` is None, a dropped offset.
+    """
+    try:
+        plan = parser.bind_query(query)
+    except InvalidRequestError:
+        return False
+    check_text_comparisons(parser.parse_query(query), plan, lineage := PlanLineage(plan))
+    if utc_times is not None:
+        findings = check_plan(plan, lineage)
         texts = {text.removeprefix(_UNREADABLE_PREFIX) for text in list_texts(findings.time_constants)}
-        if not findings.has_computed_time and texts.isdisjoint(utc_times):
-            return
-    raise InvalidRequestError("An implicit cast may drop the UTC offset of a string. Cast it to TIMESTAMPTZ.")
+        if findings.has_computed_time or not texts.isdisjoint(utc_times):
+            raise InvalidRequestError(_DROPPED_OFFSET_MESSAGE)
+    return True
 
 
 def _list_time_cast_ids(tree: Node, plan: Node) -> set[int]:
@@ -270,7 +324,7 @@ def _format_macro_name(type_name: str, is_try_cast: bool) -> str:
 
 def _format_zoned_conversion(type_name: str, is_try_cast: bool, allows_lambda: bool) -> str:
     """Return an expression that converts $1, of any type. With a lambda, it evaluates $1 only once."""
-    value = "_time" if allows_lambda else "$1"
+    value = _TIME_PARAMETER if allows_lambda else "$1"
     text = _JOINED_OFFSET.format(f"""trim({value}::VARCHAR, if(typeof({value}) = 'JSON', '"', ''))""")
     attempts = [f"TRY_CAST({value} AS {type_name})", f"TRY_CAST({text} AS {type_name})"]
     if not is_try_cast:

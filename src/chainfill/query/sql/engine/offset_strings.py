@@ -32,15 +32,19 @@ _TEXT_VALUE = "CASE WHEN regexp_matches(typeof($1), 'VARCHAR|JSON|VARIANT|ENUM')
 
 
 def find_offset_strings(parser: Parser, tree: Node) -> list[Node]:
-    """Return those expressions of `tree`, except the constants that are a whole time.
-
-    A lambda's body cannot be evaluated by itself, so the result has its list if the call has a time of day.
-    """
+    """Return those expressions of `tree`, except the constants that are a whole time."""
     found = [
         constant
         for constant in find_nodes(tree, "CONSTANT")
         if _NESTED_VALUE.match(text := constant["literal"]["text"]) and _has_offset_time(text)
     ]
+    operations, expanded_operations = list_constant_operations(tree)
+    texts = _evaluate_texts(parser, expanded_operations) if operations else []
+    return found + [node for node, text in zip(operations, texts, strict=True) if _has_offset_time(text)]
+
+
+def list_constant_operations(tree: Node) -> tuple[list[Node], list[Node]]:
+    """Return the operations on constants in `tree`, and a copy of each with its aliases expanded."""
     operations: list[Node] = []
     expanded_operations: list[Node] = []
     for query in find_nodes(tree, "SELECT_NODE", "SET_OPERATION_NODE"):
@@ -51,21 +55,12 @@ def find_offset_strings(parser: Parser, tree: Node) -> list[Node]:
             expanded_operations += (_expand_aliases(node, aliases) for node in operations[start_index:])
             if is_constant and expression["alias"]:
                 aliases[expression["alias"].lower()] = _expand_aliases(expression, aliases)
-    for call in find_nodes(tree, "FUNCTION"):
-        arguments = list_arguments(call)
-        if any(argument["class"] == "LAMBDA" for argument in arguments[1:]) and _has_time_of_day(call):
-            found.append(arguments[0])
-    texts = _evaluate_texts(parser, expanded_operations) if operations else []
-    return found + [node for node, text in zip(operations, texts, strict=True) if _has_offset_time(text)]
+    return operations, expanded_operations
 
 
 def _has_offset_time(text: str) -> bool:
     unescaped = re.sub(r"\\u([0-9a-fA-F]{4})", lambda match: chr(int(match[1], 16)), text)  # As in JSON.
     return _OFFSET_TIME.search(unescaped) is not None
-
-
-def _has_time_of_day(tree: Node) -> bool:
-    return any(re.search(r"\d:\d", constant["literal"]["text"]) for constant in find_nodes(tree, "CONSTANT"))
 
 
 def _list_operands(tree: object) -> list[Node]:

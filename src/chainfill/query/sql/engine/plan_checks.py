@@ -69,7 +69,7 @@ def check_plan(plan: Node, lineage: PlanLineage) -> PlanFindings:
             _check_cast(node, lineage, findings)
         elif node.get("type") == "VALUE_CONSTANT":
             # DuckDB has folded the cast of a function's argument.
-            if _get_type(node)["id"] in _TIMESTAMP_TYPES:
+            if get_type(node)["id"] in _TIMESTAMP_TYPES:
                 findings.time_constants.append(node)
         elif operands := _list_operands(node):
             _check_operation(node, operands, findings)
@@ -93,7 +93,7 @@ def _list_text_references(plan: Node, lineage: PlanLineage) -> list[Node]:
 
 
 def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> None:
-    for source, target in _pair_types(_get_type(cast["children"][0]), _get_type(cast)):
+    for source, target in _pair_types(get_type(cast["children"][0]), get_type(cast)):
         if source in _PARSED_TYPES and target in _TIMESTAMP_TYPES:
             if source == "VARCHAR" and _has_only_time_constants(cast, lineage):
                 findings.time_constants += _list_constants(cast["children"], lineage)
@@ -125,10 +125,10 @@ def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -
     rounded_types = {
         source
         for cast in filter(_is_cast, operands)
-        for source, target in _pair_types(_get_type(cast["children"][0]), _get_type(cast))
+        for source, target in _pair_types(get_type(cast["children"][0]), get_type(cast))
         if target == "DOUBLE"
     }
-    constants = [item for item in _list_constants(operands) if _get_type(item)["id"] == "DOUBLE"]
+    constants = [item for item in _list_constants(operands) if get_type(item)["id"] == "DOUBLE"]
     # A DOUBLE has 53 bits, so 64-bit and 128-bit integers round too.
     if str(node.get("type")).startswith("COMPARE_") and rounded_types & _WIDE_INTEGER_TYPES:
         findings.integer_constants += constants
@@ -147,18 +147,21 @@ def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -
 
 def _pair_types(source: Node, target: Node) -> Iterator[tuple[str, str]]:
     """Yield the ids of each value's type before and after a cast, within lists and structs too."""
-    source_children, target_children = _get_child_types(source), _get_child_types(target)
-    if not (source_children and target_children):
+    if not (children := pair_child_types(source, target)):
         yield from ((old, new) for old in _list_leaf_types(source) for new in _list_leaf_types(target))
-    elif names := source_children.keys() & target_children.keys():
-        for name in names:
-            yield from _pair_types(source_children[name], target_children[name])
-    else:
-        for pair in zip(source_children.values(), target_children.values(), strict=False):
-            yield from _pair_types(*pair)
+    for _, source_child, target_child in children:
+        yield from _pair_types(source_child, target_child)
 
 
-def _get_child_types(type_: Node) -> dict[str | int, Node]:
+def pair_child_types(source: Node, target: Node) -> list[tuple[str | int, Node, Node]]:
+    """Return the key of each child of `target`, and its type before and after a cast."""
+    source_children, target_children = get_child_types(source), get_child_types(target)
+    if names := source_children.keys() & target_children.keys():
+        return [(name, source_children[name], target_children[name]) for name in names]
+    return list(zip(target_children, source_children.values(), target_children.values(), strict=False))
+
+
+def get_child_types(type_: Node) -> dict[str | int, Node]:
     info = type_["type_info"] or {}
     if "child_type" in info:
         return {0: info["child_type"]}
@@ -167,7 +170,7 @@ def _get_child_types(type_: Node) -> dict[str | int, Node]:
 
 
 def _list_leaf_types(type_: Node) -> list[str]:
-    children = _get_child_types(type_).values()
+    children = get_child_types(type_).values()
     return [leaf for child in children for leaf in _list_leaf_types(child)] or [type_["id"]]
 
 
@@ -213,7 +216,7 @@ def _list_sources(operands: list[Node], lineage: PlanLineage | None) -> list[Nod
 
 def _has_only_time_constants(cast: Node, lineage: PlanLineage) -> bool:
     """Tell whether each string that `cast` parses is a whole constant, and not a part of one."""
-    source, target = _get_type(cast["children"][0]), _get_type(cast)
+    source, target = get_type(cast["children"][0]), get_type(cast)
     if _get_depth(source) != _get_depth(target) or (source["type_info"] or {}).get("alias") == "JSON":
         return False
     leaves = [leaf for leaf in _list_sources(cast["children"], lineage) if not lineage.get_origins(leaf)]
@@ -222,12 +225,12 @@ def _has_only_time_constants(cast: Node, lineage: PlanLineage) -> bool:
 
 def _has_no_value(node: Node) -> bool:
     """A scalar subquery calls `error` if it has several rows."""
-    is_null = _is_cast(node) and _get_type(node["children"][0])["id"] == "NULL"
+    is_null = _is_cast(node) and get_type(node["children"][0])["id"] == "NULL"
     return is_null or get_function_name(node) == "error"
 
 
 def _get_depth(type_: Node) -> int:
-    return max((1 + _get_depth(child) for child in _get_child_types(type_).values()), default=0)
+    return max((1 + _get_depth(child) for child in get_child_types(type_).values()), default=0)
 
 
 def list_value_operands(node: Node, lineage: PlanLineage) -> list[Node]:
@@ -250,7 +253,7 @@ def list_time_locations(plan: Node) -> tuple[set[Location], set[Location]]:
     for node in walk_nodes(plan):
         if _is_cast(node) or node.get("type") == "CASE_EXPR":
             operand = node["children"][0] if _is_cast(node) else node
-            is_time = _get_type(operand)["id"] in (*_TIMESTAMP_TYPES, "DATE", "TIMESTAMP WITH TIME ZONE")
+            is_time = get_type(operand)["id"] in (*_TIMESTAMP_TYPES, "DATE", "TIMESTAMP WITH TIME ZONE")
             (time_locations if is_time else other_locations).add(get_location(node))
     return time_locations, other_locations
 
@@ -270,7 +273,7 @@ def _passes_operands(node: Node) -> bool:
     return (
         node["type"] in ("CASE_EXPR", "OPERATOR_COALESCE", "BOUND_UNNEST")
         or name in ("list_value", "row", "struct_pack", "first")
-        or (_is_cast(node) and _get_type(node) == _get_type(children[0]))
+        or (_is_cast(node) and get_type(node) == get_type(children[0]))
         or (name == "-" and len(children) == 1)
     )
 
@@ -279,7 +282,7 @@ def matches_fields_by_name(node: Node) -> bool:
     """Tell whether an expression converts to or from text or JSON, which has the names of the fields."""
     if not (_is_cast(node) or _JSON_CONVERSION.fullmatch(get_function_name(node))):
         return False
-    source, target = _get_type(node["children"][0]), _get_type(node)
+    source, target = get_type(node["children"][0]), get_type(node)
     is_positional = any(item.get("id") == "TUPLE" for item in walk_nodes(target))
     return "VARCHAR" in (source["id"], target["id"]) and not is_positional
 
@@ -295,11 +298,11 @@ def _is_cast(node: Node) -> bool:
 
 
 def _has_bignum(expression: Node) -> bool:
-    return "BIGNUM" in _list_leaf_types(_get_type(expression))
+    return "BIGNUM" in _list_leaf_types(get_type(expression))
 
 
 def _has_timestamp(expression: Node) -> bool:
-    return not _TIMESTAMP_TYPES.isdisjoint(_list_leaf_types(_get_type(expression)))
+    return not _TIMESTAMP_TYPES.isdisjoint(_list_leaf_types(get_type(expression)))
 
 
 def has_text(expression: Node) -> bool:
@@ -307,7 +310,7 @@ def has_text(expression: Node) -> bool:
 
 
 def _is_fraction(operand: Node) -> bool:
-    type_ = _get_type(operand["children"][0] if _is_cast(operand) else operand)
+    type_ = get_type(operand["children"][0] if _is_cast(operand) else operand)
     return bool(type_["type_info"]["scale"]) if type_["id"] == "DECIMAL" else type_["id"] in _FRACTION_TYPES
 
 
@@ -319,5 +322,5 @@ def get_function_name(node: Node) -> str:
     return kind.removeprefix("WINDOW_").lower() if kind.startswith("WINDOW_") else ""
 
 
-def _get_type(expression: Node) -> Node:
+def get_type(expression: Node) -> Node:
     return expression.get("return_type") or dict(expression["value"]["type"])

@@ -20,6 +20,8 @@ class PlanLineage:
     def __init__(self, plan: Node) -> None:
         self.operand_lists: list[Column] = []
         """The values that an operator compares without an expression, as a join does."""
+        self.matched_columns: list[Column] = []
+        """Those of `operand_lists` that INTERSECT or EXCEPT compares."""
         self._origins: dict[int, Column] = {}
         self._common_tables: dict[int, list[Column]] = {}
         self._previous_columns: list[Column] = []
@@ -68,6 +70,8 @@ class PlanLineage:
                 merged = list(map(_join_columns, zip(*inputs, strict=False)))
                 if not (kind == "LOGICAL_UNION" and operator["setop_all"]):
                     self.operand_lists += merged
+                if kind in ("LOGICAL_EXCEPT", "LOGICAL_INTERSECT"):
+                    self.matched_columns += merged
                 return merged
         if "join_type" in operator:
             return _list_joined_columns(operator, *inputs)
