@@ -7,6 +7,7 @@ import pytest
 
 from chainfill.coordinator.maintenance import suspect_ranges
 from chainfill.coordinator.maintenance.repair.tracker import MAX_RETRY_SECONDS, RepairTracker
+from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
@@ -22,9 +23,10 @@ from chainfill.metastore.manifest import (
     SetBase,
     SetFinalized,
     SetSuspectRanges,
+    SetUncheckedBlocks,
     SuspectRange,
 )
-from chainfill.metastore.operations import ChildSetChange, InvalidateSources
+from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Prune, build_mutations
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.storage.record_builder import list_fingerprints
@@ -214,8 +216,54 @@ def test_range_that_follows_from_a_missing_object_keeps_removed_sources():
     tracker.add_creation_change(0, 19)
     [range_request] = tracker.unsaved_requests
 
-    assert tracker.finish_request(range_request) == []
+    removed_fingerprints = state.records["old"].sources[1:]
+    assert tracker.finish_request(range_request) == [SetUncheckedBlocks(removed_fingerprints, 0, 19)]
     assert len(tracker.finish_request(object_request)) == 1
+
+
+def activate_definition(state, definition):
+    state.apply(state.sequence + 1, [ProposeDefinition(definition), ActivateDefinition()])
+
+
+def repair_unchecked_blocks(state):
+    tracker = RepairTracker(state)
+    for request in (requests := list_check_requests("test", state)):
+        tracker.add_request(request)
+    for record_id in list_target_ids(tracker):
+        finish_attempt(state, tracker, record_id)
+    for request in requests:
+        assert tracker.is_complete(request)
+        state.apply(state.sequence + 1, tracker.finish_request(request))
+
+
+def test_events_after_lost_children_of_a_removed_source_are_repaired_before_they_are_read(state):
+    early_children = build_record("early children", 0, 9, RecordKind.CHILDREN)
+    late_children = build_record("late children", 10, 19, RecordKind.CHILDREN)
+    state.apply(3, [RemoveRecords(("children",)), AddRecord(early_children), AddRecord(late_children)])
+    activate_definition(state, build_definition("Other"))
+    state.apply(5, build_mutations(state, Prune(frozenset(list_fingerprints(DEFINITION, 0b111)), 0, 9)))
+    state = ChainState.decode_checkpoint(5, state.encode_checkpoint())
+    assert list_check_requests("test", state) == []
+
+    activate_definition(state, DEFINITION)
+    state.apply(7, [AddRecord(early_children), AddRecord(build_record("low", 0, 9))])
+
+    assert state.get_watermark(state.definition) == 9
+    repair_unchecked_blocks(state)
+    assert (state.get_watermark(state.definition), state.unchecked_blocks) == (19, {})
+
+
+def test_blocks_above_a_lowered_end_block_stay_unchecked(state):
+    state.apply(3, [SetUncheckedBlocks(list_fingerprints(DEFINITION, 0b1), 0, MAX_BLOCK)])
+    activate_definition(state, msgspec.structs.replace(DEFINITION, end_block=9, version="lowered"))
+    repair_unchecked_blocks(state)
+    assert list_check_requests("test", state) == []
+
+    activate_definition(state, DEFINITION)
+
+    assert state.get_watermark(state.definition) == 9
+    repair_unchecked_blocks(state)
+    assert state.get_watermark(state.definition) == 19
 
 
 def test_finding_above_a_lowered_end_block_is_repaired_once_that_is_raised(state):

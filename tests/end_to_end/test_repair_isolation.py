@@ -126,15 +126,7 @@ def test_creation_event_in_a_replaced_segment_gets_its_child(testbed):
         pytest.param("", False, "", id="source"),
         pytest.param(CHILD_SOURCE.replace("Ping", "Pong"), False, "", id="event"),
         pytest.param("", True, "", id="equal row count"),
-        pytest.param(
-            "",
-            True,
-            CHILD_SOURCE,
-            id="equal row count in a shared segment",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="No digest covers the factory alone"
-            ),
-        ),
+        pytest.param("", True, CHILD_SOURCE, id="equal row count in a shared segment"),
     ],
 )
 def test_child_of_a_replaced_segment_is_found_for_a_returning_source(
@@ -154,6 +146,38 @@ def test_child_of_a_replaced_segment_is_found_for_a_returning_source(
         apply_config(testbed, indexer, config + source, "--wait")
     assert factory_segments and indexer.stop() == 0
     for path in factory_segments:
+        path.unlink()
+    set_creator(chain, FACTORY)
+    indexer.start()
+    wait_until(lambda: read_events(indexer, timeout=0), "the replacement", timeout=90)
+
+    apply_config(testbed, indexer, config + CHILD_SOURCE, "--wait")
+
+    events = wait_until(lambda: read_events(indexer, timeout=0), "an answer", timeout=90)
+    assert events == list_expected_events(FACTORY)
+
+
+@pytest.mark.parametrize(
+    "removed_source",
+    [CHILD_SOURCE, CHILD_SOURCE.replace('"Ping()"', '"Ping()", "Pong()"')],
+    ids=["same", "copy"],
+)
+def test_intact_records_of_a_returning_source_are_checked_after_an_uncompared_replacement(
+    testbed, removed_source
+):
+    chain = start_chain(testbed, None)
+    for number in CREATION_BLOCK, *[1, 580] * 1000:
+        chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
+    config = format_config(chain, FACTORY)
+    other_source = f'[sources.Other]\nevents = ["Pong()"]\nchains.main.addresses = ["{SLOW_FACTORY}"]\n'
+    chain.add_log(2, build_log(SLOW_FACTORY, "Pong()"))
+    indexer = testbed.start_indexer(testbed.write_config(config + other_source))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    shared_segments = list((indexer.data_directory / "objects").rglob("*.parquet"))
+    for source in removed_source, "":
+        apply_config(testbed, indexer, config + source, "--wait")
+    assert shared_segments and indexer.stop() == 0
+    for path in shared_segments:
         path.unlink()
     set_creator(chain, FACTORY)
     indexer.start()

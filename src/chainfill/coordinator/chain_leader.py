@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from chainfill.coordinator.maintenance.block_checker import BlockChecker
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
+from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
@@ -52,6 +53,7 @@ from chainfill.metastore.repair_requests import (
     submit_repair_request,
 )
 from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import CommitRequest, LateChild, Task
 from chainfill.rpc.client import ChainClient, RpcTransport
@@ -189,6 +191,7 @@ class ChainLeader:
             )
             while True:
                 await self.committer.commit(self._decide_maintenance)
+                await self._request_source_checks()
                 if self.state.pending_definition is not None:
                     await self.committer.commit_operation(ActivateConfig(time.time()))
                 await asyncio.sleep(MAINTENANCE_SECONDS)
@@ -225,6 +228,12 @@ class ChainLeader:
         self.scheduler.repairs.cancel_request(request)
         self.cancels_tasks = True
         return True
+
+    async def _request_source_checks(self) -> None:
+        for request in list_check_requests(self.key, self.state):
+            if not self.scheduler.repairs.has_request(request):
+                with suppress(MetadataUnavailableError):
+                    await submit_repair_request(self._store, request)
 
     def _start_repair(self, request: RepairRequest) -> None:
         self._saved_repair_progress.setdefault(request, RepairProgress())

@@ -4,6 +4,7 @@ Rules:
 
 - Records of one kind never overlap for one source fingerprint.
 - The watermark is the end of the gap-free prefix of every source's events and children.
+  That prefix ends below the source's `unchecked_blocks`.
 - `blocks` is a hash-linked run that contains `backfill_end_block`. Workers cover blocks at or below the
   base, which are finalized unless finality is unknown or stuck. The head follower covers those above it.
 - A rollback cuts records and blocks back to the ancestor and raises the branch epoch.
@@ -23,7 +24,7 @@ from msgspec import Struct, field
 
 from chainfill.metastore.change_feed import ChangeFeed, FeedPosition
 from chainfill.metastore.copy_origins import CopyOrigin, update_copy_origins
-from chainfill.metastore.coverage import Coverage
+from chainfill.metastore.coverage import BlockSet, Coverage
 from chainfill.metastore.feed_migration import convert_rollbacks
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS, HeaderChain, get_lowest_ancestor
 from chainfill.metastore.manifest import (
@@ -67,6 +68,7 @@ from chainfill.metastore.manifest import (
     SetReplication,
     SetStallReason,
     SetSuspectRanges,
+    SetUncheckedBlocks,
     StartLog,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
@@ -110,6 +112,7 @@ class _Checkpoint(Struct):
     suspect_ranges: SetSuspectRanges = SetSuspectRanges()
     first_disputed_block: int = MAX_BLOCK
     copy_origins: dict[str, CopyOrigin] = field(default_factory=dict)
+    unchecked_blocks: dict[str, tuple[tuple[int, int], ...]] = field(default_factory=dict)
 
 
 class ChainState:
@@ -127,6 +130,8 @@ class ChainState:
         """By fingerprint, for the parts in use and for earlier ones that still have records."""
         self.copy_origins: dict[str, CopyOrigin] = {}
         """By fingerprint, for the parts of `match_rules` that were copied."""
+        self.unchecked_blocks: dict[str, tuple[tuple[int, int], ...]] = {}
+        """By fingerprint, the ascending saved ranges that must be repaired before they are read or copied."""
         self.header_chain = HeaderChain()
         self.backfill_end_block: int | None = None
         self.finalized_block: int | None = None
@@ -221,6 +226,11 @@ class ChainState:
         ancestor = self.get_ancestor(epoch)
         return ancestor is not None and ancestor < block_number
 
+    def get_last_checked_block(self, fingerprint: str) -> int:
+        """Return the block before the source's first unchecked one, or `MAX_BLOCK`."""
+        ranges = self.unchecked_blocks.get(fingerprint)
+        return ranges[0][0] - 1 if ranges else MAX_BLOCK
+
     def _get_prefix_end(self, definition: ChainDefinition, kinds: Iterable[RecordKind]) -> int | None:
         if self.tip is None:
             return None
@@ -229,7 +239,7 @@ class ChainState:
         )
         parts = definition.parts.sources
         ends = (self.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
-        end = min([limit, *ends])
+        end = min([limit, *ends, *(self.get_last_checked_block(part.fingerprint) for part in parts)])
         return None if end < min(source.start_block for source in definition.sources) <= limit else end
 
     def get_saved_block(self, definition: ChainDefinition) -> int | None:
@@ -331,6 +341,9 @@ class ChainState:
                 self.query_definition = self.pending_query_definition = None
             case DiscardSources():
                 self._discard_sources(mutation)
+            case SetUncheckedBlocks(fingerprints, first_block, last_block, is_unchecked):
+                update_blocks = self._mark_unchecked_blocks if is_unchecked else self._clear_unchecked_blocks
+                update_blocks(fingerprints, first_block, last_block)
             case ResetChildren():
                 self._raise_branch_epoch(mutation)
             case AppendBlocks(hashes):
@@ -488,8 +501,25 @@ class ChainState:
         for entry in record.row_counts:
             row_counts[entry.source_mask] += sign * entry.count
 
+    def _mark_unchecked_blocks(self, fingerprints: Iterable[str], first_block: int, last_block: int) -> None:
+        for fingerprint in fingerprints:
+            saved = (blocks for kind in RecordKind for blocks in self.coverage.get_blocks(kind, fingerprint))
+            added = ((max(first, first_block), min(last, last_block)) for first, last in saved)
+            if ranges := tuple(BlockSet([*self.unchecked_blocks.get(fingerprint, ()), *added])):
+                self.unchecked_blocks[fingerprint] = ranges
+
+    def _clear_unchecked_blocks(self, fingerprints: Iterable[str], first_block: int, last_block: int) -> None:
+        for fingerprint in self.unchecked_blocks.keys() & fingerprints:
+            blocks = BlockSet(self.unchecked_blocks[fingerprint])
+            blocks.remove(first_block, last_block)
+            if ranges := tuple(blocks):
+                self.unchecked_blocks[fingerprint] = ranges
+            else:
+                del self.unchecked_blocks[fingerprint]
+
     def _discard_sources(self, discard: DiscardSources) -> None:
         fingerprints = set(discard.fingerprints)
+        self._clear_unchecked_blocks(fingerprints, discard.first_block, discard.last_block)
         for kind in RecordKind:
             for record in reversed(self.get_records(kind, discard.first_block, discard.last_block)):
                 if not fingerprints.isdisjoint(record.sources):
@@ -502,6 +532,7 @@ class ChainState:
     def _roll_back(self, rollback: Rollback) -> None:
         ancestor = rollback.ancestor_block
         self._raise_branch_epoch(rollback)
+        self._clear_unchecked_blocks(self.unchecked_blocks, ancestor + 1, MAX_BLOCK)
         for kind in RecordKind:
             for record in reversed(self.get_records(kind, ancestor + 1)):
                 self._remove_record(record)

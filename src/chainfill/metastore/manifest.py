@@ -276,6 +276,15 @@ class SetSuspectRanges(Struct, frozen=True, array_like=True, tag=33):
     """By the first and last block of a range."""
 
 
+class SetUncheckedBlocks(Struct, frozen=True, array_like=True, tag=73):
+    """Mark the saved blocks of removed sources that a later fetch may contradict, or clear that mark."""
+
+    fingerprints: tuple[str, ...]
+    first_block: int
+    last_block: int
+    is_unchecked: bool = True
+
+
 class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
     """Objects two or more generations old can no longer be committed, so orphans can be deleted."""
 
@@ -452,6 +461,7 @@ Mutation = (
     | ActivateDefinition
     | SetStallReason
     | SetSuspectRanges
+    | SetUncheckedBlocks
     | RaiseObjectGeneration
     | SetObjectNamespace
     | SetReplication

@@ -52,10 +52,12 @@ from chainfill.metastore.manifest import (
     SetReplication,
     SetStallReason,
     SetSuspectRanges,
+    SetUncheckedBlocks,
     StartLog,
     TimestampPage,
 )
 from chainfill.metastore.refetched_rows import find_proposal_changes, find_row_changes
+from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_unused_fingerprints
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps
@@ -248,6 +250,7 @@ Bookkeeping = (
     | DeactivateDefinitions
     | SetStallReason
     | SetSuspectRanges
+    | SetUncheckedBlocks
     | RaiseObjectGeneration
     | SetObjectNamespace
     | SetReplication
@@ -353,8 +356,15 @@ def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]
     mutations: list[Mutation] = [RemoveRecords((repair.replaced_id,)), added]
     if (remainder := state.records[repair.replaced_id].remove_sources(repair.record.sources)).sources:
         mutations.append(AddRecord(remainder))
+    if repair.difference.is_presumed:
+        blocks = repair.record.first_block, repair.record.last_block
+        mutations += _mark_unchecked_blocks(find_unused_fingerprints(state), *blocks)
     mutations += _publish_changes(repair.difference.changes)
     return mutations + _require_timestamps(state, repair.record, repair.context)
+
+
+def _mark_unchecked_blocks(fingerprints: Set[str], first_block: int, last_block: int) -> list[Mutation]:
+    return [SetUncheckedBlocks(tuple(sorted(fingerprints)), first_block, last_block)] if fingerprints else []
 
 
 def _require_timestamps(state: ChainState, record: ManifestEntry, context: FetchContext) -> list[Mutation]:
@@ -395,11 +405,15 @@ def _build_timestamp_mutations(state: ChainState, operation: TimestampOperation)
 
 def _build_prune_mutations(state: ChainState, prune: Prune) -> list[Mutation]:
     discard = DiscardSources(tuple(sorted(prune.fingerprints)), prune.first_block, prune.last_block)
+    # If the pruned rows are fetched again, nothing compares their creations with those that were saved.
+    dependents = find_dependent_fingerprints(state, prune.fingerprints) & find_unused_fingerprints(state)
+    marks = _mark_unchecked_blocks(dependents - prune.fingerprints, prune.first_block, prune.last_block)
     for record in state.get_records(RecordKind.CHILDREN, prune.first_block, prune.last_block):
         if not prune.fingerprints.isdisjoint(record.sources):
+            marks += _mark_unchecked_blocks(dependents, record.first_block, MAX_BLOCK)
             # A process that has loaded these children would keep them if the source is added again.
-            return [discard, ResetChildren(record.first_block - 1, PRUNE_REASON, 0.0)]
-    return [discard]
+            return [discard, *marks, ResetChildren(record.first_block - 1, PRUNE_REASON, 0.0)]
+    return [discard, *marks]
 
 
 def _build_invalidation_mutations(invalidation: InvalidateSources) -> list[Mutation]:

@@ -23,11 +23,13 @@ class RepairRequest(Struct, frozen=True):
     """Unique for each `chainfill repair`, and empty for an automatic repair, which may not remove rows."""
     keeps_removed_sources: bool = False
     """Set if it follows from the request for an object, which drops their rows once that object is lost."""
+    fingerprint: str = ""
+    """If set, the range is one of this source's `unchecked_blocks`, and names only its records."""
 
     @property
     def key(self) -> str:
         name = self.object_key or self.command_id or f"{self.first_block}-{self.last_block}"
-        return f"{_PREFIX}{self.chain_key}/{name}"
+        return f"{_PREFIX}{self.chain_key}/{self.fingerprint}{name}"
 
 
 class _StoredProgress(Struct):

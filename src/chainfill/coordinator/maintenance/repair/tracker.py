@@ -13,12 +13,13 @@ Rules:
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import product
 from typing import NamedTuple
 
 from chainfill.coordinator.maintenance.repair.creation_changes import list_creation_keys
+from chainfill.coordinator.maintenance.repair.unchecked_blocks import clear_checked_blocks
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_gate_mask
 from chainfill.metastore.manifest import (
@@ -26,6 +27,7 @@ from chainfill.metastore.manifest import (
     ObjectBlob,
     RecordKind,
     RepairProgress,
+    SetUncheckedBlocks,
 )
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg, Repair
 from chainfill.metastore.repair_requests import RepairRequest
@@ -95,6 +97,13 @@ class RepairTracker:
         state, pending = self._state, Coverage()
         if request.object_key is not None:
             records = [record for record in state.records.values() if _has_object(record, request.object_key)]
+        elif request.fingerprint:
+            records = [
+                record.remove_sources(set(record.sources) - {request.fingerprint})
+                for kind in RecordKind
+                for record in state.get_records(kind, request.first_block, request.last_block)
+                if request.fingerprint in record.sources
+            ]
         else:
             records = _find_range_records(state, request.first_block, request.last_block)
             # The follower may hold the logs of blocks above the tip.
@@ -197,8 +206,8 @@ class RepairTracker:
                 first_blocks += (max(blocks[0], item.first_block) for item in records)
         return min(first_blocks)
 
-    def finish_request(self, request: RepairRequest) -> list[Prune]:
-        """Forget `request`, and return the operation that drops the sources that it could not repair.
+    def finish_request(self, request: RepairRequest) -> Sequence[Prune | SetUncheckedBlocks]:
+        """Forget `request`, and return the operations that drop or mark the sources it could not repair.
 
         No task can fetch a removed source, and a later config must not reuse its lost or wrong rows.
         """
@@ -210,7 +219,10 @@ class RepairTracker:
             for key in unused
             for blocks in pending.get_blocks(kind, key)
         ]
-        if not ranges or request.keeps_removed_sources:
+        if request.keeps_removed_sources:
+            marks = [SetUncheckedBlocks((key,), first, last) for key, first, last in sorted(set(ranges))]
+            return clear_checked_blocks(self._state, request) + marks
+        if not ranges:
             return []
         fingerprints, first_blocks, last_blocks = zip(*ranges, strict=True)
         if request.object_key is not None:
