@@ -36,4 +36,4 @@ class ChainUpdate(Struct):
     branch_epoch: int
     config_version: str
     is_current: bool = True
-    """False while the chain is stalled, or the server has no fresh head for it."""
+    """False while the chain is stalled or below its head, or the server has no fresh head for it."""

@@ -5,6 +5,7 @@ import random
 import shutil
 import socket
 import ssl
+import threading
 import time
 from contextlib import closing
 from pathlib import Path
@@ -31,6 +32,9 @@ from tests.sinks.test_postgres_tables import CONTRACT, add_ping, build_config
 
 EVENTS = ["Ping(uint8 first)", "Named(string label)"]
 PGBOUNCER_PATH = shutil.which("pgbouncer", path=f"{os.environ['PATH']}{os.pathsep}/usr/sbin")
+requires_pgbouncer = pytest.mark.skipif(
+    not (PGBOUNCER_PATH or os.environ.get("CI")), reason="PgBouncer is not installed"
+)
 
 
 @pytest.fixture
@@ -136,10 +140,7 @@ def test_index_survives_a_change_of_letter_case(testbed, copy, chain, indexer):
     assert list_pings(copy) == [5, 50]
 
 
-@pytest.mark.skipif(not (PGBOUNCER_PATH or os.environ.get("CI")), reason="PgBouncer is not installed")
-def test_sink_follows_the_head_through_a_transaction_pooler(testbed, copy, chain, indexer):
-    copy.run_query("ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'")
-    copy.run_query("CREATE ROLE writer SUPERUSER LOGIN; ALTER ROLE writer SET DateStyle = 'SQL, DMY'")
+def start_pooled_sink(testbed, copy, indexer):
     ports = PortRange()
     testbed.call_on_exit(ports.release)
     (users_path := testbed.directory / "users.txt").write_text('"writer" ""\n')
@@ -162,6 +163,13 @@ server_reset_query_always = 1
     dsn = f"postgresql://writer@127.0.0.1:{ports.first_port}/postgres"
     command = [*CHAINFILL_COMMAND, "sink", "postgres", dsn, "--url", indexer.api.url]
     copy.sinks.append(BackgroundProcess(command, testbed.directory / "sink.log"))
+
+
+@requires_pgbouncer
+def test_sink_follows_the_head_through_a_transaction_pooler(testbed, copy, chain, indexer):
+    copy.run_query("ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'")
+    copy.run_query("CREATE ROLE writer SUPERUSER LOGIN; ALTER ROLE writer SET DateStyle = 'SQL, DMY'")
+    start_pooled_sink(testbed, copy, indexer)
 
     for _ in range(3):
         wait_for_copy(copy, chain, indexer)
@@ -317,3 +325,63 @@ def test_broken_tls_record_is_an_error_that_the_sink_retries(monkeypatch):
     monkeypatch.setattr(api_requests, "_open_connection", lambda *_: connection)
     with pytest.raises(api_requests.ApiRequestError):
         api_requests.request_json("https://127.0.0.1", None, "/v1/chains")
+
+
+@requires_pgbouncer
+def test_sink_retries_a_copy_that_is_terminated_behind_a_pooler(testbed, copy, chain, indexer):
+    copy.run_query("CREATE ROLE writer SUPERUSER LOGIN")
+    start_pooled_sink(testbed, copy, indexer)
+    wait_for_copy(copy, chain, indexer)
+    copy.run_query("""
+        CREATE SEQUENCE attempts;
+        CREATE FUNCTION terminate_first_attempt() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF nextval('public.attempts') = 1 THEN PERFORM pg_terminate_backend(pg_backend_pid()); END IF;
+            RETURN NULL;
+        END $$;
+        CREATE TRIGGER terminate AFTER INSERT ON main.token_ping EXECUTE FUNCTION terminate_first_attempt()
+    """)
+    add_ping(chain, 101)
+    chain.head_block += 1
+
+    wait_for_copy(copy, chain, indexer)
+
+    assert list_pings(copy) == [5, 50, 101]
+    assert copy.run_query("SELECT last_value FROM attempts")[0]["last_value"] > 1
+
+
+def test_change_feed_is_not_current_during_a_catch_up(chain, indexer):
+    def withhold_logs(request):
+        if request["method"] == "eth_getLogs":
+            may_answer.wait(60)
+        return answer(request)
+
+    client, may_answer = FeedClient(indexer.api.url, None, "main", False), threading.Event()
+    indexer.wait_for_watermark(chain.head_block)
+    indexer.stop()
+    add_ping(chain, 150)
+    chain.head_block = 5_000
+    answer, chain.answer = chain.answer, withhold_logs
+    try:
+        indexer.start(wait=False).wait_for_status(lambda status: status["head_block"] == 5_000, "the head")
+        assert not client.fetch_update(None, waits_for_change=False).is_current
+    finally:
+        may_answer.set()
+
+    wait_until(
+        lambda: client.fetch_update(None, waits_for_change=False).is_current, "the end of the catch-up"
+    )
+
+
+def test_updated_at_stays_until_every_table_has_reached_to_block(copy, chain, indexer):
+    copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+    copy.kill_sinks()
+    client = FeedClient(indexer.api.url, None, "main", False)
+    update = client.fetch_update(None, waits_for_change=False)
+    with open_connection(copy.server.url) as connection:
+        schema = ChainSchema(connection, "main")
+        for missing_block_count in 1, 0:
+            update.to_block, update.is_current = chain.head_block + missing_block_count, True
+            schema.save_update_time(update, update_time := schema.read_time())
+            [row] = copy.run_query("SELECT updated_at FROM chainfill.chains")
+            assert (row["updated_at"] == update_time) == (missing_block_count == 0)

@@ -240,6 +240,11 @@ class ChainReader:
                 return max(block_number, snapshot.finalized_block or 0)
         return snapshot.finalized_block
 
+    def is_latest_block(self, snapshot: Snapshot, block_number: int | None) -> bool:
+        """Tell whether `block_number` is `end_block`, or has reached a fresh head."""
+        is_end_block = block_number is not None and block_number == snapshot.definition.end_block
+        return is_end_block or self._find_reached_head(block_number) is not None
+
     def _find_reached_head(self, watermark: int | None) -> int | None:
         """Return the newest fresh head at or below `watermark`.
 

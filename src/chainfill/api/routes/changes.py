@@ -63,6 +63,7 @@ async def get_changes(request: web.Request) -> web.Response:
                 async with reader.guard_reads():
                     scanner, state = request.app[CONTEXT].scanner, reader.replica.state
                     narrowed = await narrow_table_changes(scanner, state, snapshot.definition, related)
+        latest_block = snapshot.watermark if to_block == "finalized" else cursor.to_block
         update = ChainUpdate(
             tables=list_table_updates(reader.replica.state, snapshot.definition, related, narrowed),
             cursor=encode_cursor(cursor),
@@ -70,6 +71,6 @@ async def get_changes(request: web.Request) -> web.Response:
             finalized_block=snapshot.finalized_block,
             branch_epoch=cursor.position.epoch,
             config_version=cursor.config_version,
-            is_current=_is_current(reader),
+            is_current=_is_current(reader) and reader.is_latest_block(snapshot, latest_block),
         )
         return create_json_response(update)

@@ -1,6 +1,8 @@
 """Opens the sink's connections to PostgreSQL."""
 
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
@@ -39,6 +41,23 @@ def open_connection(dsn: str, min_timeout_ms: int = 0) -> Connection:
     connection = psycopg.connect(conninfo, autocommit=True, prepare_threshold=None)
     connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
     return connection
+
+
+@contextmanager
+def detect_lost_connection(connection: Connection) -> Iterator[None]:
+    """Raise `OperationalError` in place of an error of the driver, if `connection` no longer answers.
+
+    A pooler adds its own error to that of a terminated session, and psycopg expects only one result.
+    """
+    try:
+        yield
+    except (ValueError, psycopg.Error) as error:
+        if not isinstance(error, psycopg.OperationalError) and getattr(error, "sqlstate", None) is None:
+            try:
+                connection.execute("SELECT 1")
+            except psycopg.Error:
+                raise psycopg.OperationalError("the connection to PostgreSQL is lost") from error
+        raise
 
 
 def is_permanent_error(error: psycopg.OperationalError) -> bool:

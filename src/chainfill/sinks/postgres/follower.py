@@ -20,7 +20,7 @@ import psycopg
 from chainfill.api_requests import ApiRequestError
 from chainfill.sinks.feed_client import FeedClient
 from chainfill.sinks.planner import MAX_SHARED_BLOCKS, Load, is_following_head, plan_correction, plan_loads
-from chainfill.sinks.postgres.connection import is_permanent_error, open_connection
+from chainfill.sinks.postgres.connection import detect_lost_connection, is_permanent_error, open_connection
 from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection, extend_primary_key
 from chainfill.table_feed import ChainUpdate, TableUpdate
 
@@ -59,7 +59,10 @@ class ChainFollower:
         """Raises only what a retry cannot cure, such as a rejected key or a missing privilege."""
         while True:
             try:
-                with open_connection(self._dsn, self._min_timeout_ms) as connection:
+                with (
+                    open_connection(self._dsn, self._min_timeout_ms) as connection,
+                    detect_lost_connection(connection),
+                ):
                     try:
                         self._follow_chain(connection)
                     except psycopg.errors.UniqueViolation as violation:
@@ -130,7 +133,10 @@ class ChainFollower:
         def run_parallel_load(load: Load) -> None:
             # The last one too, or a slow load of the head would leave no time for any reload.
             if time.monotonic() < deadline or load is loads[0] or load is loads[-1]:
-                with open_connection(self._dsn, self._min_timeout_ms) as connection:
+                with (
+                    open_connection(self._dsn, self._min_timeout_ms) as connection,
+                    detect_lost_connection(connection),
+                ):
                     run_load(schema.use_connection(connection), load)
 
         if len(loads := plan_loads(update, watermarks, self._has_reached_head)) == 1:

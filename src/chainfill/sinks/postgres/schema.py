@@ -241,9 +241,9 @@ class ChainSchema:
         self.cursor = update.cursor
 
     def save_update_time(self, update: ChainUpdate, time: datetime) -> None:
-        """`updated_at` stays while the copy has blocks above `to_block`, which may have been abandoned."""
+        """`updated_at` stays while a table lacks blocks, or has unconfirmed ones above `to_block`."""
         confirmed_block = NO_WATERMARK if update.to_block is None else update.to_block
-        if update.is_current and all(table.watermark <= confirmed_block for table in self._tables.values()):
+        if update.is_current and all(table.watermark == confirmed_block for table in self._tables.values()):
             self._connection.execute(
                 "UPDATE chainfill.cursors SET updated_at = %s WHERE chain = %s AND fencing_token = %s",
                 [time, self._chain, self._fencing_token],
