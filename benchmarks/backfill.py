@@ -23,7 +23,7 @@ import trustme
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.resources import ResourceMonitor
-from chainfill.testbed.simulator import Simulator
+from chainfill.testbed.simulator import Simulator, enable_timestamp_rules
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill
 from chainfill.testbed.verification import verify_blocks
 from chainfill.testbed.waiting import WaitTimeoutError
@@ -55,6 +55,7 @@ def parse_options(arguments=None):
     add("--set", action="append", default=[], metavar="KEY=JSON", help="simulator setting")
     add("--endpoint", action="append", default=[], metavar="PROFILES", help="simulator endpoint")
     add("--tls", action="store_true", help="the provider sends gzip in chunks over TLS, as hosted ones do")
+    add("--timestamp-rules", action="store_true", help="set timestamp_rules = true in the config")
     add("--floor-seconds", type=float, help="set the rate limit at which the floor takes this long")
     add("--faults", action="store_true", help="kill one node at 40%% of the events, and reorganize at 70%%")
     add("--kill-node", default="node0", help="the node that --faults kills")
@@ -166,7 +167,9 @@ def run_benchmark(options, directory):
             arguments=arguments,
         ) as simulator,
         Indexer(
-            simulator.config_path,
+            enable_timestamp_rules(simulator.config_path)
+            if options.timestamp_rules
+            else simulator.config_path,
             directory,
             options.mode,
             options.workers,

@@ -46,6 +46,10 @@ def define_timestamp_row(modifiers, **chain):
     return define_bursty_row(modifiers, 400_000, 1_700_000, 3_000, {"max_results": 1_000}, **chain)
 
 
+def define_timestamp_rule_row(modifier, chain_id):
+    return [*define_timestamp_row(f"{modifier},timestamps-absent", chain_id=chain_id), "--timestamp-rules"]
+
+
 BURSTY_ROWS = {
     "steps": define_bursty_row("default", 1_000_000, 1_700_000, 3_000, {"max_results": 1_000}),
     "false-positives": define_bursty_row(
@@ -73,8 +77,8 @@ BURSTY_ROWS = {
         "no-background", 10_000_000, 5_900, 20, {"max_block_range": 1_000}, live_events_per_block=0.1
     ),
     "timestamps-in-logs": define_timestamp_row("irregular-timestamps"),
-    "timestamps-fixed": define_timestamp_row("fixed-timestamps,timestamps-absent", chain_id=8453),
-    "timestamps-slots": define_timestamp_row("slot-timestamps,timestamps-absent", chain_id=1),
+    "timestamps-fixed": define_timestamp_rule_row("fixed-timestamps", chain_id=8453),
+    "timestamps-slots": define_timestamp_rule_row("slot-timestamps", chain_id=1),
     "timestamps-irregular": define_timestamp_row("irregular-timestamps,timestamps-zero"),
 }
 SMOOTH_ROWS = {

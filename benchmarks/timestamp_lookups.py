@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from chainfill.testbed.indexer import Indexer
-from chainfill.testbed.simulator import Simulator
+from chainfill.testbed.simulator import Simulator, enable_timestamp_rules
 
 BLOCK_COUNT = 400_000
 LOOKUP_COUNT = 8
@@ -56,8 +56,7 @@ def main():
     ):
         blocks = random.Random(options.seed).sample(range(BLOCK_COUNT // 4, BLOCK_COUNT - 9000), LOOKUP_COUNT)
         lookups = [build_lookups(simulator.chain, block) for block in blocks]
-        config = simulator.config_path.read_text()
-        simulator.config_path.write_text(config.replace("chain_id =", "timestamp_rules = true\nchain_id ="))
+        enable_timestamp_rules(simulator.config_path)
         indexer.start().wait_for_head(timeout=600)
         results = [
             {

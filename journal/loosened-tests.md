@@ -103,7 +103,7 @@ Edits that are not listed only add cases or assertions, remove an `xfail` or a s
 | The tests of header counts and of queries ahead of the frontier set `timestamp_rules` (27e1c70) | Justified: they test the rules, with the same bounds. 3 of their 4 earlier cases fail, which is [the cost of the new default](bug-timestamp-rules-by-chain-id.md): 11,716 headers instead of under 1,000, and a time filter that is refused after 60 s |
 | The repair of timestamps sets it too | **Loosened** for the default config, where it passes. Both run now |
 | The `private_network` cases of `test_chain_assumptions.py` were not edited | **Loosened** by that default: they no longer reached the check of block 0. They now also run with `timestamp_rules`. The `fork` cases pass only because the rules are off |
-| `stored_chain.py`, `test_genesis_check.py` and `benchmarks/timestamp_lookups.py` set it | As strict: they keep the behavior that they had. `benchmarks/provider_floor.py` does not, so its rows `timestamps-fixed` and `timestamps-slots` no longer measure the rules |
+| `stored_chain.py`, `test_genesis_check.py` and `benchmarks/timestamp_lookups.py` set it | As strict: they keep the behavior that they had. The rows `timestamps-fixed` and `timestamps-slots` of `benchmarks/provider_floor.py` had been missed, and set it now |
 | The simulation's new action `abandon_undelivered_record` (f17b4cd) | Stricter. Of 500 seeds, 7 detect the removal of `check_branch` and pass with it. None does with the earlier model |
 | The checker rejects a `last_error` that a server has shown before (3185f16) | Stricter |
 | The bound on repeated events is an assertion for both providers (2b16319) | Stricter: it is as at b550dd0 again |

@@ -7,12 +7,12 @@ from typer.testing import CliRunner
 
 from chainfill.cli.main import app
 from chainfill.testbed.http import HttpError
+from chainfill.testbed.simulator import enable_timestamp_rules
 from tests.end_to_end.test_consumers import add_ping, format_source
 from tests.end_to_end.test_timestamps import (
     AVALANCHE_CHAIN_ID,
     BASE_CHAIN_ID,
     START_TIME,
-    enable_timestamp_rules,
     start_listed_chain,
     start_untimed_chain,
 )

@@ -8,6 +8,7 @@ import pytest
 from chainfill import api_requests
 from chainfill.metastore.known_networks import GENESIS_HASHES
 from chainfill.testbed.http import HttpError, request_json
+from chainfill.testbed.simulator import enable_timestamp_rules
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_consumers import FIRST, Consumer, add_ping, format_source
 from tests.end_to_end.test_repair import run_repair
@@ -33,13 +34,6 @@ def wait_for_frontier(indexer):
 
 def run_sql(indexer, query, **fields):
     return request_json(f"{indexer.api.url}/v1/sql", body={"query": query, **fields})["rows"]
-
-
-def enable_timestamp_rules(config_path):
-    config_path.write_text(
-        config_path.read_text().replace("chain_id =", "timestamp_rules = true\nchain_id =")
-    )
-    return config_path
 
 
 def test_queries_get_exact_timestamps_far_ahead_of_the_frontier(testbed):

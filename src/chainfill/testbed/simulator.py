@@ -52,6 +52,14 @@ def list_simulated_chains(url: str) -> list[SimulatorClient]:
     return [SimulatorClient(url, chain) for chain in request_json(f"{url}/control")["chains"]]
 
 
+def enable_timestamp_rules(config_path: Path) -> Path:
+    """Set `timestamp_rules = true` for each chain of the file, and return `config_path`."""
+    config_path.write_text(
+        config_path.read_text().replace("chain_id =", "timestamp_rules = true\nchain_id =")
+    )
+    return config_path
+
+
 class Simulator:
     """Serves once constructed. `settings` are `--set` options, such as {"chain.block_time": 0.2}."""
 
