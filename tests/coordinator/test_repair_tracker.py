@@ -9,6 +9,7 @@ from chainfill.coordinator.maintenance import suspect_ranges
 from chainfill.coordinator.maintenance.repair.tracker import MAX_RETRY_SECONDS, RepairTracker
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
+from chainfill.coordinator.scheduling.copy_planner import CopyPlanner
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     ActivateDefinition,
@@ -251,6 +252,19 @@ def test_events_after_lost_children_of_a_removed_source_are_repaired_before_they
     assert state.get_watermark(state.definition) == 9
     repair_unchecked_blocks(state)
     assert (state.get_watermark(state.definition), state.unchecked_blocks) == (19, {})
+
+
+def test_unchecked_blocks_are_not_copied():
+    source = '[sources.Token]\nevents = {}\nchains.test.addresses = "*"\n'
+    wide, narrow = (parse_definition(source.format(events)) for events in (["A()", "B()"], ["A()"]))
+    state, fingerprints = ChainState(), list_fingerprints(wide, 0b1)
+    record = msgspec.structs.replace(build_record("wide", 0, 19), sources=fingerprints)
+    state.apply(1, [ProposeDefinition(wide), AddRecord(record), ProposeDefinition(narrow)])
+    assert CopyPlanner(state).has_origins(state.pending_definition)
+
+    state.apply(2, [SetUncheckedBlocks(fingerprints, 0, 19)])
+
+    assert not CopyPlanner(state).has_origins(state.pending_definition)
 
 
 def test_blocks_above_a_lowered_end_block_stay_unchecked(state):

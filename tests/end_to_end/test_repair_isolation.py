@@ -157,16 +157,9 @@ def test_child_of_a_replaced_segment_is_found_for_a_returning_source(
     assert events == list_expected_events(FACTORY)
 
 
-@pytest.mark.parametrize(
-    "removed_source",
-    [CHILD_SOURCE, CHILD_SOURCE.replace('"Ping()"', '"Ping()", "Pong()"')],
-    ids=["same", "copy"],
-)
-def test_intact_records_of_a_returning_source_are_checked_after_an_uncompared_replacement(
-    testbed, removed_source
-):
+def test_intact_records_of_a_returning_source_are_checked_after_an_uncompared_replacement(testbed):
     chain = start_chain(testbed, None)
-    for number in CREATION_BLOCK, *[1, 580] * 1000:
+    for number in CREATION_BLOCK, *[1, 580, 585] * 1000:
         chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     config = format_config(chain, FACTORY)
     other_source = f'[sources.Other]\nevents = ["Pong()"]\nchains.main.addresses = ["{SLOW_FACTORY}"]\n'
@@ -174,7 +167,7 @@ def test_intact_records_of_a_returning_source_are_checked_after_an_uncompared_re
     indexer = testbed.start_indexer(testbed.write_config(config + other_source))
     indexer.wait_for_watermark(HEAD_BLOCK)
     shared_segments = list((indexer.data_directory / "objects").rglob("*.parquet"))
-    for source in removed_source, "":
+    for source in CHILD_SOURCE, "":
         apply_config(testbed, indexer, config + source, "--wait")
     assert shared_segments and indexer.stop() == 0
     for path in shared_segments:

@@ -363,6 +363,8 @@ def test_change_feed_is_not_current_during_a_catch_up(chain, indexer):
     answer, chain.answer = chain.answer, withhold_logs
     try:
         indexer.start(wait=False).wait_for_status(lambda status: status["head_block"] == 5_000, "the head")
+        chain.head_block += 1  # A server cannot tell the age of a report from before its start.
+        indexer.wait_for_status(lambda status: status["head_block"] == 5_001, "the next head")
         assert not client.fetch_update(None, waits_for_change=False).is_current
     finally:
         may_answer.set()
