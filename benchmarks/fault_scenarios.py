@@ -104,8 +104,11 @@ def draw_sudden_faults(seed):
     endpoint_count = generator.choice([1, 1, 1, 2])
     call_counts = sorted(generator.randrange(limit) for limit in generator.sample([1, 100, 300, 500], k=2))
     changes = []
+    cap_order = random.Random(f"cap order {seed}").choice(["block", "contract"])
     for call_count in [*call_counts, None, None]:
         faults = FAULT_PROFILES[generator.choice(names)]["provider"] | draw_silent_fault(generator)
+        if "hidden_result_cap" in faults:
+            faults["hidden_cap_order"] = cap_order
         changes.append(Change(call_count, generator.randrange(endpoint_count), faults))
     profile = f"{generator.choice(modifiers)},{generator.choice(list(DIALECT_PROFILES))}"
     return Scenario(profile, settings, endpoint_count, changes)

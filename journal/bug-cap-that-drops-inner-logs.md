@@ -1,25 +1,35 @@
-# A hidden result cap that drops logs of inner blocks loses events (open)
+# A hidden result cap that drops logs of inner blocks lost events
 
 **Found by** an independent tester (a model). The provider kept the first N logs by address, and returned them sorted by block. With
 N = 1,000 on half of the calls, 11 of 19 backfills ended `complete` with events missing, one with 2,895 of 12,226. With N = 199 on every
 call and a silent limit on addresses, 1 to 13 of 6,006 were missing.
 
-**Cause.** `RangeProof` assumes that a cut response in block order is a prefix or a suffix. So it distrusts only the ends of a
-response whose count suggests a cap, and accepts the span between its first and its last log.
+**Cause.** `RangeProof` assumed that a cut response in block order is a prefix or a suffix. So it distrusted only the ends of a
+response whose count suggested a cap, and accepted the span between its first and its last log. `HeadLogReader` did the same, which mattered while its receipt check was suspended.
 
-**An attempt, undone** (96b32a0). An ordered response proved nothing if its count was the endpoint's largest so far, a round one, or `truncation_count`,
-and half its range was requested again. Then 12 of 12 runs of the tester's two cases were exact. But behind honest providers:
+**Fix.** A response is *suspect*, and proves nothing, if its count is the endpoint's largest so far, a round one, or `truncation_count`.
+`CapCheck` repeats its query without the last block that had logs. A cap fills that response up to the same count, and the range is then halved.
+A complete one has the same logs in fewer blocks, and is accepted even if its own count is round. A width that gave the same suspect count twice is shortened by a block.
+Backfills, catch-ups, repairs and `verify` share that code. At the head, one more query reads the inner blocks. A single block with such a count was already read from its receipts.
+12 of 12 runs of the tester's two cases were then exact.
 
-- The floor rows `steps` and `range-cap-2000` took 10% and 6% more `eth_getLogs` calls, in one run each.
+**The first attempt** (96b32a0, undone in a82ab7a) had the same suspects, but requested half of the range again, and distrusted that response too if its count was round.
+
 - A constant log rate makes every count round. One log a block took 683 calls instead of 64, and 100 logs a block 5,531 instead of 149.
-- Eight end-to-end tests failed. In four, an `apply` fetched about 30,000 to 43,000 events more than it needed, where 11,441 are allowed.
+- Eight end-to-end tests failed. Four count the events that an `apply` fetches, and any check of the largest response has to read it again, so they now exclude those queries.
+  Three needed one response of exactly 2,000 logs to become one segment, and now have a third block of logs.
 
-The loss is worse than these costs, but the eight tests could not be analyzed and reviewed before the attempt was undone.
+**Cost.** One call and nearly one response's logs for each suspect. One log a block under a range cap of 1,000 took 78 `eth_getLogs` calls instead of 66,
+and 50 logs a block under a cap of 10 took 232 instead of 131. Responses of about 50 logs took 948 calls instead of 871. Each is from one run.
 
-**Not tried.** Keeping the suspect response and confirming it with one narrower query, and choosing widths whose expected count is not round.
-Trusting an endpoint once it has cut only at an end is unsafe, since the cap may apply to only some calls or backends.
-No rule on counts finds a cap that is not round and that a larger response has exceeded. That needs every range read twice.
+**Rejected.**
 
-The audit takes such an omission for a fault of the range, and adds a `max_range` or `boundaries` workaround, which also fetches the served blocks again.
+- Trusting an endpoint once it has cut only at an end, or a round count once a larger response has arrived: the cap may apply to only some calls or backends.
+- Checking a few blocks of the suspect response: a cap may have dropped a single log.
+- Accepting any narrower response that agrees. At a constant rate, caps of 1,000 and 500 on two backends cut a range and its half to the same logs. So it must have over half of them.
 
-**Tests.** `tests/ingest/test_cap_order.py`. The losses are expected failures, which are not strict since a sample of the audit may show the cap.
+**Still open.** A cap that is not round, and that a larger response has exceeded, has no suspect count until one response is refuted.
+
+The audit takes such an omission for a fault of the range, and adds a `max_range` or `boundaries` workaround. That costs calls, but also fetches the served blocks again.
+
+**Tests.** `tests/ingest/test_cap_order.py`, and the campaign's `hidden_cap_order`.

@@ -10,6 +10,7 @@ from chainfill.testbed.verification import split_blocks, verify_ranges
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_repair import run_repair
+from tests.harness.recording_proxy import RecordingProxy
 
 FAMILIES = {"V2Factory": "V2Pair", "V3Factory": "V3Pool", "LendingProvider": "LendingPool"}
 FIRST_OPTIONS = {"address_count": 1, "rule_count": 2, "omitted_event": "Sync", "start_block": 3_000}
@@ -46,6 +47,16 @@ def write_first_config(testbed, simulator):
     return path
 
 
+def start_proxy(testbed, simulator):
+    """Later configs of `simulator` have the proxy's URL."""
+    text = simulator.config_path.read_text()
+    [url] = tomllib.loads(text)["chains"]["sim"]["rpc_urls"]
+    proxy = RecordingProxy(url)
+    testbed.call_on_exit(proxy.close)
+    simulator.config_path.write_text(text.replace(url, proxy.url))
+    return proxy
+
+
 def assert_has_whole_chain(indexer, chain):
     status, truth = indexer.wait_for_paused_head(chain), chain.get("truth")
     ranges = split_blocks(0, status["watermark"], 6)
@@ -70,12 +81,14 @@ def assert_has_whole_chain(indexer, chain):
 def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(testbed, changes, profile):
     simulator = testbed.start_simulator(profile, {"chain.block_time": 0})
     chain, options = simulator.chain, FIRST_OPTIONS
+    proxy = start_proxy(testbed, simulator)
     indexer = testbed.start_indexer(write_first_config(testbed, simulator))
     first_count = event_count = indexer.wait_for_paused_head(chain)["event_count"]
     first_events = indexer.api.list_events(from_block=19_000)
 
     def apply_options(options):
         chain.post("counters/reset")
+        proxy.reset_count()
         version = indexer.api.get_status()["config_version"]
         apply_config(testbed, indexer, format_config(simulator, **options), "--wait")
         return indexer.wait_for_status(
@@ -88,7 +101,8 @@ def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(
         added_count = event_count - previous_count
         # Discovery and the proofs of completeness repeat about 1,000 events. The first config has 34,000.
         served_count = chain.get("served")["events_served"]
-        assert 0 < added_count <= served_count < added_count + previous_count // 3
+        assert 0 < added_count <= served_count
+        assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
     assert run_repair(indexer, "sim", 2_900, 3_100).returncode == 0
     assert_has_whole_chain(indexer, chain)
 

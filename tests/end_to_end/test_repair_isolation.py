@@ -14,6 +14,8 @@ from tests.harness.scripted_chain import build_address, build_log
 HEAD_BLOCK, CREATION_BLOCK = 600, 101
 FACTORY, SLOW_FACTORY, CHILD, OTHER_CHILD = map(build_address, range(4))
 PING_BLOCKS = [201, 301, 401]
+FILLER_BLOCKS = [1, 580, 585]
+"""They get enough rows for a segment. One response spans `CREATION_BLOCK`, even without the last of them."""
 RESPONSE_DELAY_SECONDS = 0.05
 CHILD_SOURCE = """
 [sources.Child]
@@ -102,7 +104,7 @@ def test_answers_are_old_or_new(testbed, old_creator, new_creator, finality_dept
 
 def test_creation_event_in_a_replaced_segment_gets_its_child(testbed):
     chain = start_chain(testbed, None)
-    for number in 1, 580:  # Enough rows for a segment, outside the range that is read.
+    for number in FILLER_BLOCKS:
         for _ in range(1000):
             chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     indexer = testbed.start_indexer(testbed.write_config(format_config(chain, FACTORY)))
@@ -135,7 +137,7 @@ def test_child_of_a_replaced_segment_is_found_for_a_returning_source(
     chain = start_chain(testbed, None)
     if has_equal_count:
         chain.add_log(CREATION_BLOCK, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
-    for number in 1, 580:
+    for number in FILLER_BLOCKS:
         for _ in range(1000):
             chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     config = format_config(chain, FACTORY)

@@ -60,13 +60,8 @@ class ScriptedChain:
         self._fork_blocks = []
         self._block_numbers = {}
         self._lock = threading.RLock()
-        self._server = ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler, bind_and_activate=False)
-        self._server.request_queue_size = 256
-        self._server.server_bind()
-        self._server.server_activate()
-        self._server.chain = self
+        self._server = start_rpc_server(self)
         self.url = f"http://127.0.0.1:{self._server.server_port}"
-        threading.Thread(target=self._server.serve_forever, args=(0.05,), daemon=True).start()
 
     def close(self):
         self._server.shutdown()
@@ -196,6 +191,17 @@ class ScriptedChain:
             for log in self._logs[number]
             if matches_filter(log, log_filter)
         ]
+
+
+def start_rpc_server(chain):
+    """Answer each call with `chain.answer`, on a free port."""
+    server = ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler, bind_and_activate=False)
+    server.request_queue_size = 256
+    server.server_bind()
+    server.server_activate()
+    server.chain = chain
+    threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+    return server
 
 
 class RequestHandler(BaseHTTPRequestHandler):

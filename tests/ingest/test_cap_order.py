@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from chainfill.rpc.check_budget import CheckBudget
+from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_index, open_nodes
-from tests.rpc.fake_provider import list_batch_keys
+from tests.rpc.fake_provider import DEFINITION, list_batch_keys
 
 LAST_BLOCK = 4_000
 OVERSIZED_BLOCK = 3_100
@@ -20,6 +22,10 @@ async def check_backfill(node):
 def truncate_by_partition(logs, result_cap):
     by_partition = sorted(logs, key=lambda log: get_index(log) % PARTITION_COUNT)
     return sorted(by_partition[:result_cap], key=get_index)
+
+
+def drop_inner_logs(logs, result_cap):
+    return logs[: result_cap - 30] + logs[result_cap - 30 :][-30:]
 
 
 def create_capped_node(result_cap, capped_share):
@@ -37,7 +43,6 @@ def create_capped_node(result_cap, capped_share):
     return node
 
 
-@pytest.mark.xfail(reason="journal/bug-cap-that-drops-inner-logs.md", strict=False)
 @pytest.mark.parametrize(("result_cap", "capped_share"), [(199, 1), (333, 1), (500, 1), (500, 0.5)])
 async def test_cap_that_drops_inner_logs_loses_no_event(result_cap, capped_share):
     await check_backfill(create_capped_node(result_cap, capped_share))
@@ -63,9 +68,32 @@ async def test_cap_below_an_earlier_response_loses_no_event():
         assert list_batch_keys(await fetch_logs(client, 0, 3_500)) == node.list_keys(0, 3_500)
 
 
-async def test_constant_log_rate_costs_less_than_three_calls_per_range():
-    node = FaultyNode(20, head_block=LAST_BLOCK)
-    node.blocks, node.max_range = list(range(1, LAST_BLOCK + 1)), 100
+@pytest.mark.parametrize("result_cap", [199, 500])
+async def test_cap_that_drops_only_inner_logs_loses_no_event(result_cap):
+    node = FaultyNode(0.5, head_block=LAST_BLOCK)
+    node.corrupt = lambda logs, *_: drop_inner_logs(logs, result_cap)
+    await check_backfill(node)
+
+
+@pytest.mark.parametrize("result_cap", [77, 100])
+async def test_head_range_loses_no_inner_log_while_receipts_are_suspended(result_cap, monkeypatch):
+    monkeypatch.setattr(CheckBudget, "is_suspended", True)
+    node = FaultyNode(0.1, head_block=40)
+    node.corrupt = lambda logs, *_: drop_inner_logs(logs, result_cap)
+    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+        headers = await client.get_headers(range(20, 32), 0)
+        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+    assert list_batch_keys(logs) == node.list_keys(20, 31)
+
+
+@pytest.mark.parametrize(("logs_per_block", "max_range", "max_calls_per_range"), [(1, 100, 2), (50, 20, 3)])
+async def test_constant_log_rate_costs_less_than_three_calls_per_range(
+    logs_per_block, max_range, max_calls_per_range
+):
+    range_count = 80
+    last_block = range_count * max_range
+    node = FaultyNode(20, head_block=last_block)
+    node.blocks, node.max_range = sorted([*range(1, last_block + 1)] * logs_per_block), max_range
     log_counts = []
 
     def record_response(logs, *_):
@@ -74,5 +102,5 @@ async def test_constant_log_rate_costs_less_than_three_calls_per_range():
 
     node.corrupt = record_response
     async with open_nodes(node) as (client, _), asyncio.timeout(120):
-        await fetch_logs(client, 0, LAST_BLOCK)
-    assert len(log_counts) < 3 * LAST_BLOCK / node.max_range
+        await fetch_logs(client, 0, last_block)
+    assert len(log_counts) < max_calls_per_range * range_count

@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from chainfill.rpc.endpoints.limits import is_round_count
 from tests.ingest.fake_backfill import HEAD_BLOCK, check_backfill, corrupt, fetch_keys
 from tests.ingest.faulty_node import FaultyNode, get_block, get_range, open_nodes, run_backfill
 from tests.rpc.fake_provider import FakeProvider, RefusalError, list_batch_keys, open_client
@@ -45,14 +46,24 @@ async def test_witnesses_that_exceed_the_result_cap_are_dropped():
     provider = create_provider(30_000)
     provider.other_blocks = sorted([*provider.other_blocks, *list(range(30_000, 32_000)) * 30])
 
-    def refuse_many(logs, *_):
+    suspect_starts, max_log_count, cap_check_count = set(), 0, 0
+
+    def refuse_many(logs, first_block, _):
+        nonlocal max_log_count, cap_check_count
         if len(logs) > 200:
             raise RefusalError("query returned more than 200 results")
+        if first_block in suspect_starts:  # One narrower query follows a round or the largest count.
+            suspect_starts.remove(first_block)
+            cap_check_count += 1
+        elif is_round_count(len(logs)) or len(logs) > max_log_count:
+            suspect_starts.add(first_block)
+        max_log_count = max(max_log_count, len(logs))
         return logs
 
     provider.corrupt = refuse_many
     await check_backfill(provider)
-    assert provider.call_count < 1.5 * RANGE_COUNT
+    # Each also leaves the blocks that it drops to a later query.
+    assert provider.call_count - 1.5 * cap_check_count < 1.5 * RANGE_COUNT
 
 
 @pytest.mark.parametrize("other_count", [0, 60_000])

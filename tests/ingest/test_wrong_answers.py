@@ -258,7 +258,8 @@ async def test_head_range_over_the_result_cap_is_halved():
         logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == provider.list_keys(0, 63)
     assert provider.method_counts.pop("eth_getBlockReceipts") == len(headers)
-    assert provider.method_counts.total() < 12
+    # Both halves have the largest count so far, so each takes a query for its inner blocks.
+    assert provider.method_counts.total() < 12 + 2
 
 
 async def test_block_with_a_round_log_count_needs_no_block_receipts():

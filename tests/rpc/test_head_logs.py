@@ -16,6 +16,7 @@ FAULTS = {
     "empty": lambda logs, generator: [] if generator.random() < 0.4 else logs,
     "prefix": lambda logs, generator: logs[:37],
     "suffix": lambda logs, generator: logs[-37:],
+    "middle": lambda logs, generator: logs[:25] + logs[25:][-25:],
     "lag": lambda logs, generator: [log for log in logs if log["blockHash"] != logs[-1]["blockHash"]],
     "other branch": lambda logs, generator: [log | {"blockHash": format_hash(10**6)} for log in logs[::2]],
     "shuffled": lambda logs, generator: generator.sample(logs, len(logs)),

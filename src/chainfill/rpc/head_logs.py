@@ -31,8 +31,10 @@ from chainfill.rpc.unfiltered_check import UnfilteredCheck, extend_filter
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_unrequested_logs,
+    is_near_count,
     is_possibly_truncated,
     is_sequential,
+    may_equal_cap,
     sort_logs,
 )
 
@@ -247,12 +249,15 @@ class HeadLogReader:
         highest_log_block = int(logs.block_number.max(initial=-1))
         if is_in_order:
             unproven = find_unproven_blocks(headers, query, logs, candidates, has_last_header)
+        outer = list_outer_blocks(headers, logs)
         if self._needs_cap_check(query, len(logs), headers[0].number) and not await self._is_below_cap(
             headers, query, logs
         ):
-            return _RangeResult(logs, unproven | list_outer_blocks(headers, logs), highest_log_block)
+            unproven |= outer
+            if len(unproven) < len(headers) and not await self._has_whole_inner_blocks(headers, query, logs):
+                unproven = {header.number for header in headers}
+            return _RangeResult(logs, unproven, highest_log_block)
         # A long run without logs is confirmed even if blooms rule them out, since system logs are in none.
-        outer = list_outer_blocks(headers, logs)
         is_worthwhile = len(unproven) > CALLS_PER_SENTINEL_CHECK or len(outer) > MAX_UNFILTERED_BLOCKS
         if is_worthwhile and query is not UNFILTERED:
             proven_block = await self._confirm_by_sentinel(headers, query, logs)
@@ -335,6 +340,19 @@ class HeadLogReader:
         if query is UNFILTERED:
             self._max_unfiltered_count = max(self._max_unfiltered_count, len(wider))
         return True
+
+    async def _has_whole_inner_blocks(
+        self, headers: Sequence[BlockHeader], query: LogFilter, logs: LogBatch
+    ) -> bool:
+        """Tell whether a query of the inner blocks has the same logs. A cap by address cuts any block."""
+        outer = list_outer_blocks(headers, logs)
+        inner = [header for header in headers if header.number not in outer]
+        expected = logs.slice_blocks(inner[0].number, inner[-1].number)
+        if not expected or (
+            may_equal_cap(len(expected), self._client.limits) and not is_near_count(len(expected), len(logs))
+        ):
+            return False
+        return len(await self._request_superset(inner, query, inner[0].number)) == len(expected)
 
     def report_truncation(self, log_count: int, checked_block: int | None = None) -> None:
         """A cap of `log_count` has cut a response, and so all since the last larger one with that count.

@@ -105,6 +105,16 @@ def is_possibly_truncated(log_count: int, limits: EndpointLimits, margin: float 
     return is_near_maximum or is_suspicious_count(log_count, limits)
 
 
+def may_equal_cap(log_count: int, limits: EndpointLimits) -> bool:
+    """Whether `log_count` is the endpoint's largest count, a round one, or that of a truncated response."""
+    return log_count >= MIN_HIDDEN_CAP and is_possibly_truncated(log_count, limits, margin=0)
+
+
+def is_near_count(log_count: int, larger_count: int) -> bool:
+    """Whether the counts differ, but too little to be the caps of two backends, such as 500 and 1,000."""
+    return larger_count / 2 < log_count < larger_count
+
+
 def is_suspicious_count(log_count: int, limits: EndpointLimits) -> bool:
     """Backends behind one URL may have different caps, so a count far below the maximum can be one too."""
     return is_round_count(log_count) or log_count == limits.truncation_count

@@ -11,7 +11,7 @@ from chainfill.simulator.blocks import find_block_by_hash, resolve_number
 from chainfill.simulator.chain import BranchView
 from chainfill.simulator.dialects import DIALECTS, RefusalError
 from chainfill.simulator.filters import FilterParameters, LogFilter, build_filter
-from chainfill.simulator.generator import BLOCK, BRANCH, KEY, Rows
+from chainfill.simulator.generator import BLOCK, BRANCH, CONTRACT, KEY, Rows
 from chainfill.simulator.irregularities import render_endpoint_logs
 from chainfill.simulator.log_faults import FilterShape, find_faults
 from chainfill.simulator.runtime import Backend
@@ -123,6 +123,8 @@ def _search_logs(query: _Query, first_block: int, last_block: int) -> Rows:
     if provider.hidden_result_cap is not None and provider.hidden_result_cap <= limit:
         # One whole block more than the cap, so that the truncation can fall inside a block.
         limit = provider.hidden_result_cap + query.view.chain.max_block_rows
+        if provider.hidden_cap_order == "contract":
+            limit = max(limit, MAX_UNCAPPED_RESULTS)
         return query.log_filter.select_rows(query.view, first_block, last_block, limit)[0]
     rows, next_block = query.log_filter.select_rows(query.view, first_block, last_block, limit)
     if next_block <= last_block:
@@ -228,6 +230,8 @@ async def get_logs(backend: Backend, parameters: FilterParameters) -> RenderedLo
     rows = _cut_start(query, rows, is_pruned=searched_range[0] > first_block)
     is_truncated = len(rows) > (provider.hidden_result_cap or len(rows))
     backend.increment_counter("faults_injected", is_truncated)
+    if is_truncated and provider.hidden_cap_order == "contract":
+        rows = rows[np.sort(rows[:, CONTRACT].argsort(kind="stable")[: provider.hidden_result_cap])]
     rows = rows[: provider.hidden_result_cap]
     served_rows = _add_wrong_rows(query, rows)
     if len(served_rows):

@@ -297,6 +297,8 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     added_first_block_logs: Count = 0
     """A response whose start is cut or pruned still has this many requested logs of `fromBlock`."""
     hidden_result_cap: PositiveCount | None = None
+    hidden_cap_order: Literal["block", "contract"] = "block"
+    """The order in which logs count against `hidden_result_cap`. The response is in block order."""
     stream_status: bool = False
     """Reports truncation at `hidden_result_cap` in a `_streamStatus` member."""
     unordered: bool = False

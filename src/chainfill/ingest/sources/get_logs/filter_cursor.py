@@ -1,7 +1,7 @@
 """Decides which calls the logs of one filter need next. No I/O and no clock.
 
 1. *Forward* queries cover new blocks. Each starts at the last known log where that is cheap, so that its
-   response joins the proof.
+   response joins the proof. If its count may equal a hidden cap, a narrower query follows (`cap_check`).
 2. What they leave unproven is a gap. Under a range cap the forward queries go on for a *window*, so that
    its gaps share their checks.
 3. A gap is *bridged* by a query from the log before it to the log after it. If there is none that fits, it is
@@ -16,6 +16,7 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult
+from chainfill.ingest.sources.get_logs.cap_check import CapCheck
 from chainfill.ingest.sources.get_logs.gap_planner import MAX_BATCH_QUERIES, GapPlanner
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion, LogBuffer
 from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds
@@ -48,6 +49,7 @@ class FilterCursor:
         self.buffer = LogBuffer()
         self.proof = RangeProof(first_block, self.buffer, endpoint_count, limits)
         self._gaps = GapPlanner(first_block, bounds, sizer, self.buffer, self.proof)
+        self._cap_check = CapCheck()
         self._bounds = bounds
         self._sizer = sizer
         self._limits = limits
@@ -72,7 +74,7 @@ class FilterCursor:
 
     def count_calls(self, limits: EndpointLimits) -> int:
         """Return the calls to request a permit for."""
-        if self._first_confirmation is not None:
+        if self._first_confirmation is not None or self._cap_check.is_due:
             return 1
         if self._is_moving_forward(limits):
             return self._count_forward_queries(limits)
@@ -82,8 +84,10 @@ class FilterCursor:
     def plan_batch(self, limits: EndpointLimits, call_count: int) -> Batch | None:
         """Return None if the block at the frontier must be read whole."""
         query, self._first_confirmation = self._first_confirmation, None
-        if query is not None and query == self._bounds.clip_query(*query[:2], query.first_block, limits):
+        if query is not None and self._is_allowed(query, limits):
             return Batch([query], [])
+        if (query := self._cap_check.take_query()) is not None and self._is_allowed(query, limits):
+            return Batch([query], [], is_forward=True)
         if not self._is_moving_forward(limits):
             return self._gaps.plan_batch(self.forward_block, limits, call_count)
         queries = [self._choose_forward_query(limits)]
@@ -117,12 +121,18 @@ class FilterCursor:
         insertion = self.buffer.add_logs(logs)
         if logs:
             self._sizer.bytes_per_log = logs.nbytes / len(logs)
+        if self._cap_check.is_corroborated(response, self.buffer.count_logs(*query[:2])):
+            response = response._replace(is_corroborated=True)
         summary, refuted = self.proof.add_response(
             response, known_block, insertion.new_count > 0, endpoint_index, is_fallback, batch.is_forward
         )
         limits, has_progressed = self._limits[endpoint_index], self.proof.next_block > start_block
         is_refuted = any(claim.response is summary for claim in refuted)
         is_unusable = response.is_arbitrary_subset(limits) or (is_refuted and not summary.is_confirmation)
+        is_suspect = batch.is_forward and is_unusable and response.is_sequential and not is_refuted
+        if is_suspect and self._cap_check.record_suspect(response, self.forward_block):
+            self._record_progress(start_block)
+            return insertion, refuted
 
         if batch.is_forward and is_unusable and self._window and query.first_block > start_block:
             # As a gap in the window, its many logs would be confirmed a few at a time.
@@ -158,6 +168,8 @@ class FilterCursor:
         )
         is_too_large = self._sizer.record_failure(failure, query, first_new_block, batch.is_forward)
         self._bounds.has_missed_block |= failure.outcome is Outcome.UNKNOWN_BLOCK
+        if failure.outcome is Outcome.RATE_LIMITED:
+            self._cap_check.record_rate_limit(query)
         if not batch.is_forward and (is_too_large or self._sizer.failure_count >= FAILURES_BEFORE_SHRINKING):
             self._gaps.record_failure(query, failure, is_too_large)
         if is_too_large and failure.outcome is not Outcome.RANGE_TOO_WIDE:
@@ -221,6 +233,9 @@ class FilterCursor:
             }
         return logs
 
+    def _is_allowed(self, query: RangeQuery, limits: EndpointLimits) -> bool:
+        return query[:2] == self._bounds.clip_query(*query[:2], query.first_block, limits)[:2]
+
     def _record_progress(self, start_block: int) -> None:
         if (next_block := self.proof.next_block) == start_block:
             return
@@ -239,6 +254,7 @@ class FilterCursor:
     def _record_forward_response(self, summary: ResponseSummary, logs: LogBatch, is_anchored: bool) -> None:
         query, blocks = summary.query, logs.block_number
         self._sizer.record_response(query, logs, summary.may_be_truncated)
+        self._cap_check.record_usable_response()
         self._has_narrowed = False
         self._unanchored_count = (
             self._unanchored_count + 1 if summary.is_confirmation and not is_anchored else 0
@@ -300,9 +316,9 @@ class FilterCursor:
             first_block -= min(
                 self._sizer.get_margin() + 1, block_count // (2 if block_count == max_range else 8)
             )
-        last_block = min(block + block_count, first_block + max_range) - 1
+        width = self._cap_check.adjust_block_count(min(block + block_count - first_block, max_range))
         last_block = min(
-            last_block,
+            first_block + width - 1,
             self._bounds.extend_task_end(limits, max(self._sizer.get_margin(), block - first_block)),
         )
         query = self._bounds.clip_query(first_block, max(block, last_block), block, limits)

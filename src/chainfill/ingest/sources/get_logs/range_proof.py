@@ -1,6 +1,7 @@
 """Tracks how far the logs of one filter are proven complete. No I/O and no clock.
 
-A faulty provider returns a contiguous part of the true result: a prefix, a suffix or nothing. So:
+A response whose log count may equal a hidden cap can be any subset of the true result, and proves nothing
+(`cap_check`). Otherwise a faulty provider returns a contiguous part of it: a prefix, a suffix or nothing. So:
 
 - A response proves the *span* from its first log to its last. Spans that share a log join. They do so if
   together they have more logs of a block than are known there, which holds in any numbering.
@@ -52,6 +53,7 @@ class ResponseSummary:
     log_count: int
     may_be_truncated: bool
     is_sequential: bool
+    """Its logs count as consecutive, even if it was cut."""
     lowest_log_block: int | None
     """Of the logs that the endpoint can't have added."""
     is_fallback: bool
@@ -212,13 +214,14 @@ class RangeProof:
         limits, blocks, query = self._limits[endpoint_index], response.blocks, response.query
         runs = response.list_runs(self._buffer.count_logs(query.first_block, query.first_block))
         lowest_row = max(runs[1].start, int(blocks.searchsorted(query.first_block + 1)))
+        is_arbitrary_subset = response.is_arbitrary_subset(limits)
         summary = ResponseSummary(
             query,
             endpoint_index,
             self._batch_number,
             len(blocks),
             response.may_be_truncated(limits),
-            response.is_sequential,
+            response.is_sequential and not is_arbitrary_subset,
             blocks.item(lowest_row) if lowest_row < runs[1].stop else None,
             is_fallback,
             is_forward,
@@ -228,7 +231,7 @@ class RangeProof:
         refuted = self._remove_refuted_claims(query) if has_new_logs else []
         own_refuted = self._add_claims(summary, spans, runs)
         refuted += own_refuted[:1]
-        if not (response.is_arbitrary_subset(limits) or any(claim.is_span for claim in own_refuted)):
+        if not (is_arbitrary_subset or any(claim.is_span for claim in own_refuted)):
             for span in spans:
                 insort(self._spans, span)
         if known_block is not None and not refuted:

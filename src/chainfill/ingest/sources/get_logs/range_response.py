@@ -13,6 +13,7 @@ from chainfill.rpc.validation import (
     has_outlying_tail,
     is_possibly_truncated,
     is_suspicious_count,
+    may_equal_cap,
 )
 
 MIN_PADDED_BLOCKS = 4
@@ -42,6 +43,8 @@ class RangeResponse(NamedTuple):
     is_sequential: bool
     has_unrequested_logs: bool
     """This response or an earlier one of the endpoint had logs that were not requested."""
+    is_corroborated: bool = False
+    """A larger response has the same logs in these blocks, and one cap can't have cut both."""
 
     def list_runs(self, first_block_log_count: int) -> list[range]:
         """Return three runs of rows. An endpoint may have added the first and the last to a cut response.
@@ -72,10 +75,13 @@ class RangeResponse(NamedTuple):
         return len(blocks) > 0 and (is_single_block or is_suspect or self.is_arbitrary_subset(limits))
 
     def is_arbitrary_subset(self, limits: EndpointLimits) -> bool:
-        """A response that is not sequential and was cut has no consecutive logs at all."""
-        if self.is_sequential:
-            return False
+        """Whether a hidden cap may have dropped logs from any block of the response."""
         log_count = len(self.blocks)
+        if self.is_sequential:
+            # An endpoint may apply its cap in another order, such as by address, and sort afterwards.
+            return not self.is_corroborated and any(
+                may_equal_cap(count, limits) for count in (log_count, self.raw_log_count) if log_count
+            )
         if (
             limits.truncation_count is not None
             and log_count >= limits.truncation_count - MAX_UNREQUESTED_LOG_COUNT > 0

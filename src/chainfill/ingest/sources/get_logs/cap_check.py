@@ -1,0 +1,70 @@
+"""Checks the responses whose log count may equal a hidden cap. No I/O and no clock.
+
+Such a *suspect* response may lack logs of any block. Its query is repeated without the last block that had
+logs. A cap would fill that response up to the same count, whereas a complete one has fewer logs.
+
+See journal/bug-cap-that-drops-inner-logs.md.
+"""
+
+from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, RangeQuery, RangeResponse
+from chainfill.rpc.validation import is_near_count
+
+
+class CapCheck:
+    def __init__(self) -> None:
+        self._suspect: RangeResponse | None = None
+        """The last suspect response."""
+        self._query: RangeQuery | None = None
+        """The narrower query, until a forward response is usable."""
+        self.is_due = False
+        """The narrower query has not been sent."""
+        self._avoided_block_count = 0
+        """At a constant log rate, every range of this width has the same suspect count."""
+
+    def is_corroborated(self, response: RangeResponse, known_count: int) -> bool:
+        """`known_count` counts the logs that all responses, including `response`, have in its blocks."""
+        if (suspect := self._suspect) is None:
+            return False
+        query = response.query
+        start, stop = suspect.blocks.searchsorted((query.first_block, query.last_block + 1)).tolist()
+        return (
+            suspect.query.first_block <= query.first_block <= query.last_block <= suspect.query.last_block
+            and stop - start == len(response.blocks) == known_count
+            and is_near_count(known_count, len(suspect.blocks))
+            and response.raw_log_count < suspect.raw_log_count
+        )
+
+    def record_suspect(self, response: RangeResponse, forward_block: int) -> bool:
+        """Return whether a narrower query is due. It must reach `forward_block`, and is tried only once."""
+        query, previous, self._suspect = response.query, self._suspect, response
+        if (
+            previous is not None
+            and self._query is None
+            and (previous.query.block_count, len(previous.blocks))
+            == (query.block_count, len(response.blocks))
+        ):
+            self._avoided_block_count = query.block_count
+        last_block = response.blocks.item(-1) - 1
+        if self._query is not None or last_block < max(forward_block, response.blocks.item(0)):
+            return False
+        first_block = query.first_block
+        if not query.is_padded and (margin_count := int(response.blocks.searchsorted(forward_block))):
+            # The last log of the margin below a task suffices to join the proof.
+            first_block = max(first_block, response.blocks.item(margin_count - 1) - 1)
+        self._query, self.is_due = RangeQuery(first_block, last_block, query.is_padded), True
+        return True
+
+    def take_query(self) -> RangeQuery | None:
+        is_due, self.is_due = self.is_due, False
+        return self._query if is_due else None
+
+    def record_rate_limit(self, query: RangeQuery) -> None:
+        self.is_due |= query == self._query
+
+    def record_usable_response(self) -> None:
+        if not self.is_due:
+            self._query = None
+
+    def adjust_block_count(self, block_count: int) -> int:
+        """Return the width for a forward query of at most `block_count` blocks."""
+        return block_count - (block_count == self._avoided_block_count > MIN_PADDED_BLOCKS)
