@@ -104,7 +104,7 @@ def draw_sudden_faults(seed):
     endpoint_count = generator.choice([1, 1, 1, 2])
     call_counts = sorted(generator.randrange(limit) for limit in generator.sample([1, 100, 300, 500], k=2))
     changes = []
-    cap_order = random.Random(f"cap order {seed}").choice(["block", "contract"])
+    cap_order = random.Random(f"truncation {seed}").choice(["block", "contract"])
     for call_count in [*call_counts, None, None]:
         faults = FAULT_PROFILES[generator.choice(names)]["provider"] | draw_silent_fault(generator)
         if "hidden_result_cap" in faults:

@@ -29,6 +29,8 @@ and 50 logs a block under a cap of 10 took 232 instead of 131. Responses of abou
 - Accepting any narrower response that agrees. At a constant rate, caps of 1,000 and 500 on two backends cut a range and its half to the same logs. So it must have over half of them.
 
 **Still open.** A cap that is not round, and that a larger response has exceeded, has no suspect count until one response is refuted.
+No rule on counts closes that. An honest provider with N logs in a range, and one with N + 1 whose cap of N drops an inner log on that call, send the same response.
+Only a second call that includes the log's block tells them apart. It may be any block, so every range would have to be read twice.
 
 The audit takes such an omission for a fault of the range, and adds a `max_range` or `boundaries` workaround. That costs calls, but also fetches the served blocks again.
 

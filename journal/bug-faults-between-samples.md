@@ -14,8 +14,13 @@ other transactions need not have logs. A second endpoint helps only if there is 
 
 The `full` profile's chain then needs 40 million headers, and as many receipts, since most of its blooms match. Its 2 billion logs take 200,000 full
 responses, so that is 400 times the backfill's calls: 9 days at 100 calls a second. A system log is in no header, so it needs a third call.
-The same count holds for a quiet contract that is pruned alone, since only its own few blocks differ. A provider that answers `[]` for a range k times equals an honest one
-until the next repetition, so a higher k costs a call for every sparse range, and only moves the limit.
+The same count holds for a quiet contract that is pruned alone, since only its own few blocks differ.
+
+For the empty responses, take an honest provider on a chain without a log in the range R, and a faulty one on a chain with one there, in block B. Let the client accept R
+from the first after k range queries that include B. The second answers those k without the log, and all others rightly. Both then give the same logs in every
+response that the client sees, so it accepts R from the second too. That holds for every k: a higher one costs a call for each sparse range, and only moves the limit.
+Only B's header or receipts differ in a way that the client can check, so it needs one call for each block: 20,000 for the test's 200 ranges, which take about 400 queries.
+
 If all routes of the only endpoint omit a log, its answers are those of an honest node on a chain without that log, and no number of calls helps.
 
 | Attempt in the audit, before the first save | Result |

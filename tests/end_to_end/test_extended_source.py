@@ -126,11 +126,6 @@ def test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap(testbed):
     assert_has_whole_chain(indexer, chain)
 
 
-class RepeatedEventsError(AssertionError):
-    """An `apply` has fetched saved events again."""
-
-
-@pytest.mark.xfail(strict=False, raises=RepeatedEventsError, reason="A scan takes fewer calls than the lists")
 def test_added_children_that_need_several_address_lists_repeat_no_saved_events(testbed):
     settings = {"chain.block_time": 0, "provider.max_block_range": 2_000, "provider.max_addresses": 5}
     simulator = testbed.start_simulator("small", settings)
@@ -144,8 +139,7 @@ def test_added_children_that_need_several_address_lists_repeat_no_saved_events(t
 
     assert_has_whole_chain(indexer, chain)
     added_count = chain.get("truth")["event_count"] - previous_count
-    if (excess_count := chain.get("served")["events_served"] - added_count) >= previous_count // 3:
-        raise RepeatedEventsError(f"{excess_count} excess events were fetched beside {previous_count} saved")
+    assert chain.get("served")["events_served"] - added_count < previous_count // 3
 
 
 def test_removing_an_event_fetches_no_finalized_block(testbed):

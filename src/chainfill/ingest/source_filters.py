@@ -25,6 +25,8 @@ class SourceFilter:
     contracts: frozenset[bytes | FactoryRule]
     has_stored_part: bool
     """The task leaves out another part of the same source, whose logs are stored."""
+    has_stored_events: bool = False
+    """Such a part has one of `events`, so a scan by topics would return its logs."""
 
     @cached_property
     def topics(self) -> tuple[bytes, ...] | None:
@@ -46,7 +48,7 @@ def build_source_filters(
 ) -> list[SourceFilter]:
     sources = matcher.definition.sources
     creation_events = {(rule.parent_index, rule.event) for source in sources for rule in source.factories}
-    omitted_names = {source.name for index, source in enumerate(sources) if not source_mask >> index & 1}
+    omitted = [source for index, source in enumerate(sources) if not source_mask >> index & 1]
     source_filters = []
     for index, source in enumerate(sources):
         if not source_mask >> index & 1 or source.start_block > last_block:
@@ -63,9 +65,23 @@ def build_source_filters(
         if events and address_count != 0:
             key = source.fingerprint + "c" * creation_only
             contracts = frozenset[bytes | FactoryRule]((*source.addresses, *source.factories))
+            stored_parts = [part for part in omitted if part.name == source.name]
+            has_stored_events = any(
+                event in part.events
+                for part in stored_parts
+                if part.start_block <= last_block
+                for event in events
+            )
             source_filters.append(
                 SourceFilter(
-                    key, index, last_block, events, address_count, contracts, source.name in omitted_names
+                    key,
+                    index,
+                    last_block,
+                    events,
+                    address_count,
+                    contracts,
+                    bool(stored_parts),
+                    has_stored_events,
                 )
             )
     return source_filters

@@ -103,15 +103,10 @@ def divide_group(group: Group, topic_shares: dict[bytes, float]) -> Iterator[Gro
 def build_plan(
     scanned: Sequence[SourceFilter], listed: Sequence[SourceFilter], limits: EndpointLimits
 ) -> Plan:
-    # A scan would return the logs of the stored part, so it must save more than one address list.
-    short_lists = [
-        source_filter
-        for source_filter in scanned
-        if source_filter.has_stored_part and (source_filter.address_count or math.inf) <= limits.max_addresses
-    ]
+    required_lists = [source_filter for source_filter in scanned if _needs_list(source_filter, limits)]
     scanned, listed = (
-        [source_filter for source_filter in scanned if source_filter not in short_lists],
-        [*listed, *short_lists],
+        [source_filter for source_filter in scanned if source_filter not in required_lists],
+        [*listed, *required_lists],
     )
     groups = [Group(tuple(scanned), 1, True)] if scanned else []
     listed_groups: dict[object, list[SourceFilter]] = {}
@@ -124,6 +119,16 @@ def build_plan(
         address_count = sum(source_filter.address_count or 0 for source_filter in source_filters)
         groups.append(Group(source_filters, math.ceil(address_count / limits.max_addresses), False))
     return Plan(tuple(_apply_topic_limit(group, limits) for group in groups))
+
+
+def _needs_list(source_filter: SourceFilter, limits: EndpointLimits) -> bool:
+    """Whether the filter must list its addresses, since a scan may return the logs of a stored part."""
+    if source_filter.address_count is None:
+        return False
+    if source_filter.address_count <= limits.max_addresses:
+        return source_filter.has_stored_part
+    # With `drops_addresses`, each of the lists would be sent as the same scan.
+    return source_filter.has_stored_events and not limits.audit.workaround.drops_addresses
 
 
 def _apply_topic_limit(group: Group, limits: EndpointLimits) -> Group:
