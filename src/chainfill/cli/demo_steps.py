@@ -27,6 +27,7 @@ from chainfill.testbed.timeline import ChainTimeline
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks, verify_ranges
 
 REORG_DEPTH = 64
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 console = Console(highlight=False, markup=False, soft_wrap=True)
 
@@ -35,8 +36,8 @@ def run_steps(
     exit_when_done: bool, port: int | None, workers: int | None, seed: int | None, scale: float
 ) -> None:
     # The simulator and the cluster are in sessions of their own, and are stopped by the `with` below.
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, _interrupt_steps)
     logging.basicConfig(level=logging.INFO, format="%(message)s", stream=sys.stdout)  # Progress, in a pipe.
     seed = secrets.randbelow(2**31) if seed is None else seed
     port = port or (DEFAULT_PORT if is_range_free(DEFAULT_PORT) else None)
@@ -84,6 +85,13 @@ def run_steps(
                     indexer.process.check_running()
                     time.sleep(1)
         console.print("\nStopping the cluster and deleting its data.")
+
+
+def _interrupt_steps(*_: object) -> None:
+    """Ignore further signals, such as the copy that `make` forwards, which would interrupt the cleanup."""
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, signal.SIG_IGN)
+    raise KeyboardInterrupt
 
 
 @contextlib.contextmanager
