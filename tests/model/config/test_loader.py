@@ -1,6 +1,7 @@
 import json
 import subprocess
 import sys
+from itertools import permutations
 
 import msgspec
 import pytest
@@ -69,6 +70,41 @@ def test_nested_factories_resolve_in_config_order(load):
     ]
     # A name selects all overloads, and a creation event is stored even if the parent does not list it.
     assert [event.name for event in pool.events] == ["Swap", "Mint", "Mint", "VaultsCreated"]
+
+
+@pytest.mark.parametrize(
+    ("listed_event", "other_event", "expected_parameter_counts"),
+    [
+        ("Ping", "Created", [1, 2]),
+        ("Ping", "Created(address market, address oracle)", [1, 2]),
+        ("Ping", "Created(address market, address oracle, uint fee)", [1, 2, 3]),
+        ("Created(address market)", "Created(address market, address oracle)", [1, 2]),
+        ("Created(address market, address oracle)", "Created", [2]),
+    ],
+)
+def test_overloads_of_a_creation_event_do_not_depend_on_the_order_of_rules(
+    load, tmp_path, listed_event, other_event, expected_parameter_counts
+):
+    abi = ["event Ping()", "event Created(address market)", "event Created(address market, address oracle)"]
+    (tmp_path / "factory.json").write_text(json.dumps(abi))
+    factory = f"""
+        [sources.Factory]
+        abi = "factory.json"
+        events = ["{listed_event}"]
+        chains.base.addresses = "{FACTORY_ADDRESS}"
+    """
+    children = [
+        f"""
+        [sources.{name}]
+        events = ["Ping()"]
+        factories = [{{ source = "Factory", event = "{event}", parameter = "{name}" }}]
+        """
+        for name, event in [("market", "Created"), ("oracle", other_event)]
+    ]
+    for tables in permutations(children):
+        sources = load(CHAIN + factory + "".join(tables)).chains["base"].definition.sources
+        (market,) = [source for source in sources if source.name == "market"]
+        assert sorted(len(rule.event.parameters) for rule in market.factories) == expected_parameter_counts
 
 
 def test_child_is_only_on_the_chains_of_its_parents(load):

@@ -51,10 +51,7 @@ def declare_sources(
         name: _declare_source(table, f"sources.{name}", chain_names, base_directory)
         for name, table in tables.items()
     }
-    for name, table in tables.items():
-        for index, value in enumerate(table.factories):
-            key = f"sources.{name}.factories[{index}]"
-            sources[name].factories += _declare_factory(convert_table(value, FactoryTable, key), key, sources)
+    _declare_factories(tables, sources)
     for name, source in sources.items():
         for factory in source.factories:
             _check_other_layouts(factory, sources[factory.parent].events, f"sources.{name}.factories")
@@ -141,17 +138,45 @@ def select_events(text: str, known_events: Sequence[Event], key: str) -> list[Ev
     return [parsed]
 
 
-def _declare_factory(
-    table: FactoryTable, key: str, sources: Mapping[str, DeclaredSource]
-) -> list[DeclaredFactory]:
-    if table.source not in sources:
-        choices = describe_choices(table.source, sources)
-        raise ConfigError(f"{key}.source: unknown source {table.source!r}; {choices}")
-    parent = sources[table.source]
-    events = select_events(table.event, remove_duplicates(parent.events + parent.abi_events), f"{key}.event")
-    if "(" not in table.event:
+def _declare_factories(tables: Mapping[str, SourceTable], sources: Mapping[str, DeclaredSource]) -> None:
+    """Each rule adds events to its parent, so all are selected first: their order must not matter."""
+    rules = []
+    for name, table in tables.items():
+        for index, value in enumerate(table.factories):
+            key = f"sources.{name}.factories[{index}]"
+            rule = convert_table(value, FactoryTable, key)
+            if rule.source not in sources:
+                choices = describe_choices(rule.source, sources)
+                raise ConfigError(f"{key}.source: unknown source {rule.source!r}; {choices}")
+            rules.append((name, key, rule))
+    signature_events: dict[str, list[Event]] = {name: [] for name in sources}
+    for _, key, rule in rules:
+        if "(" in rule.event:
+            events = signature_events[rule.source]
+            events += _select_creation_events(rule, key, sources[rule.source], events)
+    selections = [
+        _select_creation_events(rule, key, sources[rule.source], signature_events[rule.source])
+        for _, key, rule in rules
+    ]
+    for (name, key, rule), events in zip(rules, selections, strict=True):
+        sources[name].factories += _declare_factory(rule, key, sources[rule.source], events)
+
+
+def _select_creation_events(
+    table: FactoryTable, key: str, parent: DeclaredSource, signature_events: Sequence[Event]
+) -> list[Event]:
+    """`signature_events` are the events of `parent` that any rule gives by their signature."""
+    known_events = (*remove_duplicates(parent.events + parent.abi_events), *dict.fromkeys(signature_events))
+    events = select_events(table.event, known_events, f"{key}.event")
+    if "(" not in table.event and any(event in parent.events for event in events):
         # The overloads that the parent lists take precedence over the rest of its ABI.
-        events = [event for event in events if event in parent.events] or events
+        return [event for event in events if event in parent.events or event in signature_events]
+    return events
+
+
+def _declare_factory(
+    table: FactoryTable, key: str, parent: DeclaredSource, events: Sequence[Event]
+) -> list[DeclaredFactory]:
     name = str(table.parameter).strip()
     paths = {event: path for event in events if (path := find_argument(event, name)) is not None}
     if not paths:
@@ -162,7 +187,8 @@ def _declare_factory(
     parent_events = {event.layout: event for event in parent.events}
     for event, path in paths.items():
         _check_creation_event(event, path, key)
-    return [DeclaredFactory(table.source, parent_events[event.layout], path) for event, path in paths.items()]
+    creations = dict.fromkeys((parent_events[event.layout], path) for event, path in paths.items())
+    return [DeclaredFactory(table.source, event, path) for event, path in creations]
 
 
 def _check_creation_event(event: Event, path: ArgumentPath, key: str) -> None:
