@@ -6,11 +6,23 @@
 import asyncio
 import contextlib
 import dataclasses
+import hmac
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
+import msgspec
+
+from chainfill.metastore.config_merge import normalize_endpoints
+from chainfill.metastore.endpoint_layouts import find_layout
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
-from chainfill.metastore.stored_config import CONFIG_KEY, ProviderConfig, StoredConfig, decode_config
+from chainfill.metastore.stored_config import (
+    CONFIG_KEY,
+    ProviderConfig,
+    StoredConfig,
+    decode_config,
+    get_host,
+    get_identity,
+)
 from chainfill.model.config.endpoints import build_log_redactions
 from chainfill.model.config.model import ChainConfig, Config
 from chainfill.runtime.redaction import register_secrets
@@ -47,10 +59,13 @@ class ActiveConfig:
             logger.warning("The stored rpc_urls have another secret, so this process keeps its own.")
             stored.add_missing_endpoints(previous.chains)
         if stored is not None:
-            chains = build_node_chains(stored, self._file_config.chains)
+            chains = {
+                name: _add_stored_labels(chain, stored.chains[name], self._settings.config_key or b"")
+                for name, chain in build_node_chains(stored, self._file_config.chains).items()
+            }
             self.config = dataclasses.replace(self._file_config, chains=chains)
             register_secrets(build_log_redactions(self.config))
-        return self.config != previous
+        return self.config != previous or _list_stored_labels(self.config) != _list_stored_labels(previous)
 
     async def wait_for_change(self) -> Config:
         while True:
@@ -76,13 +91,23 @@ def _choose_endpoints(
     name = chain.definition.name
     if name in providers.applied_chains or local is None or local.definition.key != chain.definition.key:
         return chain
-    indexes: Sequence[int | None] | None = range(len(chain.endpoints))
-    if len(local.endpoints) != len(chain.endpoints):
-        indexes = providers.endpoint_layouts.get(name, {}).get(len(local.endpoints))
-    if indexes is None:
-        return chain
-    endpoints = tuple(
-        stored if index is None else dataclasses.replace(local.endpoints[index], stored_label=stored.label)
-        for index, stored in zip(indexes, chain.endpoints, strict=True)
-    )
-    return ChainConfig(chain.definition, endpoints)
+    layout = find_layout(providers, name, local.endpoints)
+    endpoints = [
+        stored if index is None else local.endpoints[index]
+        for index, stored in zip(layout, chain.endpoints, strict=True)
+    ]
+    return ChainConfig(chain.definition, normalize_endpoints(endpoints))
+
+
+def _add_stored_labels(chain: ChainConfig, stored: ChainConfig, config_key: bytes) -> ChainConfig:
+    """The labels are saved unencrypted, so their digest is keyed: it cannot confirm a guessed password."""
+    endpoints, label_key = [], hmac.digest(config_key, b"endpoint label", "sha256")
+    for endpoint, original in zip(chain.endpoints, stored.endpoints, strict=True):
+        digest = hmac.digest(label_key, msgspec.msgpack.encode(get_identity(original)), "sha256")
+        label = f"{get_host(original)}#{digest[:12].hex()}"
+        endpoints.append(dataclasses.replace(endpoint, stored_label=label))
+    return ChainConfig(chain.definition, tuple(endpoints))
+
+
+def _list_stored_labels(config: Config) -> list[object]:
+    return [endpoint.stored_label for chain in config.chains.values() for endpoint in chain.endpoints]

@@ -144,7 +144,7 @@ def _merge_chain(
         merge_edits = functools.partial(_merge_endpoints, endpoints, previous.endpoints, chain.endpoints)
         merged = merge_edits(functools.partial(is_superseded, name), skips_removals=may_be_outdated)
         keeps_applied_endpoints = may_be_outdated and not providers.has_complete_history
-        endpoints = _normalize_endpoints([*endpoints, *merged]) if keeps_applied_endpoints else merged
+        endpoints = normalize_endpoints([*endpoints, *merged]) if keeps_applied_endpoints else merged
         is_partial = endpoints != merge_edits(lambda _: False)
     elif has_new_endpoints:
         layouts = providers.endpoint_layouts.pop(name, {})
@@ -286,10 +286,10 @@ def _merge_endpoints(
         if item not in repeated
         or (item.url in stored_urls and (item.url not in merged_urls or has_new_headers(item)))
     )
-    return _normalize_endpoints(merged or current)
+    return normalize_endpoints(merged or current)
 
 
-def _normalize_endpoints(endpoints: Sequence[Endpoint]) -> tuple[Endpoint, ...]:
+def normalize_endpoints(endpoints: Sequence[Endpoint]) -> tuple[Endpoint, ...]:
     """Keep the last endpoint of each URL and headers, at the index of the first, and renumber the labels."""
     unique = list({get_identity(endpoint): endpoint for endpoint in endpoints}.values())
     hosts = [get_host(endpoint) for endpoint in unique]

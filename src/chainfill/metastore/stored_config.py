@@ -57,6 +57,8 @@ class ProviderConfig(Struct):
     """For a file that still has an earlier number of endpoints: its index of each stored one, if any."""
     applied_file_digest: bytes | None = None
     """Of the file of the `apply` that made this revision."""
+    file_layouts: dict[str, dict[bytes, list[int | None]]] = {}
+    """Overrides `endpoint_layouts` for the files that the nodes had at the last edit, by their digest."""
 
     def record_values(self, chain_name: str, *values: object) -> None:
         self.revision += 1

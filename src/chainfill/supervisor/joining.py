@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import logging
 
 from chainfill.metastore.active_config import build_node_chains
@@ -16,6 +17,7 @@ from chainfill.metastore.election import (
     get_leader,
     is_obsolete_leader,
 )
+from chainfill.metastore.endpoint_layouts import record_file_layouts
 from chainfill.metastore.legacy_config import (
     LEGACY_CONFIG_KEY,
     LEGACY_DIGEST_PREFIX,
@@ -198,6 +200,12 @@ async def _merge_edits(
             )
 
 
+async def _read_files(store: MetadataStore, key: bytes) -> list[dict[str, FileChain]]:
+    """Return the file of each node's last start."""
+    items = await store.get_prefix(FILE_KEY_PREFIX)
+    return [decrypt_value(key, value, dict[str, FileChain]) or {} for _, value in items]
+
+
 def _log_differences(stored: StoredConfig, node: str, chains: dict[str, ChainConfig]) -> None:
     """Compare the outcome of a start with its file, so that the merge skips nothing silently."""
     if differences := "; ".join(describe_changes(chains, build_node_chains(stored, chains))):
@@ -258,7 +266,9 @@ async def publish_file(
         if previous_file is not None:
             observation = decrypt_value(key, await store.get(observation_key), FileObservation)
             observed = observed_file.build_state(observation) if observed_file else None
+            old_providers = copy.deepcopy(stored.providers)
             await _merge_edits(store, stored, node, items, previous_file, chains, is_new_directory, observed)
+            record_file_layouts(old_providers, stored.providers, previous_file, await _read_files(store, key))
         stored.add_missing_endpoints(chains)
         puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.

@@ -93,7 +93,7 @@ class Endpoint:
     headers: tuple[tuple[str, str], ...] | UnsetType = field(default=UNSET, repr=False)
     """Unset rather than empty, so that a config without headers keeps its stored digest."""
     stored_label: str | UnsetType = field(default=UNSET, compare=False)
-    """Set if this is a node's own URL for the endpoint that has that label in the stored config."""
+    """`host#digest` of the URL and headers that the stored config has for it. Names its saved state."""
     block_check_calls_per_second: float | UnsetType = UNSET
     """Unset selects a rate from the endpoint's limit."""
 

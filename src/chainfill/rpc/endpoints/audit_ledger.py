@@ -74,6 +74,11 @@ class AuditLedger(Struct, omit_defaults=True):
         if checksum != self.sources_checksum:
             self.sources_checksum, self.findings = checksum, replace(self.findings, audited_from=None)
 
+    def revoke_trust(self) -> None:
+        """Keep the faults but no passed audit, since another node may answer under a changed URL."""
+        self.findings = AuditFindings(workaround=self.findings.workaround, omission=self.findings.omission)
+        self.credit, self.checked_blocks = max(self.credit, FIXED_CALL_COUNT), {}
+
     def inherit_blocks(self, other: "AuditLedger") -> None:
         """Answer for the blocks of an endpoint that is gone, since this may be its new URL."""
         if other.served_blocks is not None:

@@ -71,6 +71,11 @@ class _SavedEndpoint(msgspec.Struct):
     rate: float = 0.0
     mismatch: str | None = None
 
+    def restore_findings_and_rate(self, state: EndpointState) -> None:
+        state.trust.import_state(self.trust)
+        state.mismatch = self.mismatch
+        state.limiter.restore(self.estimated_limit, self.rate)
+
 
 @dataclass
 class _Chain:
@@ -95,6 +100,31 @@ class _Chain:
     def get_saved_key(self, state: EndpointState) -> str:
         """It is the same on every node, whichever URL that has for the endpoint."""
         return f"{self.config.definition.key} {state.endpoint.stored_label or state.endpoint.label}"
+
+    def import_state(self, saved_endpoints: Mapping[str, _SavedEndpoint], now: float) -> None:
+        """Only the same URL and headers get an endpoint's trust. A successor on its host gets its faults."""
+        keys, prefix = list(map(self.get_saved_key, self.endpoints)), f"{self.config.definition.key} "
+        removed_keys = [key for key in saved_endpoints if key.startswith(prefix) and key not in keys]
+        unclaimed_keys, new_states = list(removed_keys), []
+        for key, state in zip(keys, self.endpoints, strict=True):
+            if (saved := saved_endpoints.get(key)) is not None:
+                state.caps.restore(saved.caps, now)
+                saved.restore_findings_and_rate(state)
+                continue
+            host_key = key.partition("#")[0]
+            candidates = [other for other in removed_keys if other.partition("#")[0] == host_key]
+            predecessor = next((other for other in candidates if other in unclaimed_keys), None)
+            if predecessor is None:
+                new_states.append(state)
+            else:
+                unclaimed_keys.remove(predecessor)
+                copy.deepcopy(saved_endpoints[predecessor]).restore_findings_and_rate(state)
+                state.trust.audit.revoke_trust()
+            for other in candidates:
+                if other != predecessor:
+                    state.trust.inherit_blocks(saved_endpoints[other].trust)
+        for key, state in itertools.product(unclaimed_keys, new_states or self.endpoints):
+            state.trust.inherit_blocks(saved_endpoints[key].trust)
 
     def get_best_head(self) -> int:
         states = (
@@ -306,19 +336,7 @@ class EndpointPool:
     def import_state(self, data: bytes, now: float) -> None:
         saved_endpoints = msgspec.msgpack.decode(data, type=dict[str, _SavedEndpoint])
         for chain in self._chains.values():
-            new_states = []
-            for state in chain.endpoints:
-                if (saved := saved_endpoints.pop(chain.get_saved_key(state), None)) is None:
-                    new_states.append(state)
-                    continue
-                state.caps.restore(saved.caps, now)
-                state.trust.import_state(saved.trust)
-                state.mismatch = saved.mismatch
-                state.limiter.restore(saved.estimated_limit, saved.rate)
-            for key, saved in saved_endpoints.items():
-                if key.startswith(f"{chain.config.definition.key} "):
-                    for state in new_states or chain.endpoints:
-                        state.trust.inherit_blocks(saved.trust)
+            chain.import_state(saved_endpoints, now)
 
     def _get_usable_endpoints(self, chain_name: str) -> list[EndpointState]:
         endpoints = self._chains[chain_name].endpoints
