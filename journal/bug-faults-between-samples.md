@@ -23,6 +23,14 @@ Only B's header or receipts differ in a way that the client can check, so it nee
 
 If all routes of the only endpoint omit a log, its answers are those of an honest node on a chain without that log, and no number of calls helps.
 
+Each open case is such a pair. In all of them the state root changes in every block or in none, and old state is unavailable.
+
+| Faulty provider | Honest provider with equal answers | Only these calls differ | Calls to be sure, at 40 million blocks |
+|---|---|---|---|
+| Pruned through B, the only block with a log below the first served one | A chain whose first log is that one. Its sender's earlier transactions, if any, had no logs | B's header | A header for each block below the first served log: up to 40 million |
+| Has pruned one contract, whose only log is alone in B | A chain with an empty B | B's header | A header for each block without a served log |
+| Serves B's system log only by hash | The same chain without that log, which is in no bloom, receipt or transaction list | `eth_getLogs` with B's hash | 80 million: each block's header for its hash, and that query |
+
 | Attempt in the audit, before the first save | Result |
 |---|---|
 | Don't take a nonce of 0 as proof that no earlier log exists | Finds that case. The honest chain with the same served log takes 20,059 calls instead of 51 |

@@ -23,9 +23,6 @@ Restarting the search for one absent header never ended behind lagging backends.
 **Cost.** A gap that only headers confirm takes up to 5 more calls, or 22 for a window of 128 ranges. An old task without a later log takes about 12 more.
 Blocks with transactions and a zero bloom cost their receipts. If a quiet chain's very last transaction never gets a receipt, a catch-up now waits for the next one.
 
-**Remains.** An old task passes if its last 8 blocks are empty, and a recent one if its last 2,048 are.
-For the first, we let the history audit search its last 2,048 headers for a bloom whenever it had seen no log that near the end, and use that block's log as the check above all gaps.
-That found the fault. But on an honest quiet chain the audit took about 2,070 calls where 40 are allowed, and nine tests of call counts failed, so it was left out.
-The expected failure is `test_old_task_does_not_pass_an_index_that_trails_far_at_the_first_start`.
+**Left open then.** An old task passed if its last 8 blocks were empty, and a recent one if its last 2,048 were. See [bug-trailing-logs-below-empty-blocks.md](bug-trailing-logs-below-empty-blocks.md).
 
 **Tests.** `tests/ingest/test_trailing_index.py`.

@@ -20,7 +20,7 @@ A suspect block is now also cleared by a receipt of a later block.
 On a chain without blooms, a transaction that never gets a receipt is awaited until a later one does.
 
 **What can't be fixed.** An index that trails by more than 2,048 empty blocks looks like a quiet chain in every `eth_getLogs` response. Only the header of the one block with
-events differs, so telling them apart takes a header for each block of the catch-up: 345,600 for a day of 0.25 s blocks.
+events differs, so telling them apart takes a header for each block of the catch-up: 345,600 for a day of 0.25 s blocks. A catch-up [now pays that](bug-trailing-logs-below-empty-blocks.md).
 
 The wait at a matching bloom without logs can't be ended by a timeout. Take a last active block with one transaction, whose receipt is `null`.
 On an honest Ethermint chain that transaction has failed and left its bloom bits. On a faulty node it has an event, and the indexing has stopped before it.

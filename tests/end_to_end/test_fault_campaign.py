@@ -45,7 +45,6 @@ def test_backfill_of_irregular_logs_does_not_pause(monkeypatch):
     assert result.outcome == "right"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-pruning-without-index-gaps.md")
 def test_pruned_contract_stalls_a_chain_that_numbers_logs_by_transaction(monkeypatch):
     campaign, scenarios = import_campaign(monkeypatch)
     seed, options = 1056562125, Namespace(runs=1, timeout=20, executable=None, output_directory=None)

@@ -9,6 +9,13 @@ from tests.rpc.fake_provider import DEFINITION, list_batch_keys, open_client
 
 HEAD_BLOCK = 60_000
 TASK_BLOCKS = 12_000
+BLOOM_SAMPLE_CALLS = 256
+"""The headers that the history audit samples where log indexes cannot show an omission."""
+
+
+def count_last_log_calls(max_range=None):
+    """Return the cost of the audit's search for a log in a history that ends with 2,048 empty blocks."""
+    return 2_048 + (2_048 // max_range if max_range else 0)
 
 
 async def fetch_keys(client, first_block, last_block, definition=DEFINITION, hint=None):

@@ -14,13 +14,7 @@ def remove_blooms(header):
     return header | {"logsBloom": "0x" + "00" * 256}
 
 
-@pytest.mark.parametrize(
-    "recent_block_count",
-    [
-        index_lag.MAX_RECENT_BLOCKS,
-        pytest.param(256, marks=pytest.mark.xfail(strict=True, reason="Each empty block costs a header")),
-    ],
-)
+@pytest.mark.parametrize("recent_block_count", [index_lag.MAX_RECENT_BLOCKS, 256])
 async def test_unindexed_block_is_found_below_many_empty_blocks(recent_block_count, monkeypatch):
     monkeypatch.setattr(index_lag, "MAX_RECENT_BLOCKS", recent_block_count)
     node, late_block = FaultyNode(10, head_block=HEAD_BLOCK), HEAD_BLOCK - 400
@@ -103,16 +97,77 @@ async def test_failed_transaction_with_bloom_bits_delays_a_catch_up_only_until_t
         assert list_batch_keys(task.result()) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="An old task reads only its last 8 headers")
+async def check_exact_after_stall(node, client, permits, first_block, last_block):
+    """The node's index catches up as soon as the task has stalled, for any reason."""
+    task = asyncio.create_task(fetch_logs(client, first_block, last_block))
+    while not (task.done() or permits.get_stall_reason("test")):
+        await asyncio.sleep(0.1)
+    node.omits = lambda log, query: False
+    assert list_batch_keys(await task) == node.list_keys(first_block, last_block)
+
+
+def create_node_with_trailing_index(has_late_receipts=False):
+    node = FaultyNode(100, head_block=300_000)
+    node.blocks, node.has_state_roots = list(range(900, node.head_block, 1_000)), False
+    node.omits = lambda log, query: (query is not None or has_late_receipts) and get_block(log) > 295_700
+    return node
+
+
+@pytest.mark.parametrize("receipts", ["served", "late", "unsupported"])
 @pytest.mark.parametrize("max_range", [None, 500])
-async def test_old_task_does_not_pass_an_index_that_trails_far_at_the_first_start(max_range):
-    node, last_block = FaultyNode(100, head_block=300_000), 296_000
-    node.blocks, node.max_range = list(range(900, node.head_block, 1_000)), max_range
-    node.has_state_roots = False
-    node.omits = lambda log, query: query is not None and get_block(log) > 295_700
+async def test_old_task_does_not_pass_an_index_that_trails_far_at_the_first_start(max_range, receipts):
+    node = create_node_with_trailing_index(has_late_receipts=receipts == "late")
+    node.max_range = max_range
+    if receipts == "unsupported":
+        node.receipts_refusal, node.has_transaction_receipts = "method not found", False
     async with open_nodes(node) as (client, permits), asyncio.timeout(60):
-        task = asyncio.create_task(fetch_logs(client, 295_000, last_block))
-        while not (task.done() or permits.get_stall_reason("test")):
-            await asyncio.sleep(0.1)
-        node.omits = lambda log, query: False
-        assert list_batch_keys(await task) == node.list_keys(295_000, last_block)
+        await check_exact_after_stall(node, client, permits, 295_000, 296_000)
+
+
+async def test_next_leader_does_not_pass_an_index_that_trailed_at_the_first_start():
+    node = create_node_with_trailing_index()
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await fetch_logs(client, 900, 1_900)
+        saved_state = permits.export_state()
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        permits.import_state(saved_state)
+        await check_exact_after_stall(node, client, permits, 295_000, 296_000)
+
+
+@pytest.mark.parametrize(
+    "has_state_roots",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=False, raises=AssertionError, reason="Each empty block costs a header"
+            ),
+        ),
+    ],
+)
+async def test_first_start_awaits_a_log_below_many_empty_blocks(has_state_roots):
+    node = create_node_with_trailing_index()
+    node.head_block, node.has_state_roots, node.max_range = 1_000_000, has_state_roots, 5_000
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await check_exact_after_stall(node, client, permits, 295_000, 296_000)
+
+
+@pytest.mark.parametrize("has_state_roots", [False, True])
+async def test_catch_up_awaits_a_log_below_many_empty_blocks(has_state_roots):
+    node = FaultyNode(10, head_block=AUDITED_BLOCK)
+    node.blocks, node.has_state_roots = [*node.blocks, AUDITED_BLOCK + 500], has_state_roots
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        node.head_block = 6_000
+        node.omits = lambda log, query: query is not None and get_block(log) > AUDITED_BLOCK
+        await check_exact_after_stall(node, client, permits, AUDITED_BLOCK + 1, node.head_block)
+
+
+async def test_catch_up_skips_the_headers_between_equal_state_roots():
+    node = FaultyNode(10, head_block=AUDITED_BLOCK)
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        node.head_block, node.call_count = 1_000_000, 0
+        assert not await fetch_logs(client, AUDITED_BLOCK + 1, node.head_block)
+    assert node.call_count < 2_500

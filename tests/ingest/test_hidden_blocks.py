@@ -9,6 +9,7 @@ from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.reader import build_bloom_omission
 from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.log_filter import LogFilter
+from tests.ingest.fake_backfill import BLOOM_SAMPLE_CALLS, count_last_log_calls
 from tests.ingest.faulty_node import (
     HEAD_BLOCK,
     OWN_ADDRESS,
@@ -79,7 +80,7 @@ async def test_absent_code_replaces_the_search_only_if_the_state_is_not_zeroed(i
     node.omits = lambda log, _: get_block(log) < first_block
     omission, call_count = await run_audit(node)
     assert (omission is not None) == is_pruned
-    assert is_pruned or call_count <= 50
+    assert is_pruned or call_count <= 50 + BLOOM_SAMPLE_CALLS
 
 
 @pytest.mark.parametrize("has_state_roots", [False, True])
@@ -92,7 +93,7 @@ async def test_late_deployment_on_a_sparse_chain_stays_within_the_budget(
     node.blocks = [block for block in node.blocks if block >= deployment_block]
     omission, call_count = await run_audit(node)
     assert omission is None
-    assert call_count <= 40
+    assert call_count <= 40 + BLOOM_SAMPLE_CALLS
 
 
 @pytest.mark.parametrize("is_pruned", [False, True])
@@ -102,7 +103,7 @@ async def test_nonce_shows_a_pruned_log_on_a_chain_with_two_logs(is_pruned):
     node.omits = lambda log, _: get_block(log) < 18_000
     omission, call_count = await run_audit(node)
     assert (omission and omission.block_number) == (17_004 if is_pruned else None)
-    assert is_pruned or call_count <= 40
+    assert is_pruned or call_count - count_last_log_calls() <= 40 + BLOOM_SAMPLE_CALLS
 
 
 def create_node_with_shared_transactions(seed, is_last_in_first_block=False):
@@ -184,7 +185,8 @@ async def test_state_change_between_the_windows_is_explained_by_a_served_log(see
     node.max_range = 500
     omission, call_count = await run_audit(node)
     assert omission is None
-    assert call_count <= 40
+    last_log_calls = 40 if HEAD_BLOCK - node.blocks[-1] > 2_048 else 0  # A bisection of the state roots.
+    assert call_count <= 40 + BLOOM_SAMPLE_CALLS + last_log_calls
 
 
 async def test_history_is_audited_again_once_a_task_finds_the_first_log():
@@ -215,3 +217,12 @@ async def test_long_gap_of_one_contract_is_searched_without_credit(seed):
         permits.list_trust_states("test")[0].audit.credit = 0
         with pytest.raises(StalledError, match=r"the bloom of block 1[234]"):
             await run_backfill(client, permits)
+
+
+@pytest.mark.parametrize("spacing", [30, 120])
+async def test_pruned_prefix_below_a_first_transaction_is_found(spacing, seed):
+    node = FaultyNode(spacing, seed=seed)
+    node.has_state_roots, node.omits = False, lambda log, _: get_block(log) < 9_000
+    node._format_transaction = lambda log: {"hash": log["transactionHash"], "nonce": "0x0"}
+    omission, _ = await run_audit(node)
+    assert omission and omission.block_number in node.blocks and omission.block_number < 9_000

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from chainfill.ingest.audit.diagnosis import bisect_boundary
+from chainfill.ingest.audit.bisection import bisect_boundary
 from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
 from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, ReferenceLog, Workaround

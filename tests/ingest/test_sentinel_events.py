@@ -6,12 +6,20 @@ import random
 import pytest
 
 from chainfill.rpc.endpoints.limits import is_round_count
-from tests.ingest.fake_backfill import HEAD_BLOCK, check_backfill, corrupt, fetch_keys
+from tests.ingest.fake_backfill import (
+    BLOOM_SAMPLE_CALLS,
+    HEAD_BLOCK,
+    check_backfill,
+    corrupt,
+    count_last_log_calls,
+    fetch_keys,
+)
 from tests.ingest.faulty_node import FaultyNode, get_block, get_range, open_nodes, run_backfill
 from tests.rpc.fake_provider import FakeProvider, RefusalError, list_batch_keys, open_client
 
 MAX_RANGE = 100
 RANGE_COUNT = HEAD_BLOCK // MAX_RANGE
+HEADER_SEARCH_CALLS = BLOOM_SAMPLE_CALLS + count_last_log_calls(MAX_RANGE)
 
 
 def create_provider(other_count, seed=1):
@@ -26,7 +34,7 @@ def create_provider(other_count, seed=1):
 async def test_an_empty_range_costs_less_than_three_calls(other_count, max_calls_per_range):
     provider = create_provider(other_count)
     await check_backfill(provider)
-    assert provider.call_count < max_calls_per_range * RANGE_COUNT
+    assert provider.call_count - HEADER_SEARCH_CALLS < max_calls_per_range * RANGE_COUNT
 
 
 @pytest.mark.parametrize("other_count", [0, 60_000])
@@ -63,7 +71,7 @@ async def test_witnesses_that_exceed_the_result_cap_are_dropped():
     provider.corrupt = refuse_many
     await check_backfill(provider)
     # Each also leaves the blocks that it drops to a later query.
-    assert provider.call_count - 1.5 * cap_check_count < 1.5 * RANGE_COUNT
+    assert provider.call_count - HEADER_SEARCH_CALLS - 1.5 * cap_check_count < 1.5 * RANGE_COUNT
 
 
 @pytest.mark.parametrize("other_count", [0, 60_000])

@@ -6,7 +6,8 @@ Samples miss a fault of few blocks. See journal/bug-faults-between-samples.md.
 import asyncio
 from collections.abc import Sequence
 
-from chainfill.ingest.audit.diagnosis import bisect_boundary, diagnose_omission
+from chainfill.ingest.audit.bisection import bisect_boundary
+from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.reader import AuditReader, SampledHeader, merge_copies
 from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.audit.verdicts import BlockReading, Verdict

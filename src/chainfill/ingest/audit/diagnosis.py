@@ -4,9 +4,9 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Awaitable, Callable
 
 from chainfill.ingest.audit import index_lag
+from chainfill.ingest.audit.bisection import bisect_boundary
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import Query, build_filter_for_logs, is_beyond_logs
 from chainfill.ingest.audit.verdicts import find_missing_logs
@@ -27,18 +27,6 @@ ACCEPTED_SCORE, REJECTED_SCORE, ORIGINAL_PASS_PENALTY = 20, -9, 3
 LAG_POLL_SECONDS = 0.5
 MAX_REPEATED_LOG_COUNT = 2_000
 """A diagnosis sends its query about 60 times, so one with more logs is first tried with a narrower filter."""
-
-
-async def bisect_boundary(good: int, bad: int, is_good: Callable[[int], Awaitable[bool]]) -> int:
-    """Return the good value that is nearest to `bad`."""
-    known_bad = bad
-    while abs(good - bad) > 1:
-        middle = (good + bad) // 2
-        good, bad = (middle, bad) if await is_good(middle) else (good, middle)
-        # A trial may fail by chance, and a misplaced boundary would still lose logs.
-        if abs(good - bad) == 1 and bad != known_bad and await is_good(bad):
-            good, bad = bad, known_bad
-    return good
 
 
 async def diagnose_omission(

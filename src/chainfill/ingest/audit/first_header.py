@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from chainfill.ingest.audit.diagnosis import bisect_boundary
+from chainfill.ingest.audit.bisection import bisect_boundary
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RpcError

@@ -2,7 +2,8 @@
 
 Headers alone tell an idle run of blocks from a pruned one only after several times the spacing of the logs.
 So the search has a fixed budget. It exceeds that only below an abrupt onset of logs, and only if neither the
-state roots, nor the sender's nonce, nor the contract's code or creation explain that onset.
+state roots, nor the sender's nonce, nor the contract's code or creation explain that onset. A sample of
+blooms, which needs no onset, follows.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from itertools import islice
 
 import numpy as np
 
+from chainfill.ingest.audit.bloom_sample import sample_blooms
 from chainfill.ingest.audit.comparison import Sample
 from chainfill.ingest.audit.onsets import Onset, list_late_contracts, merge_ranges
 from chainfill.ingest.audit.reader import REGION_BLOCK_COUNT, AuditReader, SampledHeader, unite_logs
@@ -26,7 +28,7 @@ from chainfill.ingest.audit.sampling import (
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import is_conclusive
-from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.parser.values import parse_quantity
 
 MIN_LOG_BLOCK_COUNT = 600
@@ -57,6 +59,7 @@ class HiddenBlockSearch:
         self._blocks = range(max(1, blocks.start), blocks.stop)
         self._budget = budget
         self._addresses = set(addresses).union(*(source.addresses for source in reader.client.sources))
+        self._samples = samples
         self._windows = [sample.blocks for sample in samples]
         self._window_width = max(map(len, self._windows))
         self.logs = LogBatch.concatenate([sample.logs for sample in samples])
@@ -76,6 +79,10 @@ class HiddenBlockSearch:
         for search in (self._search_prefix, self._search_late_contracts, self._search_hole):
             if suspects := await search():
                 yield suspects
+        if self._log_filter is UNFILTERED and (
+            suspects := await sample_blooms(self._reader, self._samples, self._blocks)
+        ):
+            yield suspects[:MAX_SUSPECT_COUNT]
 
     @property
     def _credit(self) -> int:
@@ -98,8 +105,13 @@ class HiddenBlockSearch:
         if not self.logs:
             return await self._search_headers(prefix[:: 1 + len(prefix) // max(1, self._credit)])
         onset = self._get_onset(None)
-        if len(onset.prefix) <= self._credit or not await self._count_earlier_transactions(onset):
+        if len(onset.prefix) <= self._credit:
             return await self._search_within_budget(onset)
+        if not await self._count_earlier_transactions(onset):
+            if onset.spacing > MAX_LATE_CONTRACT_SPACING or await self._is_explained(onset, self._addresses):
+                return await self._search_within_budget(onset)
+            # The nonce says nothing about other senders, and this search is cheap.
+            return await self._search_within_budget(onset, math.ceil(SURPRISING_GAP_SPACINGS * onset.spacing))
         onset = await self._locate_onset(None)
         return await self._search_below(onset, 2 * SURPRISING_GAP_SPACINGS, self._addresses)
 
@@ -167,10 +179,10 @@ class HiddenBlockSearch:
         count = math.ceil(min(SURPRISING_GAP_SPACINGS * spacing, self._credit))
         return count if EDGE_SPACINGS * count >= spacing else 0
 
-    async def _search_within_budget(self, onset: Onset) -> list[SampledHeader]:
+    async def _search_within_budget(self, onset: Onset, min_count: int = 0) -> list[SampledHeader]:
         blocks = (onset.empty_runs or [onset.prefix])[-1]
-        spacing = min(onset.spacing, len(blocks))
-        return await self._search_headers(blocks[::-1][: self._count_affordable_headers(spacing)])
+        count = self._count_affordable_headers(min(onset.spacing, len(blocks)))
+        return await self._search_headers(blocks[::-1][: max(count, min_count)])
 
     async def _locate_onset(self, address: bytes | None) -> Onset:
         for remaining_count in range(MAX_WINDOW_COUNT, 0, -1):
@@ -207,9 +219,7 @@ class HiddenBlockSearch:
             return await self._search_within_budget(onset)
         if not (transaction_count := await self._count_earlier_transactions(onset)):
             return await self._search_within_budget(onset)
-        if await self._has_log_below_start(onset) or await self._are_newly_deployed(
-            onset, {bytes(onset.log.address[0]), *other_addresses}
-        ):
+        if await self._is_explained(onset, other_addresses):
             return []
         spacing_count = EDGE_SPACINGS if transaction_count == math.inf else spacing_count
         count = min(math.ceil(spacing_count * onset.spacing), MAX_HEADER_COUNT)
@@ -293,6 +303,11 @@ class HiddenBlockSearch:
         with contextlib.suppress(KeyError, TypeError, ValueError):
             return parse_quantity((await self._reader.read_transaction(onset.log))["nonce"])
         return math.inf if onset.spacing <= MAX_LATE_CONTRACT_SPACING else 0
+
+    async def _is_explained(self, onset: Onset, other_addresses: Collection[bytes]) -> bool:
+        return await self._has_log_below_start(onset) or await self._are_newly_deployed(
+            onset, {bytes(onset.log.address[0]), *other_addresses}
+        )
 
     async def _has_log_below_start(self, onset: Onset) -> bool:
         """Pruning removes the oldest logs first."""

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from chainfill.ingest.audit import index_lag
 from chainfill.ingest.audit.comparison import (
     Sample,
     read_sample,
@@ -15,6 +16,7 @@ from chainfill.ingest.audit.comparison import (
 from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT
 from chainfill.ingest.audit.first_header import FirstHeader, find_first_header, resolve_header_below
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
+from chainfill.ingest.audit.last_log import build_sync_error, find_last_logs
 from chainfill.ingest.audit.pruning import find_history_start, find_pruning
 from chainfill.ingest.audit.query_checks import QueryChecks
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, unite_logs
@@ -159,8 +161,7 @@ class _HistoryAudit:
         for sampled in [sampled for sampled in headers if sampled.header.has_transactions][-1:]:
             await sample.add_block(self.reader, sampled)
             if self.reader.judge_block(sample.readings.pop()[1]) is Verdict.PRUNED:
-                # A node that is syncing has headers before it has their logs.
-                raise self._client.build_error(f"it lacks logs and receipts of block {sampled.header.number}")
+                raise build_sync_error(self.reader, sampled)
         highest = (
             build_reference_log(sample.logs, int(sample.logs.block_number.argmax())) if sample.logs else None
         )
@@ -171,6 +172,19 @@ class _HistoryAudit:
         self._history.highest_reference_log = highest
         self._client.report(highest_reference_log=highest)
         return sample
+
+    async def _check_last_log(self, known_logs: LogBatch) -> Omission | None:
+        """Only the tasks near the end of the history search for the end of the log index themselves."""
+        blocks = range(
+            int(known_logs.block_number.max(initial=self._blocks.start - 1)) + 1, self._blocks.stop
+        )
+        max_count = index_lag.MAX_RECENT_BLOCKS
+        if len(blocks) <= max_count or not (logs := await find_last_logs(self.reader, blocks, max_count)):
+            return None
+        log = self._history.highest_reference_log = build_reference_log(logs, int(logs.block_number.argmax()))
+        logs = logs.take(logs.block_number == log.block_number)
+        sample = Sample(range(self._blocks.start, log.block_number + 1)[-2:], logs, [])
+        return await self._checks.check_filter(sample, is_suspect=True)
 
     async def _is_abandoned(self, log: ReferenceLog) -> bool:
         """Whether `log` was from another network, or from a branch that a reorg has replaced."""
@@ -352,7 +366,7 @@ class _HistoryAudit:
             lowest = build_reference_log(logs, int(logs.block_number.argmin()))
             reader.client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
         self._history.lacks_logs = not logs and self._previous.lowest_reference_log is None
-        return None
+        return await self._check_last_log(logs)
 
     @property
     def _window_filter(self) -> LogFilter:

@@ -6,9 +6,13 @@ Above the highest known log, a range proof checks only headers. See journal/bug-
 import asyncio
 import contextlib
 import math
-from itertools import pairwise
 from typing import NamedTuple
 
+from chainfill.ingest.audit.last_log import (
+    list_last_active_block,
+    read_headers_with_retries,
+    skip_idle_blocks,
+)
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader, unite_logs
 from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
@@ -22,6 +26,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
+from chainfill.rpc.stall_tracker import StallTracker
 
 MAX_LAG_SECONDS = 60.0
 """A block that lacks known logs for longer is left to the audit, which looks for a persistent cause."""
@@ -29,7 +34,9 @@ STEP_BLOCK_COUNT = 32
 OLD_TASK_BLOCK_COUNT = 8
 """Most tasks of a quiet history have no later log, so they go on only if these show an unserved one."""
 MAX_RECENT_BLOCKS = 2_048
-"""The search goes on for this distance below the end of a task, or below a log that the index lacks."""
+"""The search goes on for this distance below the end of a task, or below a log that the index lacks.
+
+Above the audited history it has no limit."""
 
 
 class UnindexedBlock(NamedTuple):
@@ -54,6 +61,7 @@ async def check_log_index(client: EndpointClient, query: Query, reads_quiet_bloc
     """Find out whether the index has reached the end of `query`, so that later responses are complete."""
     search = _IndexSearch(client, query, None)
     block_count = MAX_RECENT_BLOCKS if reads_quiet_blocks else OLD_TASK_BLOCK_COUNT
+    block_count = max(block_count, query.blocks[-1] - client.limits.audit.audited_through)
     return await search.find_later_log(query.blocks[-1]) or await search.search_blocks(block_count)
 
 
@@ -63,7 +71,7 @@ async def find_unindexed_block(
     """Return one of the last blocks of `query` whose receipts or bloom show more than the sorted `logs`."""
     blocks = range(int(logs.block_number.max(initial=query.blocks.start)), query.blocks.stop)
     search = _IndexSearch(client, Query(query.log_filter, blocks), logs)
-    result = await search.search_blocks(MAX_RECENT_BLOCKS if reads_quiet_blocks else STEP_BLOCK_COUNT)
+    result = await search.search_blocks(len(blocks) if reads_quiet_blocks else STEP_BLOCK_COUNT)
     return result if isinstance(result, UnindexedBlock) else None
 
 
@@ -92,6 +100,10 @@ class _IndexSearch:
 
     async def search_blocks(self, quiet_block_count: int) -> IndexResult:
         """Read from the end down to the highest log that the index has."""
+        with StallTracker(self._client.report) as stall:
+            return await self._search_blocks(quiet_block_count, stall)
+
+    async def _search_blocks(self, quiet_block_count: int, stall: StallTracker) -> IndexResult:
         client, reader, blocks = self._client, self._reader, self._query.blocks
         width = min(STEP_BLOCK_COUNT, math.ceil(reader.get_window_width(client.limits.audit.log_density)))
         lowest_block = blocks.stop - quiet_block_count
@@ -110,14 +122,17 @@ class _IndexSearch:
             if result := await self._check_headers(headers, known, later_log):
                 return result
             # The window may be too narrow, refused or always empty, so a log is also requested by address.
-            active = [sampled for sampled in headers if sampled.header.has_transactions]
-            for sampled in ([item for item in active if item.header.logs_bloom] or active)[-1:]:
+            for sampled in list_last_active_block(headers):
                 logs = (await self._read_block(sampled, known)).logs
                 if logs and not await self._find_unserved_logs(logs.slice(0, 1)):
                     return build_reference_log(logs, 0)
                 if logs or (sampled.header.logs_bloom and await self.has_receipts()):
                     lowest_block = min(lowest_block, sampled.header.number - MAX_RECENT_BLOCKS)
             blocks = range(blocks.start, first_block)
+            if lowest_block < first_block <= self._query.blocks.stop - MAX_RECENT_BLOCKS:
+                cause = f"it serves no log from block {first_block} on, so each header is being checked"
+                stall.record_failure(client.endpoint, blocks.start, self._query.blocks[-1], cause)
+                blocks = await skip_idle_blocks(reader, blocks, headers)
         return None
 
     async def find_later_log(self, number: int) -> ReferenceLog | None:
@@ -139,12 +154,7 @@ class _IndexSearch:
 
     async def _read_headers(self, blocks: range) -> tuple[list[SampledHeader], list[int]]:
         """Also return the blocks without a header, unless the chain skips them or the headers start above."""
-        headers: dict[int, SampledHeader] = {}
-        absent, miss_count = list(blocks), 0
-        while absent and miss_count < CONFIRMATION_COUNT:  # Some backends may lag or fail.
-            served = await self._reader.read_headers(absent)
-            headers |= {sampled.header.number: sampled for sampled in served}
-            absent, miss_count = _list_absent_blocks(blocks, headers), 0 if served else miss_count + 1
+        headers, absent = await read_headers_with_retries(self._reader, blocks)
         if absent:
             with contextlib.suppress(RpcError):
                 resolved = await self._client.get_headers(absent, raises_if_pruned=False)
@@ -328,12 +338,3 @@ class _IndexSearch:
             if not await self._serves_receipts(later_header):
                 return _BlockCheck(logs, is_suspect=True)
         return _BlockCheck(logs, is_suspect=False)
-
-
-def _list_absent_blocks(blocks: range, headers: dict[int, SampledHeader]) -> list[int]:
-    """Leave out the numbers that the chain skips between two linked `headers`."""
-    absent = set(blocks).difference(headers)
-    for lower, upper in pairwise(sorted(headers)):
-        if headers[lower].header.hash == headers[upper].header.parent_hash:
-            absent.difference_update(range(lower, upper))
-    return sorted(absent)
