@@ -62,6 +62,7 @@ def parse_options(arguments=None):
     add("--no-warmup", action="store_true", help="skip the untimed backfill that compiles the kernels")
     add("--verification-processes", type=int, default=6)
     add("--timeout", type=float, default=3600, help="seconds")
+    add("--max-worker-mib", type=float, default=float("inf"), help="fail above this peak resident size")
     add("--directory", type=Path, help="keep data and logs in this new directory")
     add("--json", type=Path, help="also write the figures and the progress samples to this file")
     return parser.parse_args(arguments)
@@ -294,6 +295,8 @@ def main():
     print_report(result)
     if options.json:
         options.json.write_text(json.dumps(result))
+    if result["roles"].get("worker", {}).get("peak_process_bytes", 0) > options.max_worker_mib * MEBIBYTE:
+        sys.exit(f"error: a worker exceeded --max-worker-mib={options.max_worker_mib:g}")
 
 
 if __name__ == "__main__":

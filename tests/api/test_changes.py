@@ -1,5 +1,6 @@
 """What cursors, anchors and streams learn from the change feed."""
 
+import asyncio
 import base64
 import json
 
@@ -230,3 +231,13 @@ async def test_export_is_aborted_by_a_repair_of_rows_that_it_has_sent(server, le
     with pytest.raises(aiohttp.ClientError):
         async with server.request("events", format="ndjson") as response:
             await response.read()
+
+
+@pytest.mark.parametrize("to_block", ["latest", "finalized"])
+async def test_change_feed_is_not_current_during_a_catch_up(deployment, leader, to_block):
+    server = await deployment.start_server()
+    for blocks, is_current in [((0, 29), False), ((30, 100), True)]:
+        await leader.save_blocks(*blocks)
+        await server.wait_for_status(watermark=blocks[1], head_block=100)
+        await asyncio.sleep(0.5)  # The server then has a head report whose age it knows.
+        assert (await server.get("changes", to_block=to_block))["is_current"] is is_current

@@ -5,7 +5,6 @@ import random
 import shutil
 import socket
 import ssl
-import threading
 import time
 from contextlib import closing
 from pathlib import Path
@@ -347,31 +346,6 @@ def test_sink_retries_a_copy_that_is_terminated_behind_a_pooler(testbed, copy, c
 
     assert list_pings(copy) == [5, 50, 101]
     assert copy.run_query("SELECT last_value FROM attempts")[0]["last_value"] > 1
-
-
-def test_change_feed_is_not_current_during_a_catch_up(chain, indexer):
-    def withhold_logs(request):
-        if request["method"] == "eth_getLogs":
-            may_answer.wait(60)
-        return answer(request)
-
-    client, may_answer = FeedClient(indexer.api.url, None, "main", False), threading.Event()
-    indexer.wait_for_watermark(chain.head_block)
-    indexer.stop()
-    add_ping(chain, 150)
-    chain.head_block = 5_000
-    answer, chain.answer = chain.answer, withhold_logs
-    try:
-        indexer.start(wait=False).wait_for_status(lambda status: status["head_block"] == 5_000, "the head")
-        chain.head_block += 1  # A server cannot tell the age of a report from before its start.
-        indexer.wait_for_status(lambda status: status["head_block"] == 5_001, "the next head")
-        assert not client.fetch_update(None, waits_for_change=False).is_current
-    finally:
-        may_answer.set()
-
-    wait_until(
-        lambda: client.fetch_update(None, waits_for_change=False).is_current, "the end of the catch-up"
-    )
 
 
 def test_updated_at_stays_until_every_table_has_reached_to_block(copy, chain, indexer):

@@ -1,10 +1,13 @@
 """A task that is stopped early saves what it has fetched, and does not wait for its open requests."""
 
 import asyncio
+import gc
 
+from chainfill.model.logs import LogBatch
 from chainfill.protocol import ChainUpdate, Task
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.record_builder import RecordBuilder
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.tasks.runner import TaskRunner, WorkerResources
 from chainfill.worker.tasks.sinks import SinkPool
@@ -25,33 +28,38 @@ class RecordingLink:
         self.records.append(request.record)
 
 
+def create_runner(testbed, driver, link, sinks):
+    definition = driver.chain.definition
+    blobs = BlobStore(
+        ObjectStore.open(DirectoryLocation(testbed.directory / "objects")),
+        testbed.directory / "cache",
+        1 << 20,
+    )
+    view = ChainView(blobs)
+    view.apply_update(ChainUpdate(definition.key, [definition], 0, None, definition.key, 0, []))
+    index, source = next(entry for entry in enumerate(definition.sources) if not entry[1].factories)
+    task = Task(
+        "task", definition.key, definition.version, 0, 0, 15_000, 1 << index, head_block=driver.head_block
+    )
+    resources = WorkerResources(
+        link,
+        driver.client.transport,
+        blobs,
+        sinks,
+        SpoolSpace(testbed.directory),
+        driver.merge_budget,
+    )
+    return TaskRunner(task, view, driver.chain.endpoints, resources), source
+
+
 async def test_stopped_task_saves_exactly_its_fetched_prefix(testbed):
     simulator = testbed.start_simulator("small", {"provider.max_block_range": 1_000})
     async with open_driver(simulator) as driver, asyncio.timeout(120):
         await driver.backfill(0, 3_000)  # The probe and the first rejections must not meet the stall.
         stall = {"first_block": STALLED_BLOCK, "last_block": STALLED_BLOCK, "seconds": 600}
         simulator.chain.post("provider", stalls=[stall])
-        definition, link = driver.chain.definition, RecordingLink(driver.permits)
-        blobs = BlobStore(
-            ObjectStore.open(DirectoryLocation(testbed.directory / "objects")),
-            testbed.directory / "cache",
-            1 << 20,
-        )
-        view = ChainView(blobs)
-        view.apply_update(ChainUpdate(definition.key, [definition], 0, None, definition.key, 0, []))
-        index, source = next(entry for entry in enumerate(definition.sources) if not entry[1].factories)
-        task = Task(
-            "task", definition.key, definition.version, 0, 0, 15_000, 1 << index, head_block=driver.head_block
-        )
-        resources = WorkerResources(
-            link,
-            driver.client.transport,
-            blobs,
-            SinkPool(),
-            SpoolSpace(testbed.directory),
-            driver.merge_budget,
-        )
-        runner = TaskRunner(task, view, driver.chain.endpoints, resources)
+        link = RecordingLink(driver.permits)
+        runner, source = create_runner(testbed, driver, link, SinkPool())
         running = asyncio.create_task(runner.run())
         while (await link.statuses.get()).next_block < STALLED_BLOCK // 4:
             pass
@@ -66,3 +74,23 @@ async def test_stopped_task_saves_exactly_its_fetched_prefix(testbed):
     expected_count = sum(event["source"] == source.name for event in events)
     assert sum(record.row_count for record in link.records) == expected_count > 0
     assert runner.movable_calls == 0
+
+
+async def test_task_holds_no_response_while_it_waits_for_commits(testbed, monkeypatch):
+    def record_batch(builder, logs, *arguments):
+        batch_ids.append(id(logs))
+        append(builder, logs, *arguments)
+
+    async def count_held_rows(_):
+        batches = (item for item in gc.get_objects() if type(item) is LogBatch)
+        held_counts.append(sum(len(item) for item in batches if id(item) == batch_ids[-1]))
+
+    sinks, append, batch_ids, held_counts = SinkPool(), RecordBuilder.append, [], []
+    monkeypatch.setattr(RecordBuilder, "append", record_batch)
+    sinks.wait_for_capacity = count_held_rows
+    async with open_driver(testbed.start_simulator("small", {"provider.max_block_range": 1_000})) as driver, asyncio.timeout(120):
+        runner, _ = create_runner(testbed, driver, RecordingLink(driver.permits), sinks)
+        await runner.run()
+
+    assert runner.get_status().row_count > 0
+    assert set(held_counts) == {0}

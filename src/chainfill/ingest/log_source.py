@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from chainfill.model.logs import LogBatch
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class FetchedRange:
     logs: LogBatch
     first_block: int

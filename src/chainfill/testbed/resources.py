@@ -1,9 +1,11 @@
 """Samples the CPU time and memory of an indexer's processes, by role."""
 
 import contextlib
+import re
 import threading
 from collections import Counter
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Self
 
 import psutil
@@ -20,6 +22,14 @@ class RoleUsage:
     cpu_seconds: float = 0
     peak_process_bytes: int = 0
     """The highest resident set size of one process."""
+
+
+def _read_peak_bytes(pid: int) -> int:
+    """Return the kernel's maximum of the resident size, which covers the time between samples, or 0."""
+    with contextlib.suppress(OSError):
+        if match := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text()):
+            return int(match[1]) << 10
+    return 0
 
 
 class ResourceMonitor:
@@ -62,7 +72,7 @@ class ResourceMonitor:
                     if role := roles.get(process.pid) or roles.get(process.ppid()):
                         self._roles[process] = role
                     self._cpu_seconds[process] = times.user + times.system
-                    self._peak_bytes[process] = max(self._peak_bytes[process], resident_bytes)
+                    self._peak_bytes[process] = max(self._peak_bytes[process], resident_bytes, _read_peak_bytes(process.pid))
                     total_bytes += resident_bytes
             self.peak_total_bytes = max(self.peak_total_bytes, total_bytes)
             return total_bytes

@@ -228,9 +228,12 @@ class TaskRunner:
                     else:
                         rows, children = self._select_events(fetched.logs), None
                         self._discovery_check.add_rows(rows)
-                    await sink.append(rows, fetched.last_block, fetched.last_block_hash, children)
+                    sink.add_rows(rows, fetched.last_block, fetched.last_block_hash, children)
+                    del rows
                     yield fetched
-                    del fetched, rows
+                    # The suspended generators still refer to `fetched`, and all tasks may wait here at once.
+                    fetched.logs = LogBatch.empty()
+                    await self._resources.sinks.wait_for_capacity(self.task.chain)
 
     def _select_events(self, logs: LogBatch) -> LogBatch:
         task, fetcher = self.task, self._fetcher

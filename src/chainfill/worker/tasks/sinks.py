@@ -179,6 +179,13 @@ class RecordSink:
     async def append(
         self, logs: LogBatch, last_block: int, last_block_hash: bytes | None, children: Children | None = None
     ) -> None:
+        self.add_rows(logs, last_block, last_block_hash, children)
+        await self._pool.wait_for_capacity(self.target.chain)
+
+    def add_rows(
+        self, logs: LogBatch, last_block: int, last_block_hash: bytes | None, children: Children | None
+    ) -> None:
+        """Like `append`, but the caller has to call `SinkPool.wait_for_capacity`."""
         if self._is_empty:
             self._start_time = time.monotonic()
         self._last_block = last_block
@@ -192,7 +199,6 @@ class RecordSink:
         ):
             self.flush()
         self._pool.limit_open_bytes()
-        await self._pool.wait_for_capacity(self.target.chain)
 
     def is_due(self, now: float, awaited_blocks: Collection[tuple[RecordKind, int]]) -> bool:
         builder = self._builder
