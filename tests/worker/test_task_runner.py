@@ -3,11 +3,10 @@
 import asyncio
 import gc
 
-from chainfill.model.logs import LogBatch
+from chainfill.ingest.log_source import FetchedRange
 from chainfill.protocol import ChainUpdate, Task
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import BlobStore, ObjectStore
-from chainfill.storage.record_builder import RecordBuilder
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.tasks.runner import TaskRunner, WorkerResources
 from chainfill.worker.tasks.sinks import SinkPool
@@ -76,19 +75,19 @@ async def test_stopped_task_saves_exactly_its_fetched_prefix(testbed):
     assert runner.movable_calls == 0
 
 
-async def test_task_holds_no_response_while_it_waits_for_commits(testbed, monkeypatch):
-    def record_batch(builder, logs, *arguments):
-        batch_ids.append(id(logs))
-        append(builder, logs, *arguments)
-
+async def test_task_holds_no_response_while_it_waits_for_commits(testbed):
     async def count_held_rows(_):
-        batches = (item for item in gc.get_objects() if type(item) is LogBatch)
-        held_counts.append(sum(len(item) for item in batches if id(item) == batch_ids[-1]))
+        gc.collect()
+        ranges = (item for item in gc.get_objects() if type(item) is FetchedRange)
+        held_counts.append(sum(len(item.logs) for item in ranges if id(item) not in earlier_ranges))
 
-    sinks, append, batch_ids, held_counts = SinkPool(), RecordBuilder.append, [], []
-    monkeypatch.setattr(RecordBuilder, "append", record_batch)
+    earlier_ranges = {id(item): item for item in gc.get_objects() if type(item) is FetchedRange}
+    sinks, held_counts = SinkPool(), []
     sinks.wait_for_capacity = count_held_rows
-    async with open_driver(testbed.start_simulator("small", {"provider.max_block_range": 1_000})) as driver, asyncio.timeout(120):
+    async with (
+        open_driver(testbed.start_simulator("small")) as driver,
+        asyncio.timeout(120),
+    ):
         runner, _ = create_runner(testbed, driver, RecordingLink(driver.permits), sinks)
         await runner.run()
 

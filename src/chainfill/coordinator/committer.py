@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
@@ -12,6 +13,7 @@ from chainfill.coordinator.commit_requests import add_commit_request
 from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.commit_log import MAX_PAYLOAD_BYTES, CommitLog
 from chainfill.metastore.election import Leadership
+from chainfill.metastore.manifest import LinkEntry, Mutation
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.preconditions import PendingEntry, Rejection, add_operation, build_entry
 from chainfill.metastore.store import MetadataUnavailableError
@@ -47,6 +49,7 @@ class Committer:
         """Its context has the keys outside the log that must be written together with these operations."""
         self._state = state
         self._log = log
+        self._writer_id = secrets.randbits(32)
         self.leadership = leadership
         self._on_commit = on_commit
         self._lock = asyncio.Lock()
@@ -95,12 +98,15 @@ class Committer:
         entry = build_entry(self._state, operations)
         if isinstance(entry, Rejection):
             return entry
-        if (size := len(msgspec.msgpack.encode(entry.mutations))) <= MAX_PAYLOAD_BYTES:
+        if (size := len(msgspec.msgpack.encode(self._link_mutations(entry)))) <= MAX_PAYLOAD_BYTES:
             return entry
         names = ", ".join(dict.fromkeys(type(operation).__name__ for operation in operations))
         reason = f"the log entry for {names} has {size} bytes, over the limit of {MAX_PAYLOAD_BYTES}"
         self._record_rejection(rejection := Rejection(reason, stalls_chain=True))
         return rejection
+
+    def _link_mutations(self, entry: PendingEntry) -> list[Mutation]:
+        return [*entry.mutations, LinkEntry(self._state.history.writer_id, self._writer_id)]
 
     def _record_rejection(self, rejection: Rejection) -> None:
         logger.debug("An operation was rejected: %s", rejection.reason)
@@ -110,11 +116,11 @@ class Committer:
 
     async def _append(self, entry: PendingEntry) -> None:
         if entry.mutations:
-            payload = msgspec.msgpack.encode(entry.mutations)
+            payload = msgspec.msgpack.encode(mutations := self._link_mutations(entry))
             sequence = self._state.sequence + 1
             async with self.lock_puts(entry.operations) as puts:
                 await self._log.append(self.leadership, sequence, payload, puts)
-            self._state.apply(sequence, entry.mutations)
+            self._state.apply(sequence, mutations)
             self._log_bytes += len(payload) + ENTRY_OVERHEAD_BYTES
             self._on_commit(entry.operations)
 

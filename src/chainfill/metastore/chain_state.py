@@ -27,6 +27,7 @@ from chainfill.metastore.copy_origins import CopyOrigin, update_copy_origins
 from chainfill.metastore.coverage import BlockSet, Coverage
 from chainfill.metastore.feed_migration import convert_rollbacks
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS, HeaderChain, get_lowest_ancestor
+from chainfill.metastore.log_history import EntryId, LogHistory
 from chainfill.metastore.manifest import (
     ActivateDefinition,
     AddCheckpoint,
@@ -43,6 +44,7 @@ from chainfill.metastore.manifest import (
     DisputeBlocks,
     FinalityMode,
     InlineBlob,
+    LinkEntry,
     ManifestEntry,
     MarkRestored,
     Mutation,
@@ -113,11 +115,16 @@ class _Checkpoint(Struct):
     first_disputed_block: int = MAX_BLOCK
     copy_origins: dict[str, CopyOrigin] = field(default_factory=dict)
     unchecked_blocks: dict[str, tuple[tuple[int, int], ...]] = field(default_factory=dict)
+    history: LogHistory = LogHistory()
+    last_data_entry: EntryId | None = None
 
 
 class ChainState:
     def __init__(self) -> None:
         self.sequence = 0
+        self.history = LogHistory()
+        self.last_data_entry: EntryId | None = None
+        """The last one that added a record or changed the feed. Cursors name it."""
         self.query_definition: ChainDefinition | None = None
         """The active definition, which answers queries."""
         self.pending_query_definition: ChainDefinition | None = None
@@ -226,6 +233,17 @@ class ChainState:
         ancestor = self.get_ancestor(epoch)
         return ancestor is not None and ancestor < block_number
 
+    def lacks_position(self, position: FeedPosition) -> bool:
+        """Tell whether `position` is that of a lost entry or, unless the state is current, of a new leader.
+
+        The feed describes what a restore has lost.
+        """
+        if position.entry is None or any(
+            position.epoch < item.restored_epoch for item in self.feed.lost_epochs
+        ):
+            return False
+        return not self.history.may_contain(position.entry)
+
     def get_last_checked_block(self, fingerprint: str) -> int:
         """Return the block before the source's first unchecked one, or `MAX_BLOCK`."""
         ranges = self.unchecked_blocks.get(fingerprint)
@@ -308,7 +326,11 @@ class ChainState:
             rollbacks=self.rollbacks,
             timestamps=self.timestamps,
             feed_position=FeedPosition(
-                self.feed.epoch, self.finalized_block, self.feed.rewrites, self.feed.log_id
+                self.feed.epoch,
+                self.finalized_block,
+                self.feed.rewrites,
+                self.feed.log_id,
+                self.last_data_entry,
             ),
             partitions={key: tuple(self.partitions[key]) for key in keys},
             row_counts={key: dict(self._row_counts[key]) for key in keys},
@@ -317,11 +339,13 @@ class ChainState:
     def apply(self, sequence: int, mutations: Sequence[Mutation]) -> None:
         if sequence != self.sequence + 1:
             raise ValueError(f"expected log entry {self.sequence + 1}, found {sequence}")
-        self.sequence = sequence
+        self.sequence, previous_feed = sequence, self.feed
         for mutation in mutations:
             self._apply_mutation(mutation)
-            if not isinstance(mutation, ReportHead):
+            if not isinstance(mutation, ReportHead | LinkEntry):
                 self._snapshots.clear()
+        if self.feed is not previous_feed or any(isinstance(item, AddRecord) for item in mutations):
+            self.last_data_entry = EntryId(self.history.writer_id, sequence)
 
     def _apply_mutation(self, mutation: Mutation) -> None:
         match mutation:
@@ -330,6 +354,8 @@ class ChainState:
                     update_copy_origins(self.copy_origins, record, inputs, self.coverage, self.match_rules)
                 self._add_record(record)
                 self.unverified_records[record.id] = self.sequence
+            case LinkEntry(_, writer_id):
+                self.history = self.history.add_entry(EntryId(writer_id, self.sequence))
             case RemoveRecords(ids):
                 for record_id in ids:
                     self._remove_record(self.records[record_id])

@@ -18,6 +18,7 @@ import numpy as np
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.model.config.model import MAX_BLOCK
 
@@ -68,6 +69,8 @@ class FeedPosition(NamedTuple):
     """`ChangeFeed.rewrites` of then, if known. They tell what the restore of an older backup has undone."""
     log_id: str | None = None
     """`ChangeFeed.log_id` of then, if known."""
+    entry: EntryId | None = None
+    """`ChainState.last_data_entry` of then, if known."""
 
 
 class Scope(NamedTuple):

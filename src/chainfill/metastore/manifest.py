@@ -285,6 +285,13 @@ class SetUncheckedBlocks(Struct, frozen=True, array_like=True, tag=73):
     is_unchecked: bool = True
 
 
+class LinkEntry(Struct, frozen=True, array_like=True, tag=74):
+    """Ends each entry of a leader. See `LogHistory`."""
+
+    previous_writer_id: int
+    writer_id: int
+
+
 class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
     """Objects two or more generations old can no longer be committed, so orphans can be deleted."""
 
@@ -471,5 +478,6 @@ Mutation = (
     | PublishChanges
     | MarkRestored
     | StartLog
+    | LinkEntry
     | TimestampMutation
 )

@@ -14,8 +14,9 @@ import msgspec
 
 from chainfill.metastore.accepted_reorgs import read_accepted_hash
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.commit_log import CommitLog
-from chainfill.metastore.manifest import Mutation, ReportHead
+from chainfill.metastore.commit_log import CommitLog, LogTail
+from chainfill.metastore.log_history import EntryId
+from chainfill.metastore.manifest import LinkEntry, Mutation, ReportHead
 from chainfill.metastore.repair_requests import report_corrupt_object
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, StoreReplacedError
 from chainfill.model.config.model import ChainDefinition
@@ -62,6 +63,8 @@ class ChainReplica:
         start_time = read_boot_clock()
         start_sequence = self.state.sequence
         tail = await self.log.read(start_sequence)
+        is_empty = tail.checkpoint is None and not tail.entries
+        is_shortened = is_empty and await self.log.read_last_sequence() < start_sequence
         try:
             await self.store.check_store_id()
         except StoreReplacedError:
@@ -70,11 +73,10 @@ class ChainReplica:
         if self.state.sequence < start_sequence:
             raise MetadataUnavailableError(f"The state of chain {self.chain_key} is being loaded again")
         previous_sequence = self.state.sequence
-        if tail.checkpoint is not None and tail.checkpoint_sequence > self.state.sequence:
-            self.state = ChainState.decode_checkpoint(tail.checkpoint_sequence, tail.checkpoint)
-        for sequence, payload in tail.entries:
-            if sequence > self.state.sequence:
-                self._apply_entry(sequence, payload)
+        if is_shortened or not self._apply_tail(tail):
+            await self.store.replace_store_id()
+            self._discard_state()
+            raise StoreReplacedError(f"The log of chain {self.chain_key} has lost entry {previous_sequence}")
         if self._reads and self._reads[-1][1] == self.state.sequence:
             # A read that a failover has delayed ends after later ones.
             start_time = max(start_time, self._reads.pop()[0])
@@ -84,8 +86,25 @@ class ChainReplica:
             self._change.set()
             self._change = asyncio.Event()
 
-    def _apply_entry(self, sequence: int, payload: bytes) -> None:
-        entry = _entry_decoder.decode(payload)
+    def _apply_tail(self, tail: LogTail) -> bool:
+        """Return False if `tail` does not continue the entries that were applied."""
+        if tail.checkpoint is not None and tail.checkpoint_sequence > self.state.sequence:
+            state = ChainState.decode_checkpoint(tail.checkpoint_sequence, tail.checkpoint)
+            if not state.history.may_contain(EntryId(self.state.history.writer_id, self.state.sequence)):
+                return False
+            self.state = state
+        for sequence, payload in tail.entries:
+            if sequence > self.state.sequence:
+                entry = _entry_decoder.decode(payload)
+                writer_id = self.state.history.writer_id
+                if any(
+                    isinstance(item, LinkEntry) and item.previous_writer_id != writer_id for item in entry
+                ):
+                    return False
+                self._apply_entry(sequence, entry)
+        return True
+
+    def _apply_entry(self, sequence: int, entry: list[Mutation]) -> None:
         try:
             self.state.apply(sequence, entry)
         except Exception:

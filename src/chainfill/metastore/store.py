@@ -12,7 +12,7 @@ from chainfill.runtime.errors import ChainfillError
 WATCH_RETRY_SECONDS = 0.1
 FORMAT_VERSION_KEY = "format_version"
 STORE_ID_KEY = "store_id"
-"""Random, and new after each restore. Absent in a store that format 1 or 2 created."""
+"""Random, and new after a restore or a loss of writes. Absent in a store that format 1 or 2 created."""
 STORE_ID_CHECK_SECONDS = 15.0
 
 
@@ -118,6 +118,10 @@ class MetadataStore(ABC):
             if not found:
                 raise MetadataUnavailableError("The metadata store is empty")
             raise StoreReplacedError("The metadata store was restored or replaced while this process ran")
+
+    async def replace_store_id(self) -> None:
+        """End every process that has the current id, since the store has lost writes that they may cache."""
+        await self.transact({STORE_ID_KEY: self.store_id or None}, {STORE_ID_KEY: create_store_id()})
 
     async def monitor_store_id(self) -> None:
         """Raise `StoreReplacedError`, which must end the process, since all of its caches are outdated."""

@@ -50,7 +50,7 @@ def find_anchor_change(
 def is_from_other_log(state: ChainState, cursor: Cursor, selection: Selection[FilterT]) -> bool:
     """Tell whether the cursor's epoch is unrelated to those of `state`."""
     is_lost = state.feed.epoch < cursor.branch_epoch == selection.lost_epoch
-    return is_lost or cursor.log_id != state.feed.log_id
+    return is_lost or cursor.log_id != state.feed.log_id or state.lacks_position(cursor.feed_position)
 
 
 def find_resume_position(

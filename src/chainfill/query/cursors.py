@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from chainfill.metastore.change_feed import FeedPosition, Rewrite
+from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.query.errors import InvalidRequestError
@@ -37,10 +38,11 @@ class Cursor(Struct, frozen=True, array_like=True):
     rewrites: tuple[Rewrite, ...] | None = None
     # The cursors of format 2 end here.
     log_id: str = ""
+    entry: EntryId | None = None
 
     @property
     def feed_position(self) -> FeedPosition:
-        return FeedPosition(self.branch_epoch, self.finalized_block, self.rewrites, self.log_id)
+        return FeedPosition(self.branch_epoch, self.finalized_block, self.rewrites, self.log_id, self.entry)
 
     @property
     def position(self) -> Position:
@@ -50,7 +52,7 @@ class Cursor(Struct, frozen=True, array_like=True):
         """Return a cursor that has the rows of `snapshot` through `after`, and follows the chain."""
         definition = snapshot.definition
         is_same_config = definition.version == self.config_version
-        epoch, finalized_block, rewrites, log_id = snapshot.feed_position
+        epoch, finalized_block, rewrites, log_id, _ = snapshot.feed_position
         return msgspec.structs.replace(
             self,
             config_version=definition.version,
@@ -63,7 +65,14 @@ class Cursor(Struct, frozen=True, array_like=True):
             finalized_block=finalized_block,
             rewrites=rewrites,
             log_id=log_id or "",
+            entry=choose_entry(snapshot, after, self.entry),
         )
+
+
+def choose_entry(snapshot: Snapshot, after: Position, previous_entry: EntryId | None) -> EntryId | None:
+    """A cursor above the watermark of `snapshot` keeps the entry of the state from which it has its rows."""
+    is_ahead = snapshot.watermark is None or after.block_number > snapshot.watermark
+    return previous_entry if is_ahead and previous_entry else snapshot.feed_position.entry
 
 
 TokenT = TypeVar("TokenT", bound=Struct)

@@ -17,7 +17,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field, replace
 from typing import Any, Literal, NamedTuple, TypeVar
 
-from chainfill.metastore.change_feed import find_deepest_change
+from chainfill.metastore.change_feed import FeedPosition, find_deepest_change
+from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.manifest import Change, ChangeReason, ReportHead
 from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
@@ -36,7 +37,7 @@ from chainfill.query.cursor_checks import (
     is_from_other_log,
     list_data_changes,
 )
-from chainfill.query.cursors import Cursor, encode_cursor
+from chainfill.query.cursors import Cursor, choose_entry, encode_cursor
 from chainfill.query.errors import (
     IncompleteRangeError,
     MissingTimestampsError,
@@ -107,6 +108,7 @@ class PinnedRange:
     selection: Selection[Any]
     is_overdue: bool = False
     """The timeout is near, so a page should end before the first timestamp that is still missing."""
+    cursor_entry: EntryId | None = None
 
     @property
     def last_block(self) -> int:
@@ -119,7 +121,7 @@ class PinnedRange:
 
     def create_cursor(self, query_digest: int, after: Position, *, follows_chain: bool = False) -> Cursor:
         definition = self.snapshot.definition
-        epoch, finalized_block, rewrites, log_id = self.snapshot.feed_position
+        epoch, finalized_block, rewrites, log_id, _ = self.snapshot.feed_position
         return Cursor(
             query_digest=query_digest,
             config_version=definition.version,
@@ -133,6 +135,7 @@ class PinnedRange:
             finalized_block=finalized_block,
             rewrites=rewrites,
             log_id=log_id or "",
+            entry=choose_entry(self.snapshot, after, self.cursor_entry),
         )
 
 
@@ -373,6 +376,11 @@ class ChainReader:
         except (MetadataUnavailableError, TimeoutError):
             raise UnavailableError("The metadata store cannot be reached.") from None
 
+    async def load_position(self, position: FeedPosition) -> None:
+        """Afterwards, `ChainState.lacks_position` is true only if the entry of `position` is lost."""
+        if self.replica.state.lacks_position(position):
+            await self._synchronize()
+
     async def _refuse_lost_anchor(self, anchor: Anchor) -> None:
         """After a restore on a machine whose clock was behind, the lost epochs lie above the log's."""
         feed = self.replica.state.feed
@@ -385,6 +393,7 @@ class ChainReader:
         self, cursor: Cursor, selection: Selection[FilterT], to_block: int | None = None
     ) -> None:
         """Fill `selection.config_changes` if `cursor` is about to change its definition."""
+        await self.load_position(cursor.feed_position)
         is_ahead = cursor.branch_epoch > self.replica.state.feed.epoch
         if is_ahead or self.replica.state.find_definition(cursor.config_version) is None:
             await self._synchronize()
@@ -426,7 +435,10 @@ class ChainReader:
             state = self.replica.state
             after = find_resume_position(state, cursor, selection, snapshot.definition) or cursor.position
         pinned = PinnedRange(
-            snapshot, ScanRange(first_block, last_block, request.descending, after), selection
+            snapshot,
+            ScanRange(first_block, last_block, request.descending, after),
+            selection,
+            cursor_entry=cursor.entry if cursor else None,
         )
         self.check_block(pinned, last_block)
         return pinned

@@ -72,7 +72,9 @@ class ResourceMonitor:
                     if role := roles.get(process.pid) or roles.get(process.ppid()):
                         self._roles[process] = role
                     self._cpu_seconds[process] = times.user + times.system
-                    self._peak_bytes[process] = max(self._peak_bytes[process], resident_bytes, _read_peak_bytes(process.pid))
+                    self._peak_bytes[process] = max(
+                        self._peak_bytes[process], resident_bytes, _read_peak_bytes(process.pid)
+                    )
                     total_bytes += resident_bytes
             self.peak_total_bytes = max(self.peak_total_bytes, total_bytes)
             return total_bytes

@@ -46,6 +46,10 @@ async def get_changes(request: web.Request) -> web.Response:
     if isinstance(to_block, int):
         raise InvalidRequestError("The change feed has no end: to_block must be latest or finalized.")
     previous = decode_token(query.get_values("cursor")[0], FeedCursor) if "cursor" in query else None
+    if previous is not None:
+        await reader.load_position(previous.position)
+        if reader.replica.state.lacks_position(previous.position):
+            previous = None
     # Afterwards, every process of this node can answer the export for the response's range.
     async with report_current_state(chain):
         while True:
@@ -63,6 +67,8 @@ async def get_changes(request: web.Request) -> web.Response:
                 async with reader.guard_reads():
                     scanner, state = request.app[CONTEXT].scanner, reader.replica.state
                     narrowed = await narrow_table_changes(scanner, state, snapshot.definition, related)
+        if related is not None and reader.replica.state.lacks_position(related.position):
+            related = None  # The first entry after the loss has arrived meanwhile.
         latest_block = snapshot.watermark if to_block == "finalized" else cursor.to_block
         update = ChainUpdate(
             tables=list_table_updates(reader.replica.state, snapshot.definition, related, narrowed),
