@@ -127,16 +127,18 @@ def test_updated_at_of_a_finalized_copy_stops_with_the_chain(copy, chain, indexe
     assert copy.read_snapshot("main")[0]["updated_at"].timestamp() < expiry_time + POLL_SECONDS
 
 
-def test_index_survives_a_change_of_letter_case(testbed, copy, chain, indexer):
+@pytest.mark.parametrize("name", ["First", "renamed"])
+def test_index_survives_a_change_of_letter_case(testbed, copy, chain, indexer, name):
     copy.start_sink(indexer.api.url)
     wait_for_copy(copy, chain, indexer)
     copy.run_query("CREATE INDEX by_first ON main.token_ping (first)")
 
-    apply_config(testbed, indexer, build_config(chain, ["Ping(uint8 First)"]), "--wait")
+    apply_config(testbed, indexer, build_config(chain, [f"Ping(uint8 {name})"]), "--wait")
 
     wait_for_copy(copy, chain, indexer)
     assert copy.run_query("SELECT 1 FROM pg_indexes WHERE indexname = 'by_first'")
-    assert list_pings(copy) == [5, 50]
+    rows = copy.run_query(f"SELECT {name} AS value FROM main.token_ping ORDER BY 1")
+    assert [row["value"] for row in rows] == [5, 50]
 
 
 def start_pooled_sink(testbed, copy, indexer):

@@ -263,6 +263,13 @@ class ChainSchema:
             [TableColumn(convert_name(item.name), item.type) for item in columns]
             for columns in (stored_columns, table.columns)
         )
+        if [item.type for item in stored] == [item.type for item in expected]:
+            kept_names = {item.name for item in stored} & {item.name for item in expected}
+            for index, column in enumerate(expected):
+                if kept_names.isdisjoint(names := (stored[index].name, column.name)):
+                    statement = SQL("ALTER TABLE {} RENAME COLUMN {} TO {}")
+                    self._connection.execute(statement.format(self._identify(table), *map(Identifier, names)))
+                    stored[index] = column
         removed = (Identifier(item.name) for item in stored if item not in expected)
         added = (_define_column(item) for item in expected if item not in stored)
         for action in *map(SQL("DROP COLUMN {}").format, removed), *map(SQL("ADD COLUMN {}").format, added):

@@ -1,0 +1,20 @@
+# A running node mixed two logs after etcd continued from an older disk
+
+**Found by** an independent tester (a model), with the documented recovery from a kept disk, and with `etcdctl snapshot restore`. An API node that stayed up served finalized
+blocks with missing and abandoned events. Coordinators held about 10 elections a second. A cursor from before the outage kept its abandoned events on every node.
+
+**Cause.** Only `chainfill restore` changed the [store's id](bug-process-outlives-restore.md). Sequence numbers, terms and epochs were all used a second time.
+
+**Fix.** Each writer of a log draws a random id, and each entry names its own writer and that of the entry before it. The state keeps where the last 1,024 writers began.
+A replica that meets an entry or a checkpoint which does not continue its own, or a log that ends below it, replaces the store's id, which ends every process.
+A cursor names the last entry that changed its rows. If the log lacks that entry, the cursor goes back to its start, and the sink loads everything again.
+
+**Cost.** About 12 bytes an entry and 14 characters a cursor, and one more small read for each poll that finds no entry. A node that is cut off from etcd refuses the cursors
+of a leader that it has not seen.
+
+**Rejected options.** Comparing the last entry's bytes fails on a quiet chain, whose head reports are equal in both logs. Reading only the log's end misses a process that was paused until the log had grown again.
+
+**Still open.** An anchor has only an epoch and a block, which both logs use alike (`test_anchor_of_lost_commits_is_refused`). Telling them apart takes a new epoch for each leader, so every
+failover would raise `branch_epoch`. That was not tried. By reading, a node with only workers has no replica, so it keeps its children if no other node stayed up.
+
+**Tests.** `tests/metastore/test_lost_entries.py`, `tests/end_to_end/test_older_metadata.py`.
