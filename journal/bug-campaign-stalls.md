@@ -1,4 +1,4 @@
-# Stalls and slow backfills of a provider fault campaign (causes 2 to 4 are open)
+# Stalls and slow backfills of a provider fault campaign (causes 2 to 5 are open)
 
 **Found by** the provider fault campaign of 500 runs from seed 789928317. None of the seeds below gave a wrong event. Each also ran once against b550dd0.
 
@@ -36,12 +36,27 @@ It is open because a fix needs another proof that the response is whole.
 **4. A chain skips numbers, and its parent hashes don't link** (seed 41200107, of a later campaign). Only a parent hash proves that a number is skipped. A node that lacks
 that block gives the same answers, so the head waits until the workers fetch it as a finalized block. The expected failure is `test_skipped_number_is_recognized_on_a_chain_with_unlinked_parents`.
 
-Seed 52300700, with half of the responses empty, stray logs and lagging backends, once stalled for 40 s with a reason, and was exact after the faults. We did not analyze it.
-It then passed with 85,552 and 93,446 calls, once with these fixes and once without.
+**Stalls of later campaigns.** A trace of each batch showed their causes. Each figure is from one run on a busy machine.
 
-**Not analyzed.** 150 runs from seed 531928970 at 3d15770, and 200 from 1056561990 at 90310be, had five more stalls. Each was exact once its faults had ended.
-Seeds 531929014, 531929109 and 1056562003 had a `stall_reason`; 531929069 and 1056562081 had none.
-Of 100 runs with `--kinds cut_start` at 1307c04, seed 837253437 stalled likewise, with a reason.
+| Seed | Cause | Fix | Then |
+|---|---|---|---|
+| 531929109 | Behind a lagging backend, the check above a gap was a header, which was pruned | After 3 errors, a later log takes turns with it | The backfill ends. See cause 5 |
+| 1056562003 | Every query without an address was empty, which passed for a trailing index for 60 s | The audit starts at once if a query by address has the log 12 times and the task's query never | 15 s |
+| 1056562081 | One response that was empty at random made a shard boundary pass for a range limit of 2 blocks, which outlasted the fault | The diagnosis repeats such reads up to 12 times, unless some backends are sound | 37 s |
+| 724944355 | Half of the calls of each batch drew a pruning error, so no batch reset the endpoint's failure count. The error also discarded the batch's later responses and, like a refusal for size, their gaps' confirmations | A served query resets the count, and the error discards nothing | 66 s |
+| 531929014 | With half of the responses empty, one of three kinds of call failed in nearly every batch, which passed for an outage | Each kind has its own count | 79 s |
+| 848845313 | A result cap read "limit exceeded". A lagging backend's `[]` counted as acceptance, so the search for the limit kept failing | At an endpoint that omits logs, an empty trial is repeated up to 6 times | 102 s, but 87 s with only the other fixes |
+
+Seeds 531929069, 52300700 and 837253437 (`--kinds cut_start`) passed in one run without these fixes, so their causes are unknown. The first two took about 88,000 calls.
+The fixes cost up to 11 more calls for each such read of a diagnosis, and 2 or 3 for each poll of a trailing index.
+Resetting the failure count alone left seed 724944355 at block 34,363 after 200 s. For seed 531929109 we first used only the highest known log, which half of the backends lacked.
+
+**5. Unlinked parents behind a backend that lags far** (seed 531929109). A `null` header is requested again only if `latest` lies above it, and both
+requests reach the lagging backend in a quarter of the reads. Accepting a broken link takes many reads in a row. That is from the code, not from a trace. No fix has been tried.
+The expected failure is `test_header_is_read_although_two_requests_reach_a_backend_that_lags_far`.
+
+**A sparse start among the pruned headers.** With a required address and a range cap, the first window had too few logs to rule out pruning. Now a declared contract's log
+in up to 16 windows below `start_block` does. Rejected: reading more windows above it. The wider the spacing of the logs, the longer the pruned prefix that would pass.
 
 **Two pauses without a `stall_reason`** showed in 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning`. The first is fixed.
 
@@ -55,5 +70,6 @@ Of 100 runs with `--kinds cut_start` at 1307c04, seed 837253437 stalled likewise
 Rejected: calling every pause of 30 s a stall. An honest audit under a low rate limit takes longer.
 
 **Tests.** Causes 2 and 3 are expected failures in `tests/ingest/test_slow_progress.py`: `test_chain_with_a_late_first_block_is_read_from_a_node_without_old_headers` and
-`test_large_block_is_read_from_a_node_without_old_headers`. The fixes have `test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range`, `tests/rpc/test_truncation_counts.py`,
+`test_large_block_is_read_from_a_node_without_old_headers`. The fixes have `tests/ingest/test_combined_faults.py`, `tests/ingest/test_retry_state.py`,
+`test_served_query_beside_a_pruning_error_keeps_the_endpoint_healthy`, `test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range`, `tests/rpc/test_truncation_counts.py`,
 `tests/ingest/test_diagnosis.py`, `test_backfill_of_irregular_logs_does_not_pause` and `test_hanging_requests_do_not_raise_the_hedge_delay`.

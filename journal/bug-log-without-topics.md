@@ -20,11 +20,16 @@ Without any receipts, the block stalls the chain unless its bloom excludes the f
 - A regression: a stray `LOG0` alone in its block stalled an endpoint without receipts. Now a bloom that excludes the filter
   proves it stray, as it proves an empty response. The remaining stall's reason names the missing topics.
 
-**Still open**, each with an `xfail` test. Neither happened while such logs were dropped.
+**The rest of that regression.** Without receipts, a stray `LOG0` beside a matching log still stalled the chain. With one in every 4th block and
+50 calls a second, the tester saw 270 of 3,000 blocks after 25 s, against 5 s for all.
 
-- Without any receipts, a stray `LOG0` stalls the chain if its block has a matching log or no usable bloom. The logs and the bloom
-  are then the same as for a damaged log, so accepting the block could lose an event.
-- Frequent stray logs make a backfill read block by block. With one in every 4th block and 50 calls a second, the tester saw 270 of 3,000 blocks
-  after 25 s, against 5 s for all. Not tried: reading these blocks in batches.
+We had thought that only receipts tell the two kinds apart. A second query does too: the same range and addresses, with a topic that no event has.
+A node whose `LOG0` passes any topic condition returns it again. One that has matched a log and then lost its topics does not. That holds only
+if the node filters by topics at all, so the query must also leave out a known log with topics.
+A log whose topics are lost before the node matches it is an omission like any other, and is left to the audit.
+The cost is one or two calls for each response with such a log.
+
+**Remains.** An endpoint that ignores topic conditions answers alike for both kinds, so its blocks need receipts. So does a block with a matching bloom
+and only a stray log, if the endpoint requires an address.
 
 **Test.** `tests/ingest/test_missing_topics.py`.

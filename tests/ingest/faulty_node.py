@@ -64,7 +64,8 @@ class FaultyNode(FakeProvider):
         logs = self._list_true_logs(number, number)
         bloom = 0
         for log in logs:
-            bloom |= compute_bloom(log["address"]) | compute_bloom(log["topics"][0])
+            for value in log["address"], *log["topics"][:1]:
+                bloom |= compute_bloom(value)
         fields = {"logsBloom": f"0x{bloom:0512x}", "transactions": [log["transactionHash"] for log in logs]}
         if has_full_transactions:
             fields["transactions"] = list(map(self._format_transaction, logs))

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from chainfill.rpc.block_logs import fetch_whole_block
-from chainfill.rpc.errors import OversizedBlockError
 from chainfill.rpc.headers import parse_header
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from tests.ingest.fake_backfill import BLOOM_SAMPLE_CALLS
 from tests.ingest.faulty_node import (
     OWN_ADDRESS,
     FaultyNode,
@@ -59,18 +59,7 @@ async def test_log_without_topics_beside_an_intact_one_is_read_from_transaction_
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
 
 
-@pytest.mark.parametrize(
-    "matching_log_count",
-    [
-        0,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                reason="the bloom matches the filter", raises=OversizedBlockError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("matching_log_count", [0, 1])
 async def test_stray_log_without_topics_needs_no_receipts(matching_log_count):
     node = create_node_without_block_receipts(matching_log_count)
     node.has_transaction_receipts = False
@@ -97,15 +86,49 @@ async def test_stray_log_without_topics_needs_no_receipts(matching_log_count):
     assert list_batch_keys(logs) == node.list_keys(AFFECTED_BLOCK, AFFECTED_BLOCK)
 
 
-@pytest.mark.xfail(reason="each block with a stray log is read singly", raises=AssertionError, strict=True)
-async def test_frequent_stray_logs_without_topics_cost_less_than_a_call_each():
-    def add_stray_logs(logs, *_):
-        stray_logs = [log | {"topics": [], "logIndex": hex(0xFFFF + get_index(log))} for log in logs]
-        return sorted(logs + stray_logs, key=get_block)
+def add_stray_logs(node, blocks):
+    """Each of `blocks` gets a `LOG0` of the declared contract, which passes every topic condition."""
 
-    node = FaultyNode(10, head_block=LAST_BLOCK)
-    node.blocks = list(range(1, LAST_BLOCK, 4))
-    node.corrupt = node.corrupt_block = add_stray_logs
-    async with open_nodes(node) as (client, _), asyncio.timeout(120):
-        await fetch_logs(client, 0, LAST_BLOCK)
-    assert node.call_count < len(node.blocks)
+    def list_true_logs(first_block, last_block, parameters=None):
+        logs = list_original_logs(first_block, last_block, parameters)
+        for number in blocks if OWN_ADDRESS in (parameters or {}).get("address", [OWN_ADDRESS]) else ():
+            if first_block <= number <= last_block:
+                position = dict.fromkeys(["transactionIndex", "logIndex"], "0xffff")
+                hashes = {
+                    "blockHash": format_hash(number),
+                    "transactionHash": format_hash(number << 32 | 0xFFFF),
+                }
+                logs.append(template | position | hashes | {"blockNumber": hex(number), "topics": []})
+        return sorted(logs, key=get_block)
+
+    list_original_logs, node._list_true_logs = node._list_true_logs, list_true_logs
+    [template] = list_original_logs(1, 1)
+
+
+@pytest.mark.parametrize("event_spacing", [4, 400])
+@pytest.mark.parametrize("has_receipts", [True, False])
+async def test_frequent_stray_logs_without_topics_cost_less_than_a_call_each(has_receipts, event_spacing):
+    node, stray_blocks = FaultyNode(10, head_block=LAST_BLOCK), range(1, LAST_BLOCK, 4)
+    node.blocks = list(range(1, LAST_BLOCK, event_spacing))
+    node.receipts_refusal = None if has_receipts else "method not found"
+    node.has_transaction_receipts = has_receipts
+    add_stray_logs(node, stray_blocks)
+    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+        assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
+    assert node.call_count - BLOOM_SAMPLE_CALLS < len(stray_blocks)
+
+
+@pytest.mark.parametrize("ignores_topics", [False, True])
+async def test_damaged_log_is_not_taken_for_a_stray_one(ignores_topics):
+    node = create_node_without_block_receipts(matching_log_count=1)
+    add_stray_logs(node, [AFFECTED_BLOCK - 1, AFFECTED_BLOCK])
+    node.corrupt = node.corrupt_block = lambda logs, *_: [
+        log | {"topics": []} if get_block(log) == AFFECTED_BLOCK else log for log in logs
+    ]
+    if ignores_topics:
+        list_logs = node._list_logs
+        node._list_logs = lambda first_block, last_block, query=None: list_logs(
+            first_block, last_block, query and {key: query[key] for key in query.keys() - {"topics"}}
+        )
+    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+        assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from chainfill.ingest.sources.get_logs.gap_checks import Check
 from chainfill.ingest.sources.get_logs.retry_state import MAX_PROMPT_BATCHES, MAX_PROMPT_RETRIES, RetryState
 
 
@@ -9,7 +10,7 @@ from chainfill.ingest.sources.get_logs.retry_state import MAX_PROMPT_BATCHES, MA
 def test_only_a_gap_that_gains_no_confirmations_backs_off(batches_per_confirmation, expected_count):
     state = RetryState()
     for index in range(MAX_PROMPT_BATCHES + 100):
-        state.record_batch(is_forward=False, has_fault=index % 2 == 0, has_result=True)
+        state.record_batch(is_forward=False, has_passed={None: index % 2 == 1})
         state.record_confirmations(index // batches_per_confirmation)
     assert state.backoff_count == expected_count
 
@@ -17,10 +18,19 @@ def test_only_a_gap_that_gains_no_confirmations_backs_off(batches_per_confirmati
 def test_the_backoff_of_an_outage_ends_with_the_first_right_result():
     state = RetryState()
     for _ in range(1_000):
-        state.record_batch(is_forward=False, has_fault=True, has_result=True)
-    state.record_batch(is_forward=False, has_fault=False, has_result=False)
+        state.record_batch(is_forward=False, has_passed={None: False})
+    state.record_batch(is_forward=False, has_passed={})
     assert state.backoff_count == 1_000 - MAX_PROMPT_RETRIES
 
-    state.record_batch(is_forward=False, has_fault=False, has_result=True)
+    state.record_batch(is_forward=False, has_passed={None: True})
 
     assert state.backoff_count == 0
+
+
+@pytest.mark.parametrize(("is_alternating", "expected_count"), [(True, 0), (False, 100 - MAX_PROMPT_RETRIES)])
+def test_only_a_kind_of_check_that_keeps_failing_backs_off(is_alternating, expected_count):
+    state = RetryState()
+    for index in range(100):
+        has_passed = is_alternating and index % 2 == 0
+        state.record_batch(False, {None: True, Check.LOWER: has_passed, Check.INDEX: not has_passed})
+    assert state.backoff_count == expected_count

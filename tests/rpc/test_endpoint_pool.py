@@ -165,6 +165,15 @@ def test_a_failure_beside_successes_leaves_the_endpoint_healthy():
     assert driver.pool.describe_endpoints("test")[0].is_healthy
 
 
+def test_served_query_beside_a_pruning_error_keeps_the_endpoint_healthy():
+    driver, query = Driver(build_chain()), QueryShape(0, 99, 1, 0)
+    for _ in range(8):
+        driver.report(permit_id=driver.acquire().permit_id, outcome=Outcome.UNAVAILABLE, query=query)
+        served = {"query": query, "served_ranges": ((0, 99),)}
+        driver.report(permit_id=driver.acquire().permit_id, outcome=Outcome.PRUNED, **served)
+    assert driver.pool.describe_endpoints("test")[0].is_healthy
+
+
 def test_a_pruned_endpoint_serves_only_its_history():
     driver = Driver(build_chain(endpoint_count=2))
     driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500)))

@@ -26,12 +26,13 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import find_renumbered, match_logs, merge_responses, subtract_logs
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.other_log_hashes import check_branch_by_transactions, detect_other_log_hashes
+from chainfill.rpc.stray_logs import list_damaged_blocks
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_unrequested_logs,
     is_possibly_truncated,
     is_suspicious_count,
-    list_blocks_lacking_topics,
+    select_logs_lacking_topics,
 )
 
 CAP_TEST_BLOCKS = 256
@@ -91,8 +92,10 @@ async def _fetch_untruncated(
             cause = result.failure.message
         if result.logs is not None:
             partial = validate_block_logs(client, result.logs, header, log_filter)
-            if list_blocks_lacking_topics(result.logs, log_filter) and (
-                partial or not is_excluded_by_bloom(header, log_filter)
+            if select_logs_lacking_topics(result.logs, log_filter) and (
+                await list_damaged_blocks(client, result.logs, log_filter, header.number, header.number)
+                if partial
+                else not is_excluded_by_bloom(header, log_filter)
             ):
                 may_lack_topics, cause = True, "eth_getLogs returns a log without topics"
             is_suspect = len(partial) >= suspect_count or may_lack_topics

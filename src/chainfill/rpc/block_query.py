@@ -20,10 +20,10 @@ from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
+from chainfill.rpc.stray_logs import list_damaged_blocks
 from chainfill.rpc.validation import (
     drop_unrequested_logs,
     is_possibly_truncated,
-    list_blocks_lacking_topics,
     separate_positions,
     sort_logs,
 )
@@ -68,7 +68,7 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     is_ruled_out = is_excluded_by_bloom(header, log_filter)
     if result.logs is None or is_ruled_out or len(_select_logs(result.logs, header, log_filter)):
         return result
-    if list_blocks_lacking_topics(result.logs, log_filter):
+    if await list_damaged_blocks(client, result.logs, log_filter, header.number, header.number):
         return result  # The unfiltered logs would lack their topics too, so the caller reads the receipts.
     if (all_logs := await _fetch_all_logs(client, header)) is not None:
         if logs := validate_block_logs(client, all_logs, header, log_filter):

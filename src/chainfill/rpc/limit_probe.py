@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from chainfill.rpc.calls import Call
+from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoints.limits import INFERRED_LIMIT_LIFETIME
 from chainfill.rpc.endpoints.permits import Dimension, Outcome, ProbedLimit
 from chainfill.rpc.failures import Failure
@@ -19,6 +19,7 @@ from chainfill.rpc.limit_search import SMALLEST_SHAPE, Boundary, FailureStreak, 
 FIRST_RETEST_DELAY = 1.0
 MAX_RETEST_DELAY = INFERRED_LIMIT_LIFETIME / 2
 MAX_OVERSIZED_BLOCKS = 64
+MAX_EMPTY_TRIALS = 6
 
 NO_RESPONSE = Failure(Outcome.TIMEOUT, "no response")
 _RANGE_OUTCOMES = (Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_RESULTS, Outcome.QUERY_TOO_SLOW)
@@ -32,17 +33,27 @@ class FailedRequest:
     """The one that drew `failure`."""
     failure: Failure
     start_time: float
-    send: Callable[[Sequence[Call]], Awaitable[bool]]
-    """Sends one batch to the same endpoint under a new permit. Returns whether its first call succeeded."""
+    send: Callable[[Sequence[Call]], Awaitable[CallResult | None]]
+    """Sends one batch to the same endpoint under a new permit. Returns its first result if successful."""
     report_limit: Callable[[ProbedLimit], None]
+    may_omit_logs: bool
 
     async def try_shape(self, shape: RequestShape) -> bool:
         """A batch has copies of `call`, since any other call might fail it for a reason of its own."""
-        return await self.send([resize_call(self.call, shape)] * shape.batch_size)
+        return await self._is_accepted(shape, [resize_call(self.call, shape)] * shape.batch_size)
 
     async def repeat(self, shape: RequestShape) -> bool:
         others = (call for call in self.calls if call is not self.call)
-        return await self.send([resize_call(self.call, shape), *others])
+        return await self._is_accepted(shape, [resize_call(self.call, shape), *others])
+
+    async def _is_accepted(self, shape: RequestShape, calls: Sequence[Call]) -> bool:
+        """A backend that omits the logs accepts a query whose right response is too large."""
+        for _ in range(
+            MAX_EMPTY_TRIALS if self.may_omit_logs and shape.block_count and len(calls) == 1 else 1
+        ):
+            if (result := await self.send(calls)) is None or result.logs:
+                break
+        return result is not None
 
 
 class LimitProbe:

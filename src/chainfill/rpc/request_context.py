@@ -149,12 +149,13 @@ class RequestContext:
         is_batch_suspect = (
             len(calls) > self.limits.accepted_batch_size
             and outcomes <= {Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD}
-            and await self._send_trial(calls[:1])
+            and await self._send_trial(calls[:1]) is not None
         )
         failed_calls = []
         for index, (call, result) in enumerate(zip(calls, results, strict=True)):
             if result.failure is None:
-                self._probe.record_success(call, len(calls))
+                if result.logs or not (call.method == "eth_getLogs" and self.limits.has_omitted_logs):
+                    self._probe.record_success(call, len(calls))
                 continue
             failure = self._amend_failure(call, result.failure, is_batch_suspect)
             results[index] = CallResult(failure=failure)
@@ -206,10 +207,18 @@ class RequestContext:
 
     def _notify_probe(self, calls: Sequence[Call], call: Call, failure: Failure, start_time: float) -> None:
         self._probe.record_failure(
-            FailedRequest(calls, call, failure, start_time, self._send_trial, self._report_limit)
+            FailedRequest(
+                calls,
+                call,
+                failure,
+                start_time,
+                self._send_trial,
+                self._report_limit,
+                self.limits.has_omitted_logs,
+            )
         )
 
-    async def _send_trial(self, calls: Sequence[Call]) -> bool:
+    async def _send_trial(self, calls: Sequence[Call]) -> CallResult | None:
         """Its failure is expected, so it counts against neither the endpoint's health nor its rate."""
         chain = self.report.chain
         # At a lower priority, the retries of a refused head call would starve its search.
@@ -218,19 +227,20 @@ class RequestContext:
         )
         if permit.pause_seconds:
             await asyncio.sleep(MAX_OWN_RETRY_AFTER)
-            return False
+            return None
         report = build_release_report(chain, permit)
         try:
             await self._reserve_calls((len(calls) - permit.call_count) * permit.is_count_binding)
             report.call_count, start_time = len(calls), time.monotonic()
             timeout = PROBE_TIMEOUT_HEDGE_DELAYS * permit.limits.hedge_delay
-            if (failure := (await self._post_calls(calls, timeout))[0].failure) is None:
+            result, *_ = await self._post_calls(calls, timeout)
+            if (failure := result.failure) is None:
                 report.outcome, report.latency = Outcome.SUCCESS, time.monotonic() - start_time
         finally:
             self._permits.report(report)
         if failure is not None:
             await wait_before_retry(0, failure.retry_after)
-        return failure is None
+        return result if failure is None else None
 
     def _report_limit(self, limit: ProbedLimit) -> None:
         self._permits.report(CallReport(self.report.chain, self.permit.endpoint_index, probed_limit=limit))

@@ -45,12 +45,12 @@ def list_ambiguous_blocks(logs: LogBatch) -> set[int]:
     return set(positions[counts > 1, 0].tolist())
 
 
-def list_blocks_lacking_topics(logs: LogBatch, log_filter: LogFilter) -> set[int]:
-    """Return the blocks of the `logs` that fail `log_filter` only because they have no topic at all."""
+def select_logs_lacking_topics(logs: LogBatch, log_filter: LogFilter) -> LogBatch:
+    """Return the `logs` that fail `log_filter` only because they have no topic at all."""
     if log_filter.topics is None or logs.topic_count.all():
-        return set()
+        return LogBatch.empty()
     logs = logs.take(logs.topic_count == 0)
-    return set(logs.block_number[LogFilter(None, log_filter.addresses).match(logs)].tolist())
+    return logs.take(LogFilter(None, log_filter.addresses).match(logs))
 
 
 def separate_positions(logs: LogBatch) -> LogBatch:

@@ -319,16 +319,24 @@ class _Diagnosis:
         """The query may start so close to `stop` that its own lower blocks have no log."""
         if not (blocks := range(1, stop)[-len(self._query.blocks) :]):
             return False
-        blocks, logs = await self._reader.read_window(self._query.log_filter, blocks, keeps_end=True)
-        # A pruned node may still add the logs of a range's first and last block.
-        return logs is not None and any(number in blocks[1:-1] for number in logs.block_number.tolist())
+        for _ in range(self._count_evidence_attempts()):
+            window, logs = await self._reader.read_window(self._query.log_filter, blocks, keeps_end=True)
+            # A pruned node may still add the logs of a range's first and last block.
+            if logs is not None and any(number in window[1:-1] for number in logs.block_number.tolist()):
+                return True
+        return False
+
+    def _count_evidence_attempts(self) -> int:
+        """A response may lack logs at random. But a repetition could also reach a sound backend."""
+        return 1 if self._is_intermittent else CONFIRMATION_COUNT
 
     async def _serves_earlier_logs(self, last_block: int) -> bool:
         """Tell a boundary after `last_block` from a limit on a log's distance from the end of a range."""
         earlier = range(1, last_block + 1)[-2 * len(self._query.blocks) :]
-        logs = (await self._reader.read_window(self._query.log_filter, earlier, keeps_end=True)).logs
-        if logs and logs.block_number[0] < self._block:
-            return True
+        for _ in range(self._count_evidence_attempts()):
+            logs = (await self._reader.read_window(self._query.log_filter, earlier, keeps_end=True)).logs
+            if logs and logs.block_number[0] < self._block:
+                return True
         known = self._reader.client.limits.lowest_reference_log
         return (
             known is not None
@@ -349,6 +357,9 @@ class _Diagnosis:
         return await self._has_log(known, blocks)
 
     async def _has_log(self, known: ReferenceLog, blocks: range) -> bool:
-        logs = await self._fetch_logs(Query(build_reference_filter(known), blocks))
         number = known.block_number
-        return logs is not None and (number in logs.block_number or self._is_cut_by_cap(logs, number))
+        for _ in range(self._count_evidence_attempts()):
+            logs = await self._fetch_logs(Query(build_reference_filter(known), blocks))
+            if logs is not None and (number in logs.block_number or self._is_cut_by_cap(logs, number)):
+                return True
+        return False

@@ -6,6 +6,7 @@ Above the highest known log, a range proof checks only headers. See journal/bug-
 import asyncio
 import contextlib
 import math
+import random
 from typing import NamedTuple
 
 from chainfill.ingest.audit.last_log import (
@@ -73,6 +74,24 @@ async def find_unindexed_block(
     search = _IndexSearch(client, Query(query.log_filter, blocks), logs)
     result = await search.search_blocks(len(blocks) if reads_quiet_blocks else STEP_BLOCK_COUNT)
     return result if isinstance(result, UnindexedBlock) else None
+
+
+async def is_filter_faulty(client: EndpointClient, query: Query, known: LogBatch) -> bool:
+    """Tell whether `query` always lacks one of the `known` logs, and a query for only that log never does."""
+    reader = AuditReader(client, query.log_filter)
+    if (served := (await reader.send_query(query)).logs) is None or not (
+        missing := find_missing_logs(known, served)
+    ):
+        return False
+    narrow = query._replace(log_filter=build_reference_filter(build_reference_log(missing, 0)))
+    expected = narrow.select_logs(known)
+    for _ in range(CONFIRMATION_COUNT):
+        # In a fixed order, a round-robin balancer could send each query to its own backend.
+        for is_narrow in random.sample((True, False), 2):
+            logs = (await reader.send_query(narrow if is_narrow else query)).logs
+            if logs is None or bool(find_missing_logs(expected, logs)) == is_narrow:
+                return False
+    return True
 
 
 async def has_any_receipts(client: EndpointClient, query: Query, served_logs: LogBatch) -> bool:

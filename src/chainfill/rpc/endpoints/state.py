@@ -212,7 +212,10 @@ class EndpointState:
             self.last_error = report.error
             self.caps.record_failure(report, now)
             self.needs_history_probe |= outcome is Outcome.PRUNED
-            if outcome in _HEALTH_FAILURES:
+            if report.served_ranges and outcome in (Outcome.PRUNED, Outcome.UNKNOWN_BLOCK):
+                # Where a balancer splits batches, hardly any avoids all backends that lack a block.
+                self._reset_failures(now)
+            elif outcome in _HEALTH_FAILURES:
                 self._record_failure(report, grant, now, is_unanswered=outcome is Outcome.TIMEOUT)
 
         refused_count = report.refused_count
@@ -241,9 +244,12 @@ class EndpointState:
         if has_logs:
             self._log_success_time, self._has_hanging_logs = now, False
         if report.query is not None or not (self._has_failed_query or self._has_hanging_logs):
-            self.last_success_time = now
-            self._failure_count = 0
-            self._has_failed_query = False
+            self._reset_failures(now)
+
+    def _reset_failures(self, now: float) -> None:
+        self.last_success_time = now
+        self._failure_count = 0
+        self._has_failed_query = False
 
     def _record_failure(self, report: CallReport, grant: Grant, now: float, is_unanswered: bool) -> None:
         # A success during the request shows that the trouble lies with the range, not the endpoint.

@@ -50,6 +50,16 @@ class Batch(NamedTuple):
                 calls.append(log_filter.build_range_call(blocks[0], blocks[-1]))
         return calls
 
+    def list_responses(self, results: Sequence[CallResult]) -> list[tuple[RangeQuery, CallResult]]:
+        """Return those before the first failure. The queries of gaps may also pass a pruned backend's."""
+        responses = []
+        for query, result in zip(self.queries, results, strict=False):
+            if result.failure is None:
+                responses.append((query, result))
+            elif self.is_forward or result.failure.outcome is not Outcome.PRUNED:
+                break
+        return responses
+
     def evaluate_checks(self, results: Sequence[CallResult]) -> list[CheckResult]:
         """A check that draws an unrelated error neither passes nor fails."""
         evaluated = []

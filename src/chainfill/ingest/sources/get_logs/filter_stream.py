@@ -39,9 +39,11 @@ from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, Posi
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
-from chainfill.rpc.validation import list_ambiguous_blocks, list_blocks_lacking_topics
+from chainfill.rpc.stray_logs import list_damaged_blocks
+from chainfill.rpc.validation import drop_unrequested_logs, list_ambiguous_blocks
 from chainfill.runtime.hedging import HedgedAttempts
 
 REQUEST_TIMEOUT = 120.0
@@ -65,7 +67,7 @@ class FilterRefusedError(Exception):
 
 
 def _may_be_size_refusal(failure: Failure, limits: EndpointLimits) -> bool:
-    is_unexplained = failure.outcome not in (Outcome.RATE_LIMITED, Outcome.UNKNOWN_BLOCK)
+    is_unexplained = failure.outcome not in (Outcome.RATE_LIMITED, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED)
     return failure.outcome in (*_FILTER_REFUSALS, Outcome.RANGE_TOO_WIDE) or (
         is_unexplained and limits.has_omitted_logs
     )
@@ -118,6 +120,8 @@ class FilterStream:
         self._skipped_blocks: set[int] = set()
         """A node may refuse a range that starts or ends at one of these numbers."""
         self._refused_query: RangeQuery | None = None
+        self._matching_log: ReferenceLog | None = None
+        """Of a response that also had a log without topics."""
         self._gaps = GapTracker(first_block)
         self._in_flight: tuple[RequestContext, Batch] | None = None
         self._restart()
@@ -276,8 +280,18 @@ class FilterStream:
         cause = f"its log index lacks block {found.number}"
         self._lag_stall.record_failure(endpoint, blocks[0], blocks[-1], cause)
         self._failed_endpoints = 1 << endpoint_index
+        if found.known_logs:
+            await self._audit_filter(endpoint_index, found.number, found.known_logs)
         await asyncio.sleep(LAG_RETRY_SECONDS)
         return True
+
+    async def _audit_filter(self, endpoint_index: int, number: int, known: LogBatch) -> None:
+        """If the index has the `known` logs of block `number` for another filter, waiting cannot help."""
+        client = self._select_endpoint(endpoint_index)
+        log_filter = self.log_filter.apply_workaround(client.limits.audit.workaround)
+        query = Query(log_filter, range(number, number + 1))
+        if await index_lag.is_filter_faulty(client, query, known):
+            await audit_contradiction(client, query, known)
 
     def _has_new_blocks(self) -> bool:
         return self._cursor.proof.next_block > self.next_block
@@ -402,6 +416,7 @@ class FilterStream:
             query_filter, context.limits, self._bounds.lowest_block, self._skipped_blocks
         )
         results = await context.send(calls, REQUEST_TIMEOUT)
+        damaged_blocks = await self._list_damaged_blocks(context, query_filter, batch, results)
         checks = batch.evaluate_checks(results)
         if any(check is Check.INDEX for check, _ in batch.checks):
             self._record_index_checks(context.permit.endpoint_index, checks)
@@ -432,23 +447,48 @@ class FilterStream:
         if report.outcome in (*_FILTER_REFUSALS, Outcome.UNKNOWN_ERROR):
             report.query = None  # Another call drew the error, so no cap may be inferred.
         omissions = []
-        responses = takewhile(lambda result: result.failure is None and self._cursor is cursor, results)
         try:
-            for query, result in zip(batch.queries, responses, strict=False):
-                omissions.append(await self._record_response(context, batch, query, result, is_fallback))
+            for query, result in takewhile(lambda _: self._cursor is cursor, batch.list_responses(results)):
+                self._endpoint_index = context.permit.endpoint_index
+                omissions.append(
+                    not self._exclude_damaged_blocks(damaged_blocks.get(query, set()))
+                    and await self._record_response(context, batch, query, result, is_fallback)
+                )
         except InvalidResponseError as error:
             self._restart()  # Either response may be the wrong one.
             context.record_failure(failure := Failure(Outcome.UNAVAILABLE, str(error)))
             return self._handle_failure(context, batch, failure)
         # Where only some backends are faulty, a large batch has faults, but still progresses.
         passed_kinds = {check.check for check in checks if check.has_passed}
-        has_fault = any(check.check not in passed_kinds for check in checks) or (
-            bool(omissions) and all(omissions)
-        )
-        self._retries.record_batch(batch.is_forward, has_fault, has_result=bool(checks or batch.queries))
+        has_passed: dict[Check | None, bool] = {check.check: check.check in passed_kinds for check in checks}
+        if batch.queries:
+            has_passed[None] = not (omissions and all(omissions))
+        self._retries.record_batch(batch.is_forward, has_passed)
         self._retries.record_confirmations(0 if batch.is_forward else cursor.proof.confirmation_count)
         report.needs_probe = self._retries.backoff_count > 0
         return not report.needs_probe
+
+    async def _list_damaged_blocks(
+        self, context: RequestContext, query_filter: LogFilter, batch: Batch, results: list[CallResult]
+    ) -> dict[RangeQuery, set[int]]:
+        """Return by query the blocks in which a log of its response may have lost its topics."""
+        blocks: dict[RangeQuery, set[int]] = {}
+        for query, result in zip(batch.queries, results, strict=False):
+            if result.logs and not result.logs.topic_count.all():
+                if matching := drop_unrequested_logs(result.logs, query_filter, *query[:2]):
+                    self._matching_log = build_reference_log(matching, 0)
+                client = self._select_endpoint(context.permit.endpoint_index)
+                numbers = await list_damaged_blocks(
+                    client, result.logs, query_filter, *query[:2], self._matching_log
+                )
+                blocks.setdefault(query, set()).update(numbers)
+        return blocks
+
+    def _exclude_damaged_blocks(self, numbers: set[int]) -> bool:
+        """Leave those of `numbers` that are not proven to their receipts. Return whether there are any."""
+        if numbers := {number for number in numbers if number >= self._cursor.proof.next_block}:
+            self._cursor.exclude_blocks(numbers)
+        return bool(numbers)
 
     def _record_checks(self, context: RequestContext, batch: Batch, checks: list[CheckResult]) -> None:
         self._cursor.record_checks(batch, checks, is_rate_limited=context.report.refused_count > 0)
@@ -477,13 +517,7 @@ class FilterStream:
     ) -> bool:
         """Return whether the response omits known logs and has no new one. Raises `InvalidResponseError`."""
         limits = context.limits
-        endpoint_index = self._endpoint_index = context.permit.endpoint_index
-        if result.logs and (numbers := list_blocks_lacking_topics(result.logs, self._query_filter)):
-            # Only the receipts tell a stray log from one that has lost its topics.
-            unproven = range(max(query.first_block, self._cursor.proof.next_block), query.last_block + 1)
-            if numbers := {number for number in numbers if number in unproven}:
-                self._cursor.exclude_blocks(numbers)
-                return False
+        endpoint_index = context.permit.endpoint_index
         try:
             response, logs = read_response(
                 context, self._query_filter, query, result, self._bounds.get_last_block()

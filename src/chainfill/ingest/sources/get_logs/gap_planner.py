@@ -328,8 +328,17 @@ class GapPlanner:
         # A backend that lags by a known distance still serves the blocks below its head.
         highest = limits.highest_reference_log
         highest = highest if highest and highest.block_number <= limits.lowest_head else None
+        # The header may be pruned. Then only a log can pass, even if some backends lack it.
+        later_logs = filter(None, (self._bounds.indexed_log, limits.highest_reference_log))
+        upper = min(
+            [
+                choose_target(header_block, highest),
+                *(log for log in later_logs if log.block_number >= header_block),
+            ],
+            key=lambda target: max(0, self._error_counts[target]) // MAX_TARGET_ERRORS,
+        )
         return {
-            Check.UPPER: choose_target(header_block, highest),
+            Check.UPPER: upper,
             Check.LOWER: choose_target(
                 limits.history_start, self._reference_log, limits.lowest_reference_log, highest
             ),

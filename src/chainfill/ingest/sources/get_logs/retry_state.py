@@ -1,7 +1,11 @@
 """When the batches of one filter back off, and when their faults are audited. No I/O and no clock."""
 
+from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
+
+from chainfill.ingest.sources.get_logs.gap_checks import Check
 
 MAX_PROMPT_RETRIES = 16
 """An endpoint that keeps lacking a block or omitting logs is then audited, and asked only slowly."""
@@ -17,8 +21,8 @@ class RetryState:
     """The batches that covered no new block."""
     _progress_idle_count: int = 0
     """`_idle_count` at the last new confirmation, or at the end of the last outage."""
-    _fault_count: int = 0
-    """The last batches in a row in which all responses, or all checks of a kind, were wrong."""
+    _fault_counts: Counter[Check | None] = field(default_factory=Counter)
+    """By kind of check, or None for the responses: the last batches in a row in which all were wrong."""
     _confirmation_count: int = 0
     """The most that the gap at the frontier has had."""
     _audit_counts: dict[str, int] = field(default_factory=dict)
@@ -29,18 +33,22 @@ class RetryState:
         """The batches beyond those that may follow each other at once."""
         return max(
             0,
-            self._fault_count - MAX_PROMPT_RETRIES,
+            max(self._fault_counts.values(), default=0) - MAX_PROMPT_RETRIES,
             self._idle_count - self._progress_idle_count - MAX_PROMPT_BATCHES,
         )
 
-    def record_batch(self, is_forward: bool, has_fault: bool, has_result: bool) -> None:
+    def record_batch(self, is_forward: bool, has_passed: Mapping[Check | None, bool]) -> None:
+        """`has_passed` has the keys of `_fault_counts` that had any result.
+
+        Each is counted by itself, since random faults hit one or another of them in nearly every batch.
+        """
+        has_fault = not all(has_passed.values())
         self._idle_count += has_fault or not is_forward
-        self._fault_count += has_fault
-        if has_result and not has_fault:
-            if self._fault_count > MAX_PROMPT_RETRIES:
+        self._fault_counts.update(key for key, value in has_passed.items() if not value)
+        for key in list(self._fault_counts) if has_passed else ():
+            if has_passed.get(key, not has_fault) and self._fault_counts.pop(key) > MAX_PROMPT_RETRIES:
                 # An outage has ended. The gap's many confirmations must not inherit its backoff.
                 self._progress_idle_count = self._idle_count
-            self._fault_count = 0
 
     def record_confirmations(self, confirmation_count: int) -> None:
         """A gap that gains confirmations is being proven, however many batches each of them takes."""
