@@ -363,3 +363,14 @@ def test_updated_at_stays_until_every_table_has_reached_to_block(copy, chain, in
             schema.save_update_time(update, update_time := schema.read_time())
             [row] = copy.run_query("SELECT updated_at FROM chainfill.chains")
             assert (row["updated_at"] == update_time) == (missing_block_count == 0)
+
+
+def test_renamed_system_column_does_not_collide_with_an_argument(testbed, copy, chain):
+    chain.add_log(7, build_log(CONTRACT, "Pair(uint8,uint8)", types=["uint8", "uint8"], values=[1, 2]))
+    config = build_config(chain, ["Pair(uint8 xmin, uint8 xmin_argument)"])
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    copy.start_sink(indexer.api.url)
+    wait_for_copy(copy, chain, indexer)
+
+    [row] = copy.run_query("SELECT * FROM main.token_pair")
+    assert (row["xmin_argument_"], row["xmin_argument"]) == (1, 2)

@@ -35,14 +35,14 @@ def keep_read_ahead_in_memory():
     """Workers hold on to fetched rows, as an ordered commit must while a lower chunk is missing."""
     from chainfill.worker.tasks.sinks import RecordSink
 
-    append = RecordSink.append
+    append = RecordSink.add_rows
     read_ahead = []
 
-    async def append_and_keep(sink, logs, *arguments):
+    def append_and_keep(sink, logs, *arguments):
         read_ahead.append(logs)
-        await append(sink, logs, *arguments)
+        append(sink, logs, *arguments)
 
-    replace("chainfill.worker.tasks.sinks.RecordSink.append", append_and_keep)
+    replace("chainfill.worker.tasks.sinks.RecordSink.add_rows", append_and_keep)
 
 
 def remove_address_cap():

@@ -80,6 +80,17 @@ def convert_name(name: str) -> str:
     return f"{lower_name}_argument" if lower_name in SYSTEM_COLUMNS else lower_name
 
 
+def _convert_columns(columns: list[TableColumn]) -> list[TableColumn]:
+    """Apply `convert_name`. A name that thus becomes another column's gets trailing underscores."""
+    names, converted = {column.name.lower() for column in columns}, []
+    for column in columns:
+        name = convert_name(column.name)
+        while column.name.lower() in SYSTEM_COLUMNS and name in names:
+            name += "_"
+        converted.append(TableColumn(name, column.type))
+    return converted
+
+
 @contextlib.contextmanager
 def _begin_transaction(connection: Connection) -> Iterator[None]:
     with connection.transaction():
@@ -114,7 +125,7 @@ def extend_primary_key(connection: Connection, error: psycopg.errors.UniqueViola
 
 
 def _define_column(column: TableColumn) -> Composed:
-    return SQL("{} {}").format(Identifier(convert_name(column.name)), SQL(column.type))
+    return SQL("{} {}").format(Identifier(column.name), SQL(column.type))
 
 
 class ChainSchema:
@@ -209,7 +220,7 @@ class ChainSchema:
         self._connection.execute(statement.format(self._identify(table), first_block, last_block))
 
     def copy_rows(self, table: TableUpdate, rows: memoryview) -> None:
-        columns = SQL(", ").join(Identifier(convert_name(column.name)) for column in table.columns)
+        columns = SQL(", ").join(Identifier(column.name) for column in _convert_columns(table.columns))
         statement = SQL("COPY {} ({}) FROM STDIN (FORMAT csv, ENCODING 'UTF8')")
         with self._connection.cursor().copy(statement.format(self._identify(table), columns)) as copy:
             copy.write(rows)
@@ -254,15 +265,12 @@ class ChainSchema:
 
     def _create_table(self, table: TableUpdate) -> None:
         statement = SQL("CREATE TABLE {} ({}, PRIMARY KEY ({}))")
-        columns = SQL(", ").join(map(_define_column, table.columns))
+        columns = SQL(", ").join(map(_define_column, _convert_columns(table.columns)))
         self._connection.execute(statement.format(self._identify(table), columns, SQL(_POSITION_COLUMNS)))
 
     def _alter_table(self, table: TableUpdate, stored_columns: list[TableColumn]) -> None:
         self._connection.execute(SQL("DELETE FROM {}").format(self._identify(table)))
-        stored, expected = (
-            [TableColumn(convert_name(item.name), item.type) for item in columns]
-            for columns in (stored_columns, table.columns)
-        )
+        stored, expected = map(_convert_columns, (stored_columns, table.columns))
         if [item.type for item in stored] == [item.type for item in expected]:
             kept_names = {item.name for item in stored} & {item.name for item in expected}
             for index, column in enumerate(expected):
