@@ -25,9 +25,8 @@ confirms the stored branch. Finality by the tag or by a configured depth is no g
 At first any confirmation ended the dispute. An independent tester (a model) showed that a second endpoint which had stopped on the old branch then did so at every poll, while one that
 was 2 blocks below the tip never did. It now ends when an endpoint shows the finalized block, and has advanced if another one still disagrees (`test_stopped_endpoint_ends_no_dispute_of_finalized_blocks`).
 
-**Open.** A backend that has stopped behind the same URL confirms the old branch until the polls of 1.5 s in a row miss it, since a conflict below finality contests nothing
-(`test_stopped_backend_confirms_nothing_after_a_poll_has_shown_a_reorg_below_finality`). Disputing at a recurring conflict is left to try.
+A stopped endpoint or backend still [delayed the dispute](bug-stopped-node-outlasts-deep-reorg.md).
 
-**Cost.** On a chain without the tag, a URL that serves another history under the same chain id makes all blocks unreadable, unless another endpoint has them and has shown a new block within 30 s.
+**Cost.** On a chain without the tag, a URL that serves another history under the same chain id makes all blocks unreadable, unless another endpoint has them, and has another block 0 or has shown a new block within 30 s.
 
 **Tests.** `test_blocks_finalized_by_the_default_depth_are_refused_while_a_deep_reorg_awaits_acceptance`. `test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag` is an expected failure.

@@ -61,11 +61,9 @@ That one, at 6 s and 85%, has no trace, so it is not known when a poll first sho
 **Cost.** The last columns, and up to 4 requests for headers in a poll with such a rival. Where timestamps follow from the number, the right branch stays unconfirmed
 until it has reached the height of a stopped backend whose branch was never stored.
 
-**Open after a shorter reorg.** The tester's case still failed on 2 of 16 chains, and the model on 4 of 400 seeds at 67% and 11 at 90% (`test_rare_interleaving_confirms_no_abandoned_block_after_a_shorter_reorg`).
-In the 4, the lagging backend's higher head causes a rollback to its branch. Counting the heads that this abandons as rivals while they are new would cover that, and is left to try.
-In the 11, only one head of the new branch was polled, and it expired after 10 s. A longer time is left to try, and would delay `latest` beside a stopped backend.
-The case with a stopped backend and 0.4 s of latency still served abandoned events over 5 s after a call for `latest` had shown the reorg on 6 of 42 chains, and on 9 of 42 before all these changes,
-under a higher load. Its cause is not established. In some traces that call seems to come from the search for skipped blocks, whose heads the follower never sees. Recording those is left to try.
+**After a shorter reorg,** the tester's case still failed on 2 of 16 chains, and the model on 4 of 400 seeds at 67% and 11 at 90% (`test_rare_interleaving_confirms_no_abandoned_block_after_a_shorter_reorg`).
+In the 4, the lagging backend's higher head caused a rollback to its branch. In the 11, only one head of the new branch was polled, and it expired after 10 s.
+The case with a stopped backend and 0.4 s of latency failed on 6 of 42 chains. [Disputes](bug-lagging-node-outvotes-shorter-reorg.md) fixed these.
 
 **Limits.** If the chain returns to an abandoned branch and shows only one head there, while the lagging backend grows, every answer equals that of a stopped backend
 beside a healthy one. The second head tells them apart.

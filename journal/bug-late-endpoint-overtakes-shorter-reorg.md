@@ -8,8 +8,8 @@
 
 **Cost.** Beside an endpoint that has stopped on a block with a timestamp in the future, the rollback waits for that time, or for 30 s.
 
-**Open.** Where timestamps follow from the block number, both endpoints answer exactly as in `test_endpoint_stuck_on_a_fork_loses_to_one_that_advances`, in which the growing one is right.
+**Not enough.** Where timestamps follow from the block number, both endpoints answer exactly as in `test_endpoint_stuck_on_a_fork_loses_to_one_that_advances`, in which the growing one is right.
 An attempt made every return to an abandoned branch wait until the other endpoint had stopped for 30 s. The test below then passed, but that one failed, and so did
-`test_no_poll_confirms_a_block_that_the_healthy_endpoint_has_left`, so it was not kept. Rolling back without confirming for that time was not tried.
+`test_no_poll_confirms_a_block_that_the_healthy_endpoint_has_left`, so it was not kept. [Rolling back without confirming](bug-lagging-node-outvotes-shorter-reorg.md) for that time fixed it.
 
-**Tests.** `test_delayed_endpoint_causes_no_rollback_to_higher_blocks_of_the_abandoned_branch`, whose case with such timestamps is an expected failure.
+**Tests.** `test_delayed_endpoint_causes_no_rollback_to_higher_blocks_of_the_abandoned_branch`.

@@ -400,6 +400,7 @@ class World:
                 lag = self.rng.randint(1, 4) if is_faulty else 0
                 head = self.chain.blocks[max(0, len(self.chain.blocks) - 1 - lag)].header
                 self.observed_head = head
+                self.follower.disputes.record_head(0, head, self.time, self.time)
                 finality = FinalityCheck(None) if self.rng.random() < 0.5 else None
                 observation = Observation(
                     0, head, self.state.sequence, self.state.branch_epoch, self.time, 0.0, finality

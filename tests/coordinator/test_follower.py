@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from chainfill.coordinator.head.block_search import relink_headers
+from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS
 from chainfill.coordinator.head.commands import (
     FetchAncestors,
     FetchBranchHashes,
@@ -51,6 +52,7 @@ class Poller:
         self.time += seconds
         self.world.chain.blocks, sequence = blocks, self.state.sequence
         self.world.observed_head = blocks[-1].header
+        self.follower.disputes.record_head(endpoint_index, blocks[-1].header, self.time, self.time)
         finality = FinalityCheck(self.finalized_header, self.is_tag_unsupported)
         observation = Observation(
             endpoint_index, blocks[-1].header, sequence, self.state.branch_epoch, self.time, 0, finality
@@ -75,6 +77,15 @@ def poller():
     return Poller()
 
 
+def outlast_dispute(poller, blocks, stopped):
+    """Return `blocks` with a further one, which is confirmed since it is too late for a lagging backend."""
+    assert not poller.poll(0, blocks)
+    assert not poller.poll(0, stopped, seconds=MAX_LAG_SECONDS)
+    blocks = poller.fork(blocks, 0, 1)
+    assert poller.poll(0, blocks)
+    return blocks
+
+
 def test_lower_head_neither_confirms_nor_rolls_back(poller):
     blocks = poller.world.chain.blocks
     for _ in range(20):
@@ -85,7 +96,7 @@ def test_lower_head_neither_confirms_nor_rolls_back(poller):
 
 @pytest.mark.parametrize("fork_length", [1, 2, 6])
 def test_endpoint_stuck_on_a_fork_loses_to_one_that_advances(poller, fork_length):
-    """Until it is overtaken, it looks like a prompt endpoint beside a delayed one: neither confirms."""
+    """For `MAX_LAG_SECONDS`, it looks like a prompt endpoint beside a delayed one: neither confirms."""
     blocks = poller.world.chain.blocks
     stuck = poller.fork(blocks, 2, fork_length)
     poller.poll(1, stuck)
@@ -96,6 +107,8 @@ def test_endpoint_stuck_on_a_fork_loses_to_one_that_advances(poller, fork_length
         poller.poll(0, blocks, seconds=1.6)
         assert not poller.poll(1, stuck, seconds=0)
     epoch = poller.state.branch_epoch
+    assert not poller.poll(0, blocks)
+    assert not poller.poll(0, blocks, seconds=MAX_LAG_SECONDS)
 
     for _ in range(10):
         assert not poller.poll(1, stuck)
@@ -153,8 +166,9 @@ def test_tip_is_not_confirmed_while_a_rollback_waits_for_an_endpoint_to_advance(
         assert not poller.poll(1, old)
     new = poller.fork(new, 0, 1)
     poller.poll(0, new)
-    assert poller.poll(0, new)
+    assert not poller.poll(0, new)  # The first endpoint may lag on an abandoned branch.
     assert poller.is_on(new)
+    assert poller.poll(0, poller.fork(new, 0, 1), seconds=MAX_LAG_SECONDS + 1)
 
 
 def test_endpoint_that_froze_just_before_a_shorter_reorg_does_not_confirm_the_old_branch(poller):
@@ -284,6 +298,10 @@ def test_new_leader_confirms_neither_of_two_branches_until_one_grows(
     for _ in range(20):
         assert not poller.poll(0, lower)
         assert not poller.poll(1, higher)
+    if not is_abandoned:
+        higher = poller.fork(higher, 0, 1)
+        assert not poller.poll(1, higher)  # The second endpoint may lag behind a shorter reorg.
+        assert not poller.poll(0, lower, seconds=MAX_LAG_SECONDS)
     higher = poller.fork(higher, 0, 1)
     for _ in range(3):
         assert poller.poll(1, higher)
@@ -299,7 +317,7 @@ def test_tip_is_unconfirmed_from_the_first_poll_that_returns_to_an_outgrown_bran
     poller.poll(0, first)
     assert not poller.poll(1, second)
     assert not poller.poll(0, second)
-    assert poller.poll(0, poller.fork(second, 0, 1))
+    outlast_dispute(poller, poller.fork(second, 0, 1), first)
 
 
 def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_parent(poller):
@@ -382,7 +400,8 @@ def test_abandoned_branch_is_not_appended_again_before_the_new_one(poller, unsee
     assert poller.state.tip == ancestor
     poller.poll(0, new)
     new = poller.fork(new, 0, 1)
-    assert poller.poll(0, new)
+    add_backends(poller, stopped, new)
+    new = outlast_dispute(poller, new, stopped)
     assert poller.is_on(new)
 
 
@@ -397,7 +416,7 @@ def test_lagging_backend_does_not_bring_the_abandoned_branch_back_block_by_block
         assert poller.state.tip == ancestor
     assert not poller.poll(0, new)
     assert poller.is_on(new)
-    assert poller.poll(0, poller.fork(new, 0, 1))
+    outlast_dispute(poller, poller.fork(new, 0, 1), old)
 
 
 def test_lagging_backend_confirms_no_abandoned_block_before_the_rollback(poller):
@@ -476,15 +495,12 @@ def test_longer_branch_is_confirmed_beside_the_abandoned_head_only_once_it_grows
     for _ in range(5):
         assert not poller.poll(0, old)
         assert not poller.poll(0, longer)
-    longer = poller.fork(longer, 0, 2)
+    longer = outlast_dispute(poller, poller.fork(longer, 0, 2), old)
     for _ in range(5):
         assert poller.poll(0, longer)
         assert not poller.poll(0, old)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It looks like a reorg beside a stopped backend"
-)
 def test_abandoned_branch_that_grows_above_an_idle_one_is_not_confirmed(poller):
     canonical = poller.world.chain.blocks
     abandoned = poller.fork(canonical, 2, 8)
@@ -525,11 +541,61 @@ def test_stopped_backend_ends_no_dispute_while_polls_show_the_new_branch(poller)
     assert poller.state.first_disputed_block == MAX_BLOCK
 
 
-@pytest.mark.xfail(strict=True, reason="The other backend looks like one on another network")
-def test_stopped_backend_confirms_nothing_after_a_poll_has_shown_a_reorg_below_finality(poller):
+@pytest.mark.parametrize("late_index", [0, 1], ids=["backend", "endpoint"])
+@pytest.mark.parametrize("blocks_per_poll", [0, 1], ids=["stopped", "lagging"])
+def test_replaced_blocks_are_disputed_from_the_first_poll_of_a_reorg_below_finality(
+    poller, late_index, blocks_per_poll
+):
     old = poller.world.chain.blocks
-    poller.poll(0, poller.fork(old, 30, 31))
-    assert not poller.poll(0, old)
+    new, first_block = poller.fork(old, 30, 31), len(old) - 30
+    assert poller.poll(0, old)
+    for _ in range(6):
+        poller.poll(0, new, seconds=3)
+        old = poller.fork(old, 0, blocks_per_poll)
+        poller.poll(late_index, old)
+        assert poller.state.first_disputed_block <= first_block
+
+
+def test_head_that_only_a_search_has_shown_disputes_the_branch_of_a_stopped_backend(poller):
+    stopped = poller.world.chain.blocks
+    new = poller.fork(stopped, 4, 2)
+    add_backends(poller, stopped, new)
+    poller.time += 1
+    poller.follower.disputes.record_head(0, new[-1].header, poller.time, poller.time)
+    for _ in range(20):
+        assert not poller.poll(0, stopped, seconds=5)
+
+
+def test_growth_ends_a_dispute_of_finalized_blocks_beside_a_backend_on_a_fork(poller):
+    blocks = poller.world.chain.blocks
+    stopped = poller.fork(blocks, 30, 31)
+    poller.poll(0, stopped)
+    for _ in range(2):
+        poller.poll(0, blocks, seconds=MAX_LAG_SECONDS / 2)
+        poller.poll(0, stopped)
+        poller.poll(0, blocks)
+        poller.poll(0, stopped)
+    assert poller.state.first_disputed_block < MAX_BLOCK
+    for head in (poller.fork(blocks, 0, 1), stopped) * 3:
+        poller.poll(0, head)
+        assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+@pytest.mark.parametrize("late_index", [0, 1], ids=["backend", "endpoint"])
+@pytest.mark.parametrize("stored_count", [0, 2], ids=["never_stored", "rolled_back"])
+def test_lagging_node_confirms_nothing_above_an_idle_shorter_branch(poller, late_index, stored_count):
+    shared = poller.world.chain.blocks
+    old, new = poller.fork(shared, 0, stored_count), poller.fork(shared, 0, 1)
+    for blocks in (old, new, new):
+        poller.poll(0, blocks, seconds=3)
+    for _ in range(5):
+        for _ in range(2):
+            assert not poller.poll(late_index, old, seconds=1.5)
+        poller.poll(0, new)
+        old = poller.fork(old, 0, 1)
+    for _ in range(12):
+        poller.poll(late_index, new, seconds=1)
+    assert poller.poll(0, new) and poller.is_on(new)
 
 
 def test_endpoint_below_the_tip_ends_a_dispute_of_finalized_blocks(poller):
@@ -539,14 +605,10 @@ def test_endpoint_below_the_tip_ends_a_dispute_of_finalized_blocks(poller):
     assert poller.state.first_disputed_block == MAX_BLOCK
 
 
-@pytest.mark.parametrize(
-    "added_seconds",
-    [60, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="The prompt endpoint looks stopped"))],
-)
-def test_delayed_endpoint_causes_no_rollback_to_higher_blocks_of_the_abandoned_branch(poller, added_seconds):
+def test_delayed_endpoint_causes_no_rollback_to_higher_blocks_of_the_abandoned_branch(poller):
     old = poller.world.chain.blocks
     *new, last = poller.fork(old, 2, 1)
-    new.append(Block(replace(last.header, timestamp=last.header.timestamp + added_seconds), last.logs))
+    new.append(Block(replace(last.header, timestamp=last.header.timestamp + 60), last.logs))
     poller.poll(0, new, seconds=3)
     assert poller.poll(0, new)
     for _ in range(3):
@@ -572,13 +634,16 @@ def test_unseen_blocks_of_an_abandoned_branch_cause_no_rollback_while_a_backend_
     add_backends(poller, stopped, new)
     for _ in range(2):
         poller.poll(0, new)
-    for _ in range(6):
+    for round_index in range(6):
         for _ in range(5):
             assert not poller.poll(0, stopped)
         assert poller.is_on(new)
         poller.poll(0, new)
         new = poller.fork(new, 0, 1)
         add_backends(poller, stopped, new)
+        if round_index == 0:
+            new = outlast_dispute(poller, new, stopped)
+            add_backends(poller, stopped, new)
         assert poller.poll(0, new)
 
 

@@ -85,7 +85,6 @@ def test_no_abandoned_block_is_confirmed_after_a_poll_has_shown_the_new_branch(l
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-lagging-backend-extends-abandoned-branch.md")
 @pytest.mark.parametrize(("seed", "lagging_share"), [(71, 0.67), (47, 0.9)], ids=["returns", "rival_expires"])
 def test_rare_interleaving_confirms_no_abandoned_block_after_a_shorter_reorg(seed, lagging_share):
     assert not confirms_abandoned_block(seed, lagging_share, 16)

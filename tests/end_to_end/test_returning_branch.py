@@ -2,7 +2,7 @@
 
 import time
 
-from tests.harness.balanced_chain import copy_chain
+from tests.harness.balanced_chain import copy_chain, mine_until_confirmed
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 
 
@@ -36,6 +36,6 @@ def test_status_names_the_endpoint_that_contests_the_tip(testbed):
 
     assert f"{forked.url.removeprefix('http://')} is on another branch" in status["stall_reason"]
     assert indexer.api.get_if_available("events", from_block=98, timeout=0) is None
-    healthy.mine_through(101)
+    mine_until_confirmed(indexer, {"main": healthy})
     assert assert_follows_chain(indexer, "main", healthy)["branch_epoch"] == branch_epoch
     indexer.wait_for_status(lambda status: status["state"] == "live", "the end of the stall", 20)

@@ -14,6 +14,7 @@ from tests.harness.balanced_chain import (
     build_forked_history,
     copy_chain,
     get_header_number,
+    mine_until_confirmed,
     route_old_headers,
 )
 from tests.harness.irregular_chain import (
@@ -130,6 +131,7 @@ def test_new_leader_does_not_follow_an_endpoint_that_has_never_advanced(testbed)
         assert indexer.get_clients(name)[0].count_rollbacks() == 0
         del healthy._eth_getblockbynumber
         healthy.mine_through(3_010)
+    mine_until_confirmed(indexer, {name: healthy for name, (healthy, _) in chains.items()})
     for name, (healthy, _) in chains.items():
         assert_follows_chain(indexer, name, healthy)
         assert indexer.get_clients(name)[0].count_rollbacks() == 0

@@ -2,8 +2,10 @@
 
 import copy
 import threading
+import time
 from collections import defaultdict
 
+from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS
 from tests.harness.irregular_chain import IrregularChain
 
 
@@ -105,3 +107,13 @@ def build_forked_history(is_poll_routed, fork_length=20):
     chain.reorganize(1_000 - fork_length)
     chain.head_block = 3_000
     return chain, route_fork_reads(chain, stopped, is_poll_routed)
+
+
+def mine_until_confirmed(indexer, chains):
+    """Mine a block a second on `chains`, by name, until no node on another branch disputes their heads."""
+    deadline = time.monotonic() + MAX_LAG_SECONDS + 20
+    while not all(indexer.get_clients(name)[0].get_if_available("events", timeout=0) for name in chains):
+        assert time.monotonic() < deadline, "to_block=latest is still refused"
+        for chain in chains.values():
+            chain.mine_through(chain.head_block + 1)
+        time.sleep(1)

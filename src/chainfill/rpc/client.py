@@ -17,6 +17,7 @@ from chainfill.rpc.endpoint_client import (
     FIRST_TIMEOUT,
     PAUSE_MESSAGE,
     EndpointClient,
+    HeadListener,
 )
 from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.endpoints.permits import (
@@ -77,6 +78,10 @@ class ChainClient:
             HeadAudit(client, reader.report_truncation, transport.start_background_task)
             for client, reader in zip(self._head_clients, self._log_readers, strict=True)
         ]
+
+    def set_head_listener(self, listener: HeadListener) -> None:
+        for client in self._head_clients:
+            client.head_listener = listener
 
     async def check_chain_id(self, endpoint_index: int) -> None:
         """After `ChainIdMismatchError` the pool keeps the backfill off the endpoint until a check passes."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any, Literal
@@ -52,6 +53,9 @@ _RETRIED_OUTCOMES = frozenset(
     }
 )
 
+HeadListener = Callable[[int, BlockHeader, float], None]
+"""Gets the endpoint index, a response to `latest`, and the monotonic time at the start of its request."""
+
 
 class EndpointClient:
     def __init__(
@@ -66,6 +70,7 @@ class EndpointClient:
         self.limits = EndpointLimits()
         """As of the last permit."""
         self.call_count = 0
+        self.head_listener: HeadListener = lambda *_: None
         self.is_audit = False
         self.has_skipped_calls = False
         """Some were not sent because the endpoint was paused, so an audit has proved nothing."""
@@ -241,12 +246,15 @@ class EndpointClient:
     async def fetch_tag(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
         """Return None if the endpoint has no such block. Raises `UnsupportedTagError`."""
         is_absent = _is_tag_absent if tag == "finalized" else is_block_missing
+        start_time = time.monotonic()
         [result] = await self.call([build_header_call(tag)], is_absent)
         if result.failure is not None and is_absent(result) and is_tag_rejection(result.failure):
             raise UnsupportedTagError(f"{self.endpoint.label}: {result.failure.message}")
         header = None if is_absent(result) else self._parse_header(result, tag)
         if header is not None:
             self.report(**{"head_block" if tag == "latest" else "finalized_block": header.number})
+            if tag == "latest":
+                self.head_listener(self._endpoint_index, header, start_time)
         return header
 
     async def get_headers_by_hash(self, hashes: Sequence[bytes]) -> list[BlockHeader | None]:
@@ -266,7 +274,7 @@ class EndpointClient:
 
         async def fetch_headers(blocks: Sequence[BlockReference]) -> list[BlockHeader]:
             nonlocal has_headers
-            headers = []
+            headers, start_time = [], time.monotonic()
             for block, result in zip(blocks, await self._request_headers(blocks), strict=True):
                 if is_block_missing(result):
                     failures.pop(block, None)
@@ -274,6 +282,8 @@ class EndpointClient:
                     failures[block] = result.failure
                 else:
                     headers.append(self._parse_header(result, block))
+                    if block == "latest":
+                        self.head_listener(self._endpoint_index, headers[-1], start_time)
             has_headers |= bool(headers)
             return headers
 

@@ -97,6 +97,7 @@ class HeadDriver:
         self._are_calls_cheap = are_calls_cheap
         self._client = ChainClient(chain, transport, permits)
         self._follower = HeadFollower(self._state, [endpoint.label for endpoint in chain.endpoints])
+        self._client.set_head_listener(self._record_head)
         self.network_guard = NetworkGuard(
             self._state,
             self._client,
@@ -113,6 +114,8 @@ class HeadDriver:
         self._schedules = [PollSchedule() for _ in chain.endpoints]
         self._identified_endpoints: set[int] = set()
         """The indexes of those whose last reported chain id is the right one."""
+        self._failed_id_checks: set[int] = set()
+        """The indexes of the endpoints whose last check of the chain id got no answer."""
         self._chain_id_check: asyncio.Task[None] | None = None
         self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
         """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
@@ -133,9 +136,8 @@ class HeadDriver:
         reason = (self._last_error if is_failing else None) or self.network_guard.get_stall_reason()
         if reason is None and self._state.first_disputed_block < MAX_BLOCK:
             views = (view for view in self._follower.views if view.rejection_reason)
-            return next(
-                (f"cannot follow the head: {view.label}: {view.rejection_reason}" for view in views), None
-            )
+            causes = (f"{view.label}: {view.rejection_reason}" for view in views)
+            return f"cannot follow the head: {next(causes, 'a node has shown other finalized blocks')}"
         return reason
 
     async def fetch_stored_logs(
@@ -413,7 +415,8 @@ class HeadDriver:
                 break
             await asyncio.sleep(delay)
             served = await self._client.get_header(head.number, endpoint_index)
-            if served is not None and served.hash != head.hash:
+            history = self._follower.disputes.histories[endpoint_index]
+            if history.has_receded(head) if served is None else served.hash != head.hash:
                 break
             hashes = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index)
         return hashes
@@ -439,17 +442,25 @@ class HeadDriver:
         report = self._state.head_report
         return [] if report is None else [ReportHead(report.head_block, None, report.after_sequence)]
 
+    def _record_head(self, endpoint_index: int, head: BlockHeader, start_time: float) -> None:
+        if endpoint_index in self._identified_endpoints:
+            self._follower.disputes.record_head(endpoint_index, head, start_time, time.monotonic())
+
     async def _check_chain_id(self, endpoint_index: int) -> None:
         try:
             await self._client.check_chain_id(endpoint_index)
         except ChainIdMismatchError as error:
             self._identified_endpoints.discard(endpoint_index)
-            self._follower.views[endpoint_index].head = None
+            self._follower.record_other_chain_id(endpoint_index, time.monotonic())
             self.network_guard.request_check(endpoint_index)
             reason = f"{error}. {WRONG_NETWORK_ADVICE}"
             label = self._chain.endpoints[endpoint_index].label
             self.network_guard.set_head_conflict(endpoint_index, reason.removeprefix(f"{label}: "))
             raise ChainIdMismatchError(reason) from None
+        except RpcError:
+            self._failed_id_checks.add(endpoint_index)
+            raise
+        self._failed_id_checks.discard(endpoint_index)
         self._identified_endpoints.add(endpoint_index)
 
     async def _recheck_chain_id(self, head: BlockHeader, may_store_blocks: bool, endpoint_index: int) -> bool:
@@ -519,6 +530,7 @@ class HeadDriver:
             branch = [*require_headers(blocks, ancestors), head]
         except RpcError:
             return []
+        follower.disputes.record_headers(branch)
         if new_headers := [header for header in branch if header.number > self._state.blocks[-1].number]:
             await prefetcher.prefetch_logs(definitions, new_headers, endpoint_index)
         return branch
@@ -553,6 +565,8 @@ class HeadDriver:
         contest_reason = self._follower.get_contest_reason(time.monotonic()) if is_following else None
         if is_following and view.rival_head and not contest_reason:
             contest_reason = f"{view.label} also shows block {view.rival_head.number}, which does not link"
+        if is_following and not contest_reason:
+            contest_reason = view.dispute_reason
         if contest_reason and not view.rejection_reason:
             self._last_error = f"cannot confirm the head until a further block: {contest_reason}"
         elif reason is None:
@@ -592,6 +606,8 @@ class HeadDriver:
                 return None
             case CheckChainId():
                 assert self._chain_id_check is not None
+                if endpoint_index in self._failed_id_checks and not self._chain_id_check.done():
+                    raise RpcError(f"{self._chain.endpoints[endpoint_index].label}: eth_chainId has failed")
                 return await self._chain_id_check
             case ReadAcceptedHash():
                 return await self._replica.read_accepted_hash()

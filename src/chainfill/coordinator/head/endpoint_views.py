@@ -33,6 +33,8 @@ class EndpointView:
     """Why its history is not followed. It may be that of another network."""
     rival_head: BlockHeader | None = None
     """The head because of which its last poll has confirmed nothing."""
+    dispute_reason: str | None = None
+    """Names the head on another branch because of which its last poll has confirmed nothing."""
     is_suspended: bool = False
     """It has failed to serve its blocks, so its higher head does not keep the others from serving theirs."""
     new_head_times: deque[float] = field(default_factory=lambda: deque([float("-inf")] * 2, maxlen=2))

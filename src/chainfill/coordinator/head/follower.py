@@ -9,6 +9,7 @@ Rules:
 - A block is appended only if `LinkVerifier` finds that it follows the tip, and its logs have its hash.
 - A block that was read by number is stored, confirmed or finalized only if it is tied to the observed head.
 - A poll stores and confirms nothing while `RivalHeads` finds that it may come from a stopped backend.
+- A poll confirms nothing while `BranchDisputes` finds that a node shows another branch, which may be right.
 - A catch-up confirms its blocks only once they link to the head.
 - Finalized blocks that the follower has not reached go to the workers: it raises the base above them.
   Blocks whose logs it has rejected never do, since the workers compare only some logs with their headers.
@@ -27,6 +28,7 @@ from chainfill.coordinator.head.block_search import (
     fetch_retained_header,
     find_first_header,
 )
+from chainfill.coordinator.head.branch_disputes import BranchDisputes
 from chainfill.coordinator.head.commands import (
     Commit,
     FetchAncestors,
@@ -94,6 +96,7 @@ class HeadFollower:
         self.is_base_disputed = False
         """The workers get no calls until the base rises above the head of a backend that is on a fork."""
         self.finality = FinalityResolver(state, len(self.views))
+        self.disputes = BranchDisputes(state, len(self.views))
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
         self._log_step_size = MAX_LIVE_BLOCKS_PER_STEP
@@ -104,7 +107,7 @@ class HeadFollower:
         self._links = LinkVerifier(state)
         self._rivals = RivalHeads(state)
         self._descendants = DescendantVerifier(state, self._links, self._rivals)
-        self._reorgs = ReorgPlanner(state, self.views, self._rivals)
+        self._reorgs = ReorgPlanner(state, self.views, self._rivals, self.disputes)
 
     @property
     def is_verifying_tip(self) -> bool:
@@ -169,6 +172,11 @@ class HeadFollower:
         self.views[endpoint_index].observe(head, self._is_outdated(head), now)
         self.views[endpoint_index].is_suspended = True
 
+    def record_other_chain_id(self, endpoint_index: int, now: float) -> None:
+        self.views[endpoint_index].head = None
+        self.disputes.histories[endpoint_index].entries.clear()
+        self._reorgs.deep_conflicts.record_other_chain_id(endpoint_index, now)
+
     def shows_new_branch(self, head: BlockHeader) -> bool:
         tip = self._state.tip
         is_conflict = self._state.get_block_hash(head.number) not in (None, head.hash)
@@ -191,7 +199,7 @@ class HeadFollower:
     def _follow_head(self, observation: Observation, is_following: bool) -> Steps[None]:
         state, head = self._state, observation.head
         view = self.views[observation.endpoint_index]
-        view.is_suspended, view.rival_head = False, None
+        view.is_suspended, view.rival_head, view.dispute_reason = False, None, None
         heads = filter(None, (*observation.sampled_heads, head))
         self._rivals.record_heads(observation.endpoint_index, heads, observation.monotonic_time)
         if self.is_behind and not self.is_verifying_tip and head is not None and view.head is not None:
@@ -226,6 +234,7 @@ class HeadFollower:
         headers: list[BlockHeader] = []
         if is_following and not (is_far_behind or is_stale or view.rejection_reason):
             headers = yield from self._fetch_new_headers(observation)
+            self.disputes.record_headers(headers)
         if not (yield from self._check_branch(observation, headers, is_stale)):
             return
         if is_stale or head.number < tip.number:
@@ -266,8 +275,16 @@ class HeadFollower:
         awaits_link = (
             bool(headers) and not is_linked and last.number < min(head.number, self._get_end_block())
         )
+        if not awaits_link:
+            self.disputes.record_linked_head(head, observation.monotonic_time)
+            yield from self._reorgs.deep_conflicts.resolve_dispute(observation)
+        if dispute := (
+            yield from self.disputes.find_dispute(observation, headers, self._links.has_broken_links)
+        ):
+            label = self.views[dispute.endpoint_index].label
+            view.dispute_reason = f"{label} is on another branch at block {dispute.head.number}"
         # New blocks end a contest, unless their endpoint has had them since its first poll.
-        if (view.has_advanced or not is_contested) and not awaits_link and rival is None:
+        if (view.has_advanced or not is_contested) and not (awaits_link or rival or dispute):
             report = ReportHead(head.number, last.number, observation.after_sequence)
         if is_following:
             yield from self._extend(head, report, headers, finality)
@@ -322,6 +339,7 @@ class HeadFollower:
                 view.conflict_time = observation.monotonic_time
             if is_stale:
                 yield from self._reorgs.record_conflict(observation, conflict)
+                yield from self._reorgs.check_stale_fork(observation, conflict)
                 return False
             try:
                 self.is_behind = yield from self._reorgs.resolve_conflict(observation, conflict)
@@ -332,7 +350,7 @@ class HeadFollower:
         view.conflict_time = view.rejection_reason = None
         if height >= (state.finalized_block or 0):
             view.agreement_time = observation.monotonic_time
-            yield from self._reorgs.resolve_dispute(view, observation.monotonic_time)
+            yield from self._reorgs.deep_conflicts.resolve_dispute(observation)
         return True
 
     def _get_lag_limit(self) -> int:

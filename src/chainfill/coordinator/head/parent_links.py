@@ -3,6 +3,8 @@
 Unlike a read beside an anchor, this proof holds whichever backend has served each header.
 """
 
+from collections.abc import Iterator
+
 from chainfill.coordinator.head.commands import FetchHeaders, Steps
 from chainfill.metastore.manifest import BlockId
 from chainfill.rpc.headers import BlockHeader
@@ -24,12 +26,12 @@ class ParentLinks:
 
     def is_ancestor(self, ancestor: BlockHeader, head: BlockHeader) -> bool:
         """False also while a link between the two is missing."""
-        return self._follow_links(head, ancestor.number) == BlockId(ancestor.number, ancestor.hash)
+        return self.follow_links(head, ancestor.number) == BlockId(ancestor.number, ancestor.hash)
 
     def fetch_links(self, head: BlockHeader, first_block: int) -> Steps[None]:
         """Try to complete the links from `head` down to its ancestor with the number `first_block`."""
         for _ in range(MAX_FETCH_ROUNDS):
-            lowest_block = self._follow_links(head, first_block).number
+            lowest_block = self.follow_links(head, first_block).number
             if not first_block < lowest_block <= first_block + MAX_FETCHED_DISTANCE:
                 return
             cached_numbers = {block.number for block in self._parent_hashes}
@@ -38,9 +40,15 @@ class ParentLinks:
             for header in filter(None, headers):
                 self.add_header(header)
 
-    def _follow_links(self, head: BlockHeader, first_block: int) -> BlockId:
+    def iterate_ancestors(self, head: BlockHeader) -> Iterator[BlockId]:
+        """Yield `head` and its known ancestors, in descending order."""
+        yield (block := BlockId(head.number, head.hash))
+        while (parent_hash := self._parent_hashes.get(block)) is not None:
+            yield (block := BlockId(block.number - 1, parent_hash))
+
+    def follow_links(self, head: BlockHeader, first_block: int) -> BlockId:
         """Return the lowest known ancestor of `head` from `first_block` on, or `head` itself."""
-        block = BlockId(head.number, head.hash)
-        while block.number > first_block and (parent_hash := self._parent_hashes.get(block)) is not None:
-            block = BlockId(block.number - 1, parent_hash)
+        for block in self.iterate_ancestors(head):
+            if block.number <= first_block:
+                break
         return block

@@ -27,6 +27,7 @@ from chainfill.coordinator.head.block_search import (
     fetch_branch_hashes,
     find_ancestor,
 )
+from chainfill.coordinator.head.branch_disputes import BranchDisputes
 from chainfill.coordinator.head.commands import (
     CheckChainId,
     Commit,
@@ -38,13 +39,14 @@ from chainfill.coordinator.head.commands import (
     Steps,
     fetch_headers,
 )
+from chainfill.coordinator.head.deep_conflicts import DeepConflicts
 from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS, RivalHeads
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import REORG_REASON, BlockId, DisputeBlocks, FinalityMode
+from chainfill.metastore.manifest import REORG_REASON, BlockId
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE, check_reorg, is_deep_reorg
-from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 
@@ -85,7 +87,11 @@ class _ConflictingHead:
 
 
 class ReorgPlanner:
-    def __init__(self, state: ChainState, views: list[EndpointView], rivals: RivalHeads) -> None:
+    def __init__(
+        self, state: ChainState, views: list[EndpointView], rivals: RivalHeads, disputes: BranchDisputes
+    ) -> None:
+        self.deep_conflicts = DeepConflicts(state, views, disputes)
+        self._disputes = disputes
         self._state = state
         self._rivals = rivals
         self._views = views
@@ -97,7 +103,7 @@ class ReorgPlanner:
         """By hash, the most recently seen one last."""
         self._reversible_hashes: set[bytes] = set()
         self._reversible_through = -1
-        """The blocks of this term's last rollback may return until the tip passes the head that caused it."""
+        """The blocks of the last rollback may return until a confirmed tip passes the head that caused it."""
 
     def is_abandoned(self, head: BlockHeader) -> bool:
         return head.hash in self._state.header_chain.abandoned_hashes
@@ -161,14 +167,11 @@ class ReorgPlanner:
         if entry.tip_hash != tip.hash and head.number < tip.number:
             return False
         yield StartChainIdCheck()
-        search = self._rejected_searches.pop(observation.endpoint_index, None)
-        if search is None or search.conflict != conflict or now - search.time > SEARCH_INTERVAL_SECONDS:
-            search = _Search(conflict, (yield from find_ancestor(state, head, conflict.number)), now)
-        ancestor = search.ancestor
+        ancestor = yield from self._find_ancestor(observation, conflict)
         if ancestor is None or is_deep_reorg(state, ancestor.number):
             entry.is_deep = True
-            self._rejected_searches[observation.endpoint_index] = search
             view.rejection_reason = view.rejection_reason or "it is on another branch"
+            yield from self._record_deep_conflict(observation, ancestor, entry.has_grown)
             reorg = (yield from self._plan_deep_reorg(observation, ancestor)) if is_persistent else None
             if reorg is None:
                 return False
@@ -189,12 +192,52 @@ class ReorgPlanner:
             if other.tip_hash != tip.hash and other is not entry
         }
         self._rejected_searches.clear()
+        self._disputes.record_rollback(observation, reorg.ancestor.number, abandoned_hashes, entry.has_grown)
+        if entry.is_deep:
+            self.deep_conflicts.clear_conflicts()
         view.rejection_reason = None
         if not view.has_advanced and tip.hash in view.seen_hashes:
             view.advance_time = now  # An endpoint that stays on the old tip is now stale.
         for other in self._views:
             other.conflict_time = None
         return True
+
+    def _find_ancestor(self, observation: Observation, conflict: BlockId) -> Steps[BlockId | None]:
+        state, head, now = self._state, observation.head, observation.monotonic_time
+        assert head is not None
+        search = self._rejected_searches.pop(observation.endpoint_index, None)
+        if search is None or search.conflict != conflict or now - search.time > SEARCH_INTERVAL_SECONDS:
+            search = _Search(conflict, (yield from find_ancestor(state, head, conflict.number)), now)
+        if search.ancestor is None or is_deep_reorg(state, search.ancestor.number):
+            self._rejected_searches[observation.endpoint_index] = search
+        return search.ancestor
+
+    def _record_deep_conflict(
+        self, observation: Observation, ancestor: BlockId | None, has_grown: bool
+    ) -> Steps[None]:
+        """Dispute the blocks above `ancestor`, unless finality has only passed the fork of a late node."""
+        index, head, now = observation.endpoint_index, observation.head, observation.monotonic_time
+        assert head is not None
+        entry, tip = self._conflicting_heads.get(head.hash), self._state.blocks[-1]
+        is_outgrown = entry is not None and entry.tip_hash != tip.hash
+        if self.is_abandoned(head) or (is_outgrown and not self.deep_conflicts.is_unresolved(index, now)):
+            return
+        has_left_tip = tip.hash in self._views[index].seen_hashes
+        if head.number > (self._state.finalized_block or 0):
+            self._disputes.record_deep_fork(index, now)
+        elif not (has_grown and has_left_tip) or self._disputes.histories[index].is_gateway(now):
+            return
+        yield CheckChainId()
+        yield from self.deep_conflicts.dispute_blocks(observation, ancestor)
+
+    def check_stale_fork(self, observation: Observation, conflict: BlockId) -> Steps[None]:
+        """Find out whether an endpoint that advances, but may cause no rollback, forks below finality."""
+        state, view = self._state, self._views[observation.endpoint_index]
+        if view.advance_time == observation.monotonic_time and conflict.number > (state.finalized_block or 0):
+            ancestor = yield from self._find_ancestor(observation, conflict)
+            if ancestor is None or is_deep_reorg(state, ancestor.number):
+                yield StartChainIdCheck()
+                yield from self._record_deep_conflict(observation, ancestor, has_grown=True)
 
     def record_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
         """Contest the tip for an endpoint that may cause no rollback, but may have seen a reorg first."""
@@ -219,8 +262,8 @@ class ReorgPlanner:
     def _is_reversible(self, head: BlockHeader) -> bool:
         """Tell whether the stored branch has not outgrown the abandoned `head`."""
         tip_number = self._state.blocks[-1].number
-        is_recent = head.hash in self._reversible_hashes and tip_number <= self._reversible_through
-        return is_recent or head.number >= tip_number
+        is_recent = tip_number <= self._reversible_through or self._state.confirmation is None
+        return (is_recent and head.hash in self._reversible_hashes) or head.number >= tip_number
 
     def _record_conflicting_head(self, label: str, head: BlockHeader, now: float) -> Steps[_ConflictingHead]:
         entries, tip = self._conflicting_heads, self._state.blocks[-1]
@@ -261,7 +304,7 @@ class ReorgPlanner:
                     entry.delayed_view = view
                     return f"it is on another branch, but {other.label} has the stored block {tip.number}"
         is_return = self.is_abandoned(head) or (
-            not entry.has_grown and (yield from self._continues_abandoned_branch(head, ancestor))
+            not entry.has_grown and (yield from self._continues_abandoned_branch(observation, ancestor))
         )
         if is_return:
             self._rivals.record_abandoned_ancestor(observation.endpoint_index, head)
@@ -273,6 +316,7 @@ class ReorgPlanner:
         is_suspect &= head.hash != self._state.get_block_hash(head.number)
         if is_suspect and (yield ProbeBlock(tip, is_doubtful)):
             entry.has_found_tip = True
+            self._disputes.histories[observation.endpoint_index].gateway_time = observation.monotonic_time
             return f"it is on another branch, but one of its backends has the stored block {tip.number}"
         # An ordinary reorg may have replaced the tip on the healthy backends.
         number = self._state.finalized_block or 0
@@ -281,11 +325,16 @@ class ReorgPlanner:
             return f"it is on another branch, but one of its backends has the stored block {number}"
         return None
 
-    def _continues_abandoned_branch(self, head: BlockHeader, ancestor: BlockId) -> Steps[bool]:
+    def _continues_abandoned_branch(self, observation: Observation, ancestor: BlockId) -> Steps[bool]:
+        head = observation.head
+        assert head is not None
         abandoned_hashes, number = self._state.header_chain.abandoned_hashes, ancestor.number + 1
         if not abandoned_hashes or head.number <= number + 1:
             return head.number > number and head.parent_hash in abandoned_hashes
-        return (yield from fetch_branch_hashes([number])).get(number) in abandoned_hashes
+        block_hash = (yield from fetch_branch_hashes([number])).get(number, b"")
+        if block_hash in abandoned_hashes:
+            self._disputes.record_abandoned_ancestor(observation.endpoint_index, head, block_hash)
+        return block_hash in abandoned_hashes
 
     def check_first_endpoint(self, observation: Observation) -> Steps[bool]:
         """Tell whether an empty store may start on this endpoint's history: most endpoints must share it."""
@@ -312,6 +361,7 @@ class ReorgPlanner:
         yield CheckChainId()
         [header] = yield from fetch_headers([min(state.backfill_end_block, observation.head.number)])
         is_accepted = header.hash == (yield ReadAcceptedHash())
+        stored_ancestor = ancestor
         if ancestor is None:
             ancestor = BlockId(0, (yield from fetch_headers([0]))[0].hash if is_accepted else b"")
         now = observation.monotonic_time
@@ -329,7 +379,7 @@ class ReorgPlanner:
             if not rejection.stalls_chain:
                 del self._rejected_searches[observation.endpoint_index]
             elif not reorg.disagreeing_endpoints:
-                yield from self._dispute_blocks(ancestor.number + 1)
+                yield from self.deep_conflicts.dispute_blocks(observation, stored_ancestor, is_unopposed=True)
             return None
         # The search may have reached a backend on a third branch, which leaves the stored one further down.
         number = min(max(state.finalized_block or 0, state.backfill_end_block), observation.head.number)
@@ -343,24 +393,3 @@ class ReorgPlanner:
             f"the blocks from {ancestor.number + 1} on are fetched again"
         )
         return replace(reorg, reason=reason)
-
-    def _dispute_blocks(self, first_block: int) -> Steps[None]:
-        """The default depth is only a guess, so it does not outweigh a reorg that awaits `accept-reorg`."""
-        state = self._state
-        if state.finality_mode is FinalityMode.DEFAULT_DEPTH and first_block < state.first_disputed_block:
-            yield Commit([DisputeBlocks(first_block)])
-
-    def resolve_dispute(self, view: EndpointView, now: float) -> Steps[None]:
-        """End a dispute, unless `view`, which has just shown the finalized block, may have stopped."""
-        if self._state.first_disputed_block == MAX_BLOCK:
-            return
-        entries = self._conflicting_heads.values()
-        if any(item.label == view.label and now - item.poll_time < CONTEST_SECONDS for item in entries):
-            return  # Another backend of the same URL may be on the new branch.
-        for other in self._views:
-            if other.conflict_time is not None:
-                if not (view.has_advanced and view.contradicts(other, now)):
-                    return
-            elif other.head is not None and not (other.has_agreed or view.has_advanced):
-                return
-        yield Commit([DisputeBlocks(MAX_BLOCK)])

@@ -1,0 +1,110 @@
+"""Makes readers refuse finalized blocks that a reorg may have replaced. No I/O and no clock.
+
+Such a reorg beside a stopped node gives the same answers as a node with another history beside a healthy one,
+until the stored branch grows. See journal/bug-stopped-node-outlasts-deep-reorg.md.
+"""
+
+import contextlib
+import math
+from dataclasses import dataclass
+
+from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS, BranchDisputes
+from chainfill.coordinator.head.commands import Commit, Observation, Steps, fetch_headers
+from chainfill.coordinator.head.endpoint_views import AGREEMENT_SECONDS, EndpointView
+from chainfill.coordinator.head.head_history import GATEWAY_EVIDENCE_SECONDS
+from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import BlockId, DisputeBlocks, FinalityMode
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.rpc.errors import RpcError
+
+
+@dataclass
+class _DeepConflict:
+    min_growth_time: float
+    """A block of the stored branch after this time ends the dispute."""
+    last_time: float
+    has_other_genesis: bool | None = None
+
+
+class DeepConflicts:
+    def __init__(self, state: ChainState, views: list[EndpointView], disputes: BranchDisputes) -> None:
+        self._state = state
+        self._views = views
+        self._disputes = disputes
+        self._conflicts: dict[int, _DeepConflict] = {}
+        """By endpoint index."""
+        self._other_id_times = [-math.inf] * len(views)
+
+    def record_other_chain_id(self, endpoint_index: int, now: float) -> None:
+        """Behind a gateway, the next check of the chain id may reach another backend than the poll."""
+        self._other_id_times[endpoint_index] = now
+        self._conflicts.pop(endpoint_index, None)
+
+    def is_unresolved(self, endpoint_index: int, now: float) -> bool:
+        conflict = self._get_recent_conflict(endpoint_index, now)
+        return conflict is not None and not self._is_overruled(conflict)
+
+    def clear_conflicts(self) -> None:
+        self._conflicts.clear()
+
+    def dispute_blocks(
+        self, observation: Observation, ancestor: BlockId | None, is_unopposed: bool = False
+    ) -> Steps[None]:
+        """Dispute the blocks above `ancestor`. With `is_unopposed`, no healthy endpoint has them."""
+        state, index, now = self._state, observation.endpoint_index, observation.monotonic_time
+        # A URL that serves another network must not outweigh finality, unless that is only a guess.
+        needs_acceptance = ancestor is None or ancestor.number < state.lowest_ancestor
+        if needs_acceptance and state.finality_mode is not FinalityMode.DEFAULT_DEPTH:
+            return
+        if now - self._other_id_times[index] < GATEWAY_EVIDENCE_SECONDS and not is_unopposed:
+            return
+        if (conflict := self._get_recent_conflict(index, now)) is None:
+            # If the endpoint has only now left the stored branch, the others may lag.
+            conflict = _DeepConflict(now + MAX_LAG_SECONDS * self._views[index].has_agreed, now)
+        self._conflicts[index], conflict.last_time = conflict, now
+        if ancestor is None and conflict.has_other_genesis is None:
+            conflict.has_other_genesis = yield from self._compare_genesis(observation)
+        if ancestor is None and conflict.has_other_genesis:
+            return
+        first_block = 1 if ancestor is None else ancestor.number + 1
+        if (is_unopposed or not self._is_overruled(conflict)) and first_block < state.first_disputed_block:
+            yield Commit([DisputeBlocks(first_block)])
+
+    def resolve_dispute(self, observation: Observation) -> Steps[None]:
+        """End a dispute, unless the node that has just shown the finalized block may have stopped."""
+        view, now = self._views[observation.endpoint_index], observation.monotonic_time
+        if self._state.first_disputed_block == MAX_BLOCK:
+            return
+        for index, other in enumerate(self._views):
+            if conflict := self._conflicts.get(index):
+                if conflict.has_other_genesis:
+                    continue
+                # Another backend of the same URL may be on the new branch.
+                is_shown = other.conflict_time is not None or now - conflict.last_time < CONTEST_SECONDS
+                if is_shown and not self._is_overruled(conflict):
+                    return
+            if other.conflict_time is not None:
+                if not (view.has_advanced and view.contradicts(other, now)):
+                    return
+            elif other.head is not None and not (other.has_agreed or view.has_advanced):
+                return
+        yield Commit([DisputeBlocks(MAX_BLOCK)])
+
+    def _get_recent_conflict(self, endpoint_index: int, now: float) -> _DeepConflict | None:
+        conflict = self._conflicts.get(endpoint_index)
+        return conflict if conflict and now - conflict.last_time < GATEWAY_EVIDENCE_SECONDS else None
+
+    def _is_overruled(self, conflict: _DeepConflict) -> bool:
+        return self._disputes.growth_time > conflict.min_growth_time
+
+    def _compare_genesis(self, observation: Observation) -> Steps[bool | None]:
+        """Tell whether block 0 differs from that of the stored branch, or return None if that is unknown."""
+        for index, other in enumerate(self._views):
+            is_recent = observation.monotonic_time - other.agreement_time < AGREEMENT_SECONDS
+            if is_recent and other.conflict_time is None:
+                with contextlib.suppress(RpcError):
+                    headers = (yield from fetch_headers([0])) + (yield from fetch_headers([0], index))
+                    if not any(header.is_skipped for header in headers):
+                        return headers[0].hash != headers[1].hash
+        return None

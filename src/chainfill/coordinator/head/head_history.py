@@ -1,0 +1,78 @@
+"""The heads that one endpoint has shown, and whether they can come from one node. No I/O and no clock."""
+
+import math
+from dataclasses import dataclass
+
+from chainfill.coordinator.head.parent_links import ParentLinks
+from chainfill.metastore.chain_state import ChainState
+from chainfill.rpc.headers import BlockHeader
+
+MAX_SHOWN_HEADS = 256
+GATEWAY_EVIDENCE_SECONDS = 60.0
+
+
+@dataclass
+class ShownHead:
+    head: BlockHeader
+    first_time: float
+    last_time: float
+    """Of the first and the last response with `head`."""
+    arrival_time: float
+    """When a node has last been seen to move to `head`."""
+    is_replaced: bool = False
+    """A request that started after `last_time` has shown another head."""
+    served_time: float | None = None
+    """When a response or a probe has last found it. None after a probe that has not."""
+    conflict_time: float = math.inf
+    """Since when it is known to be on another branch than the stored one."""
+    abandoned_ancestor: bytes = b""
+    """The hash of a removed block from which it descends."""
+
+
+class HeadHistory:
+    def __init__(self, state: ChainState, links: ParentLinks) -> None:
+        self.entries: dict[bytes, ShownHead] = {}
+        """By hash, the most recently shown one last."""
+        self.gateway_time = -math.inf
+        """Of the last evidence of several backends."""
+        self._state = state
+        self._links = links
+        self._recurrence_time = -math.inf
+
+    def record_head(self, head: BlockHeader, start_time: float, now: float) -> None:
+        """Requests overlap, so only responses through `start_time` are known to precede this one."""
+        self._links.add_header(head)
+        entry = self.entries.pop(head.hash, None) or ShownHead(head, now, now, now)
+        for other in self.entries.values():
+            if other.last_time <= start_time and not other.is_replaced:
+                other.is_replaced = True
+                if self._is_ancestor(head, other.head):
+                    self.gateway_time = now
+        if entry.is_replaced:
+            # One recurrence is a reorg back to an earlier branch.
+            if now - self._recurrence_time < GATEWAY_EVIDENCE_SECONDS:
+                self.gateway_time = now
+            self._recurrence_time = now
+            if not self.is_gateway(now):
+                entry.arrival_time, entry.conflict_time = now, math.inf
+        entry.last_time, entry.served_time, entry.is_replaced = now, now, False
+        self.entries[head.hash] = entry
+        if len(self.entries) > MAX_SHOWN_HEADS:
+            del self.entries[next(iter(self.entries))]
+
+    def is_gateway(self, time: float) -> bool:
+        """Tell whether the endpoint may have had several backends at `time`."""
+        return time - self.gateway_time < GATEWAY_EVIDENCE_SECONDS
+
+    def has_receded(self, head: BlockHeader) -> bool:
+        """Tell whether the endpoint's last head is another block than `head`, and no higher one."""
+        last = next(reversed(self.entries.values()), None)
+        return last is not None and last.head.hash != head.hash and last.head.number <= head.number
+
+    def _is_ancestor(self, ancestor: BlockHeader, head: BlockHeader) -> bool:
+        """A head above the tip counts as a descendant of the stored blocks, unless its links deny it."""
+        get_hash = self._state.get_block_hash
+        if ancestor.number >= head.number or get_hash(ancestor.number) != ancestor.hash:
+            return False
+        block = self._links.follow_links(head, self._state.blocks[-1].number)
+        return get_hash(block.number) in (None, block.hash)

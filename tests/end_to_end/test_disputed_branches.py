@@ -1,0 +1,84 @@
+"""Blocks are refused while nodes show different branches, and either may be the right one."""
+
+import itertools
+import time
+
+from chainfill.coordinator.head.endpoint_views import STOPPED_SECONDS
+from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_stopped_backend_limits import check_latest_events
+from tests.harness.balanced_chain import LoadBalancer, copy_chain
+from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
+
+UNSUPPORTED_TAG = "invalid block tag"
+
+
+def wait_for_further_polls(balancer, poll_count):
+    expected_count = balancer.count_polls() + poll_count
+    wait_until(lambda: balancer.count_polls() >= expected_count, f"{poll_count} further polls", 40)
+
+
+def is_readable(indexer, name, block_number):
+    client = indexer.get_clients(name)[0]
+    return client.get_if_available("events", to_block=block_number, limit=1, timeout=0) is not None
+
+
+def test_lagging_endpoint_gets_no_abandoned_block_served_after_a_shorter_reorg(testbed):
+    """The timestamps follow from the block numbers."""
+    prompt, second = chains = [IrregularChain(head_block=100, log_interval=1) for _ in range(2)]
+    lagging = copy_chain(second)
+    balancer = LoadBalancer(second, lagging, lambda _: True)
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", prompt)
+    for chain in chains:
+        chain.replace_branch(98, 99)
+    assert_follows_chain(indexer, "main", prompt)
+
+    for head_block in (101, 102, 103):
+        lagging.mine_through(head_block)
+        wait_for_further_polls(balancer, 4)
+        check_latest_events(indexer, prompt)
+
+    balancer.remove_stopped_backend()
+    assert_follows_chain(indexer, "main", prompt)
+
+
+def test_stopped_node_keeps_no_replaced_finalized_block_readable(testbed):
+    chains = {
+        "tag": [IrregularChain(), IrregularChain()],
+        "depth": [IrregularChain(finalized_answer=UNSUPPORTED_TAG) for _ in range(2)],
+        "backend": [IrregularChain(finalized_answer=UNSUPPORTED_TAG)],
+    }
+    indexer = start_irregular_indexer(testbed, chains)
+    for name, (chain, *_) in chains.items():
+        assert_follows_chain(indexer, name, chain)
+        indexer.wait_for_status(lambda status: (status["finalized_block"] or 0) > 2_700, "finality", 40, name)
+    [gateway], counter = chains["backend"], itertools.count()
+
+    def is_routed(request):
+        return request.get("params", [])[:1] == ["latest"] and next(counter) % 2 == 0
+
+    LoadBalancer(gateway, copy_chain(gateway), is_routed)
+
+    for name, (chain, *_) in chains.items():
+        chain.replace_branch(2_600 if name == "tag" else 1_000, 3_001)
+
+    wait_until(lambda: not any(is_readable(indexer, name, 2_700) for name in chains), "the refusals", 20)
+    for _ in range(20):
+        assert not [name for name in chains if is_readable(indexer, name, 2_700)]
+        time.sleep(0.2)
+    assert is_readable(indexer, "tag", 2_000)
+
+
+def test_idle_chain_stays_readable_beside_an_endpoint_with_another_genesis_block(testbed):
+    chain, other = (IrregularChain(finalized_answer=UNSUPPORTED_TAG) for _ in range(2))
+    indexer = start_irregular_indexer(testbed, {"main": [chain, other]})
+    assert_follows_chain(indexer, "main", chain)
+    indexer.wait_for_status(lambda status: (status["finalized_block"] or 0) > 2_000, "finality", 40)
+
+    other.replace_branch(-1, other.head_block + 1)
+
+    deadline = time.monotonic() + STOPPED_SECONDS + 6
+    while time.monotonic() < deadline:
+        assert is_readable(indexer, "main", 2_000)
+        other.mine_through(other.head_block + 1)
+        time.sleep(0.5)

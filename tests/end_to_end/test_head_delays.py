@@ -1,0 +1,76 @@
+"""A step of the head follower that cannot succeed does not hold up the next polls."""
+
+import threading
+import time
+
+from chainfill.coordinator.head.driver import PROBE_COUNT, THOROUGH_PROBE_ROUNDS
+from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
+from chainfill.rpc.client import ANCHOR_ATTEMPTS
+from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_stopped_backend_limits import check_latest_events
+from tests.harness.balanced_chain import LoadBalancer, copy_chain
+from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
+
+
+def block_chain_id_calls(testbed, chain):
+    """Return an event that is set at the first `eth_chainId`. None is answered before the test ends."""
+    has_call, has_finished, answer = threading.Event(), threading.Event(), chain.answer
+    testbed.call_on_exit(has_finished.set)
+
+    def answer_or_hang(request):
+        if request["method"] == "eth_chainId":
+            has_call.set()
+            has_finished.wait(120)
+        return answer(request)
+
+    chain.answer = answer_or_hang
+    return has_call
+
+
+def test_stopped_endpoint_confirms_nothing_while_the_poll_of_a_longer_reorg_hangs(testbed):
+    prompt, _ = chains = [IrregularChain(head_block=100, log_interval=1) for _ in range(2)]
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", prompt)
+    has_call = block_chain_id_calls(testbed, prompt)
+
+    prompt.replace_branch(97, 104)
+
+    assert has_call.wait(40)
+    time.sleep(MAX_REPORT_AGE_SECONDS + 3)
+    check_latest_events(indexer, prompt)
+
+
+def test_hanging_chain_id_of_a_forked_endpoint_does_not_stop_the_polls_of_the_other(testbed):
+    healthy, hanging = chains = [IrregularChain(head_block=100, log_interval=1) for _ in range(2)]
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", healthy)
+    block_chain_id_calls(testbed, hanging)
+    hanging.replace_branch(50, 200)
+
+    deadline = time.monotonic() + 25
+    while time.monotonic() < deadline:
+        for chain in chains:
+            chain.mine_through(chain.head_block + 1)
+        assert indexer.api.get_if_available("events", to_block=healthy.head_block, timeout=7) is not None
+        time.sleep(0.5)
+
+
+def test_head_that_a_shorter_reorg_has_removed_is_not_requested_again_and_again(testbed):
+    chain = IrregularChain(head_block=100, log_interval=1)
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    longer, head_requests = copy_chain(chain), []
+    longer.mine_through(140)
+
+    def is_routed(request):
+        """The reorg happens at the first call that has the longer head as its anchor."""
+        if request.get("params", [])[:1] == [hex(longer.head_block)]:
+            head_requests.append(request)
+        return not head_requests
+
+    LoadBalancer(chain, longer, is_routed, splits_batches=True)
+    chain.replace_branch(100, 101)
+
+    wait_until(lambda: head_requests, "an anchored call", 40)
+    assert_follows_chain(indexer, "main", chain)
+    assert len(head_requests) < 2 * ANCHOR_ATTEMPTS + THOROUGH_PROBE_ROUNDS * PROBE_COUNT
