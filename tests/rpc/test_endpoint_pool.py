@@ -305,3 +305,17 @@ def test_stall_reason_names_an_endpoint_of_another_network_that_still_answers():
     driver.pool.set_mismatch("test", 1, "it does not have block 900")
     driver.enqueue(10, last_block=99, is_log_query=True)
     assert driver.pool.get_stall_reason("test", driver.now + 1).endswith("e1: it does not have block 900)")
+
+
+@pytest.mark.parametrize("remaining_chain", ["test", "other"])
+def test_returning_endpoint_answers_for_the_blocks_that_it_has_served(remaining_chain):
+    chains = {"test": build_chain(endpoint_count=2)}
+    pool, reduced_chains = EndpointPool(chains), {remaining_chain: build_chain(remaining_chain)}
+    ledger = pool.list_trust_states("test")[1].audit
+    ledger.served_blocks, ledger.checked_blocks = (0, 99), {"source": 99}
+    for next_chains in reduced_chains, reduced_chains, chains:
+        saved_state, pool = pool.export_state(), EndpointPool(next_chains)
+        pool.import_state(saved_state, 0.0)
+    ledger = pool.list_trust_states("test")[1].audit
+    assert (ledger.served_blocks, ledger.checked_blocks) == ((0, 99), {})
+    assert b"removed test-" not in pool.export_state()

@@ -35,6 +35,8 @@ from chainfill.rpc.endpoints.permits import (
 from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
 from chainfill.rpc.endpoints.state import EndpointState
 
+REMOVED_KEY_PREFIX = "removed "
+"""Marks the saved state of an endpoint that is no longer configured."""
 REQUEUE_INTERVAL = 0.5
 PERMIT_LIFETIME = 150.0
 PROBE_TIMEOUT = 5.0
@@ -152,6 +154,8 @@ class EndpointPool:
     def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
         limiters: dict[str, RateLimiter] = {}
         self._chains = {name: _create_chain(name, config, limiters) for name, config in chains.items()}
+        self._removed_endpoints: dict[str, _SavedEndpoint] = {}
+        """By saved key. The store still has the blocks that they have served."""
         self._leases: dict[int, _Lease] = {}
         """By ticket, in the order of their grants."""
         self._requeue_time = -math.inf
@@ -331,12 +335,31 @@ class EndpointPool:
                 for chain in self._chains.values()
                 for state in chain.endpoints
             }
+            | self._removed_endpoints
         )
 
     def import_state(self, data: bytes, now: float) -> None:
         saved_endpoints = msgspec.msgpack.decode(data, type=dict[str, _SavedEndpoint])
         for chain in self._chains.values():
             chain.import_state(saved_endpoints, now)
+        self._import_removed_endpoints(saved_endpoints)
+
+    def _import_removed_endpoints(self, saved_endpoints: Mapping[str, _SavedEndpoint]) -> None:
+        """Keep a removed endpoint's state until a new one of its chain and host takes over its blocks."""
+        chains = self._chains.values()
+        states = {chain.get_saved_key(state): state for chain in chains for state in chain.endpoints}
+        for saved_key in sorted(saved_endpoints.keys() - states.keys()):
+            key, saved = saved_key.removeprefix(REMOVED_KEY_PREFIX), saved_endpoints[saved_key]
+            successors = [
+                state
+                for other, state in states.items()
+                if other not in saved_endpoints and other.partition("#")[0] == key.partition("#")[0]
+            ]
+            if not successors:
+                self._removed_endpoints[REMOVED_KEY_PREFIX + key] = saved
+            elif key != saved_key:  # `_Chain.import_state` has handled a direct replacement.
+                for state in successors:
+                    state.trust.inherit_blocks(saved.trust)
 
     def _get_usable_endpoints(self, chain_name: str) -> list[EndpointState]:
         endpoints = self._chains[chain_name].endpoints
