@@ -7,7 +7,17 @@ See journal/bug-cap-that-drops-inner-logs.md.
 """
 
 from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, RangeQuery, RangeResponse
+from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.rpc.validation import is_near_count
+
+
+def _may_be_two_caps(log_count: int, larger_count: int) -> bool:
+    """Whether both counts are round, as 1,000 and 1,024 are, although the dropped blocks' count is not."""
+    return (
+        is_round_count(log_count)
+        and is_round_count(larger_count)
+        and not is_round_count(larger_count - log_count)
+    )
 
 
 class CapCheck:
@@ -31,6 +41,7 @@ class CapCheck:
             suspect.query.first_block <= query.first_block <= query.last_block <= suspect.query.last_block
             and stop - start == len(response.blocks) == known_count
             and is_near_count(known_count, len(suspect.blocks))
+            and not _may_be_two_caps(known_count, len(suspect.blocks))
             and response.raw_log_count < suspect.raw_log_count
         )
 

@@ -20,6 +20,8 @@ TIER_BOUNDS = ((0.09,), (0.04, 0.15))
 """Ways to divide topics into *tiers*. An event is in the next tier once the rarer ones have this share."""
 MIN_PARTITION_SHARE = 0.03
 MIN_PARTITION_ADDRESS_COUNT = 40
+MAX_REQUIRED_LIST_COUNT = 16
+"""Bounds the factor by which avoiding a scan may multiply the calls."""
 
 
 class TopicSet(NamedTuple):
@@ -127,6 +129,8 @@ def _needs_list(source_filter: SourceFilter, limits: EndpointLimits) -> bool:
         return False
     if source_filter.address_count <= limits.max_addresses:
         return source_filter.has_stored_part
+    if source_filter.address_count > MAX_REQUIRED_LIST_COUNT * limits.max_addresses:
+        return False
     # With `drops_addresses`, each of the lists would be sent as the same scan.
     return source_filter.has_stored_events and not limits.audit.workaround.drops_addresses
 
