@@ -27,10 +27,13 @@ and 50 logs a block under a cap of 10 took 232 instead of 131. Responses of abou
 - Trusting an endpoint once it has cut only at an end, or a round count once a larger response has arrived: the cap may apply to only some calls or backends.
 - Checking a few blocks of the suspect response: a cap may have dropped a single log.
 - Accepting any narrower response that agrees. At a constant rate, caps of 1,000 and 500 on two backends cut a range and its half to the same logs. So it must have over half of them.
+  An independent tester (a model) then lost events to caps of 1,000 and 1,024 at 50 logs a block. So two round counts must also differ by a round count. Caps of 1,000 and 1,500 at exactly 500 logs a block still pass.
 
 **Still open.** A cap that is not round, and that a larger response has exceeded, has no suspect count until one response is refuted.
 No rule on counts closes that. An honest provider with N logs in a range, and one with N + 1 whose cap of N drops an inner log on that call, send the same response.
 Only a second call that includes the log's block tells them apart. It may be any block, so every range would have to be read twice.
+With N = 333 on half of the calls, 1 of 30 backfills lost events. An attempt also checked each response without a forecast, with under a third of it, or under a range workaround.
+Then 0 of 24 did, but 4 of 36 campaign seeds stalled on an overloaded machine, three of which had passed before. It was not kept, and the cause was not isolated.
 
 The audit takes such an omission for a fault of the range, and adds a `max_range` or `boundaries` workaround. That costs calls, but also fetches the served blocks again.
 

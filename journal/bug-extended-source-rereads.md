@@ -15,7 +15,7 @@ every run had one.
 
 With 5 addresses a filter, the added rule took 460 calls instead of 309. Under a narrow range cap the calls grow with the number of lists, as behind an endpoint that requires addresses.
 
-**Remains.** The audit's samples are excess.
+**Remains.** Beyond 16 lists the planner may still scan. Without that bound, an independent tester (a model) measured over 26,912 calls instead of 974 for 30 lists. The audit's samples are excess.
 
 **Tests.** That test, with its bound for both providers, `test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap`,
 and `test_added_children_that_need_several_address_lists_repeat_no_saved_events`.

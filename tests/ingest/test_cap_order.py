@@ -2,8 +2,11 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
+from chainfill.ingest.sources.get_logs.cap_check import CapCheck
+from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.check_budget import CheckBudget
 from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_index, open_nodes
@@ -73,6 +76,24 @@ async def test_cap_that_drops_only_inner_logs_loses_no_event(result_cap):
     node = FaultyNode(0.5, head_block=LAST_BLOCK)
     node.corrupt = lambda logs, *_: drop_inner_logs(logs, result_cap)
     await check_backfill(node)
+
+
+@pytest.mark.parametrize(
+    ("suspect_count", "logs_per_block"),
+    [
+        (1_024, 50),
+        pytest.param(
+            1_500, 500, marks=pytest.mark.xfail(strict=True, reason="It equals a constant log rate")
+        ),
+    ],
+)
+def test_caps_of_two_backends_do_not_corroborate_each_other(suspect_count, logs_per_block):
+    def build_response(query, log_count):
+        return RangeResponse(query, np.arange(log_count) // logs_per_block, log_count, True, False)
+
+    check = CapCheck()
+    assert check.record_suspect(build_response(RangeQuery(0, 20), suspect_count), 0)
+    assert not check.is_corroborated(build_response(check.take_query(), 1_000), 1_000)
 
 
 @pytest.mark.parametrize("result_cap", [77, 100])
