@@ -9,10 +9,12 @@ import pytest
 
 from chainfill.api.auth import keys
 from chainfill.cli.backup import back_up_metadata, restore_metadata
+from chainfill.cli.store_access import run_on_store
 from chainfill.metastore.backup import Backup, BackupError, create_backup, restore_backup
 from chainfill.metastore.connect import create_metadata_store, open_metadata_store
 from chainfill.metastore.manifest import RemoveRecords
 from chainfill.metastore.prune_requests import PruneRequest, list_prune_requests
+from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import DirectoryLocation, SqliteLocation
 from chainfill.storage import ObjectStore
@@ -39,11 +41,13 @@ def create_data_directory(directory):
     return directory
 
 
+def copy_data_directory(indexer, directory):
+    shutil.copytree(indexer.data_directory, directory, ignore=shutil.ignore_patterns("*-watchers", "cache"))
+    return directory
+
+
 def test_incomplete_backup_leaves_the_previous_file(original, tmp_path):
-    data_directory, path = tmp_path / "data", tmp_path / "metadata.backup"
-    shutil.copytree(
-        original.data_directory, data_directory, ignore=shutil.ignore_patterns("*-watchers", "cache")
-    )
+    data_directory, path = copy_data_directory(original, tmp_path / "data"), tmp_path / "metadata.backup"
     path.write_bytes(previous := Backup(2, {"key": b"value"}).encode())
     for segment_path in data_directory.glob("objects/**/*.parquet"):
         segment_path.unlink()
@@ -53,6 +57,20 @@ def test_incomplete_backup_leaves_the_previous_file(original, tmp_path):
 
     assert path.read_bytes() == previous
     assert Backup.decode((tmp_path / "metadata.backup.incomplete").read_bytes()).items
+
+
+def test_backup_requests_the_repair_of_a_corrupt_segment(original, tmp_path):
+    data_directory = copy_data_directory(original, tmp_path / "data")
+    segment_paths = list(data_directory.glob("objects/**/*.parquet"))
+    for segment_path in segment_paths:
+        segment_path.write_bytes(segment_path.read_bytes()[::-1])
+
+    with pytest.raises(ChainfillError, match="segments were not copied"):
+        back_up_metadata(tmp_path / "metadata.backup", data_directory, tmp_path / "segments")
+
+    requests = run_on_store(data_directory, list_repair_requests)
+    requested_paths = {data_directory / "objects" / request.object_key for request in requests}
+    assert requested_paths and requested_paths <= set(segment_paths)
 
 
 def test_no_start_after_a_restore_that_was_killed_during_the_copy(original, testbed):

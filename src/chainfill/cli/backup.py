@@ -13,6 +13,7 @@ from chainfill.settings import DirectoryLocation, ObjectStoreLocation
 if TYPE_CHECKING:
     from chainfill.metastore.backup import Backup
     from chainfill.metastore.store import MetadataStore
+    from chainfill.storage.errors import ObjectStoreError
 
 MAX_SNAPSHOT_COUNT = 3
 
@@ -33,7 +34,7 @@ def back_up_metadata(
     from chainfill.runtime.files import create_directory, write_file
     from chainfill.supervisor.data_directory import read_store_locations
 
-    errors: list[str] = []
+    errors: list[ObjectStoreError] = []
     try:
         _check_replaceable(path)
         # A prune or the garbage collection can delete a segment of the snapshot before it is copied.
@@ -53,6 +54,9 @@ def back_up_metadata(
     except OSError as error:
         raise ChainfillError(f"Cannot write {path}: {error}") from error
     print(f"Saved {len(backup.items):,} metadata items to {path}.")
+    if errors:
+        run_on_store(data_directory, lambda store: _request_repairs(store, backup, errors))
+        print("Requested the repair of the damaged segments. Run the backup again afterwards.")
     _report_damaged_segments(errors)
 
 
@@ -64,19 +68,30 @@ async def _read_metadata(store: "MetadataStore") -> "Backup":
     return backup
 
 
+async def _request_repairs(
+    store: "MetadataStore", backup: "Backup", errors: "list[ObjectStoreError]"
+) -> None:
+    from chainfill.metastore.repair_requests import report_corrupt_object
+    from chainfill.storage.segment_backup import list_blobs
+
+    for chain_key, blobs in (await list_blobs(backup)).items():
+        for key in {error.key for error in errors} & {blob.key for blob in blobs}:
+            await report_corrupt_object(store, chain_key, key)
+
+
 async def _copy_segments(
     backup: "Backup", source: ObjectStoreLocation, target: ObjectStoreLocation
-) -> list[str]:
+) -> "list[ObjectStoreError]":
     from chainfill.storage.segment_backup import copy_objects
 
     copied_count, errors = await copy_objects(backup, source, target)
     print(f"Copied {copied_count:,} segments.")
-    return list(map(str, errors))
+    return errors
 
 
 async def _restore_segments(
     backup: "Backup", directory: Path | None, target: ObjectStoreLocation
-) -> list[str]:
+) -> "list[ObjectStoreError]":
     from chainfill.storage.segment_backup import register_absent_nodes
 
     errors = [] if directory is None else await _copy_segments(backup, DirectoryLocation(directory), target)
@@ -88,7 +103,7 @@ async def _restore_segments(
     return errors
 
 
-def _report_damaged_segments(errors: list[str]) -> None:
+def _report_damaged_segments(errors: "list[ObjectStoreError]") -> None:
     if errors:
         raise ChainfillError(
             f"{len(errors):,} segments were not copied, such as {errors[0]}. "
@@ -141,7 +156,7 @@ def restore_metadata(
     if not (data_directory / OBJECTS_DIRECTORY).is_dir():
         locations = read_store_locations(data_directory)
 
-    async def write_store() -> tuple[list[str], list[str]]:
+    async def write_store() -> "tuple[list[ObjectStoreError], list[str]]":
         is_missing = segment_directory is not None and not segment_directory.is_dir()
         # Many tools that copy a backup leave out an empty directory.
         if is_missing and any((await list_blobs(backup)).values()):
