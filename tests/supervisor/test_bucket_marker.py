@@ -3,10 +3,9 @@
 import pytest
 
 from chainfill.metastore.connect import create_metadata_store
-from chainfill.metastore.storage_nodes import read_replication_factor
+from chainfill.metastore.storage_nodes import BUCKET_MARKER_KEY, list_storage_nodes, read_replication_factor
 from chainfill.metastore.store import get_key_range
 from chainfill.storage.object_store.interface import ObjectStore
-from chainfill.supervisor.bucket_marker import BUCKET_MARKER_KEY
 from chainfill.testbed.waiting import wait_until
 from tests.harness.waiting import wait_until_async
 from tests.storage.garage import run_garage
@@ -56,6 +55,8 @@ async def test_node_is_refused_with_another_bucket_of_the_same_name_but_not_with
     for key in await source.list_keys(""):
         await target.put(key, await source.get(key))
     assert_indexes_chain(start_with_bucket(node, other_bucket), simulator.chain)
+    other_node = start_with_bucket(cluster.add_node("worker"), bucket)
+    assert_refused(other_node, "The bucket segments is not the cluster's")
 
 
 async def test_bucket_without_the_segments_does_not_get_the_marker(testbed, bucket, other_bucket):
@@ -78,3 +79,21 @@ async def test_node_with_a_bucket_is_refused_by_a_cluster_of_storage_nodes(testb
         await wait_until_async(lambda: read_replication_factor(store), "the storage node")
     node = start_with_bucket(cluster.add_node("worker"), bucket)
     assert_refused(node, "The cluster keeps its segments on storage nodes")
+
+
+async def test_node_without_the_bucket_is_refused_and_registers_no_disk(testbed, bucket):
+    simulator = testbed.start_simulator("small", scale=0.1)
+    roles = "metadata,storage,coordinator,worker,api"
+    cluster = NodeCluster(testbed, peer_count=1, roles=roles, config_path=simulator.config_path)
+    node = start_with_bucket(cluster.peers[0], bucket)
+    assert_indexes_chain(node, simulator.chain)
+    async with create_metadata_store(node.stores.metadata) as store:
+        await wait_until_async(lambda: store.get(BUCKET_MARKER_KEY), "the marker")
+    node.kill()
+
+    assert_refused(node.start(), "The cluster keeps its segments in a bucket")
+
+    node.kill()
+    assert_indexes_chain(start_with_bucket(node, bucket), simulator.chain)
+    async with create_metadata_store(node.stores.metadata) as store:
+        assert (await read_replication_factor(store), await list_storage_nodes(store)) == (0, [])

@@ -12,6 +12,8 @@ STORAGE_PREFIX = "storage/"
 NODE_PREFIX = STORAGE_PREFIX + "nodes/"
 REPORT_PREFIX = STORAGE_PREFIX + "reports/"
 REPLICATION_FACTOR_KEY = STORAGE_PREFIX + "replication-factor"
+BUCKET_MARKER_KEY = STORAGE_PREFIX + "bucket-marker"
+"""Holds the marker's object key. A backup omits it, so a restore may use another bucket."""
 MIGRATED_PREFIX = STORAGE_PREFIX + "migrated/"
 """Has a chain's key once all its objects have had all their copies, so that Garage may have stopped."""
 MAX_MEMBERSHIP_AGE_SECONDS = 3.0
@@ -62,22 +64,23 @@ async def read_replication_factor(store: MetadataStore) -> int:
 
 
 async def initialize_replication_factor(store: MetadataStore, replication_factor: int) -> None:
-    """Only the first call has an effect."""
+    """Only the first call has an effect, and none in a cluster that has a bucket."""
     if not await read_replication_factor(store):
         await store.transact(
-            {REPLICATION_FACTOR_KEY: None}, {REPLICATION_FACTOR_KEY: b"%d" % replication_factor}
+            {REPLICATION_FACTOR_KEY: None, BUCKET_MARKER_KEY: None},
+            {REPLICATION_FACTOR_KEY: b"%d" % replication_factor},
         )
 
 
 async def register_storage_node(store: MetadataStore, node: StorageNode) -> None:
-    """A drain lasts until the node has another disk."""
+    """A drain lasts until the node has another disk. A cluster that has a bucket accepts no node."""
     key = NODE_PREFIX + node.name
     if (stored := await store.get(key)) is not None:
         previous = msgspec.json.decode(stored, type=StorageNode)
         is_draining = previous.is_draining and previous.disk_id == node.disk_id
         node = msgspec.structs.replace(node, is_draining=is_draining, has_acknowledged_drain=is_draining)
     if (value := msgspec.json.encode(node)) != stored:
-        await store.transact({key: stored}, {key: value})
+        await store.transact({key: stored, BUCKET_MARKER_KEY: None}, {key: value})
 
 
 async def set_draining(store: MetadataStore, node: StorageNode, is_draining: bool) -> bool:

@@ -2,6 +2,9 @@
 
 An object with a random key identifies the bucket. Its name and gateways do not: they can differ between the
 nodes or in a copy, and two stores can have buckets with one name.
+
+Each writer that starts replaces the marker, so only one of a bucket and its copy stays the cluster's. Earlier
+markers remain, since etcd may be recovered from an older disk.
 """
 
 import contextlib
@@ -11,7 +14,11 @@ import secrets
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.replica import ChainReplica
-from chainfill.metastore.storage_nodes import STORAGE_PREFIX, read_replication_factor
+from chainfill.metastore.storage_nodes import (
+    BUCKET_MARKER_KEY,
+    REPLICATION_FACTOR_KEY,
+    read_replication_factor,
+)
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import S3Location
@@ -20,8 +27,6 @@ from chainfill.storage.object_store.interface import ObjectStore
 from chainfill.supervisor.topology import NodePlan, Role
 from chainfill.supervisor.waiting import Waiter
 
-BUCKET_MARKER_KEY = STORAGE_PREFIX + "bucket-marker"
-"""Holds the marker's object key. A backup omits it, so a restore may use another bucket."""
 WRITER_ROLES = frozenset({Role.COORDINATOR, Role.WORKER})
 SAMPLED_OBJECT_COUNT = 15
 
@@ -38,14 +43,17 @@ async def check_bucket(plan: NodePlan, location: S3Location) -> None:
             try:
                 if (key := await store.get(BUCKET_MARKER_KEY)) is not None:
                     await _check_marker(objects, location.bucket, key.decode())
-                    return
+                    if not plan.roles & WRITER_ROLES or await _create_marker(store, objects, key):
+                        return
+                    continue
                 if await read_replication_factor(store):
                     raise ChainfillError(
                         "The cluster keeps its segments on storage nodes. "
                         f"Start {plan.name} without --s3-bucket."
                     )
                 if may_mark := may_mark and await _has_committed_objects(store, objects):
-                    await _create_marker(store, objects)
+                    if await _create_marker(store, objects, None):
+                        return
                     continue
             except (MetadataUnavailableError, ObjectStoreError) as error:
                 reason = str(error)
@@ -76,9 +84,11 @@ async def _has_committed_objects(store: MetadataStore, objects: ObjectStore) -> 
     return not sample or 2 * found_count > len(sample)
 
 
-async def _create_marker(store: MetadataStore, objects: ObjectStore) -> None:
+async def _create_marker(store: MetadataStore, objects: ObjectStore, previous_key: bytes | None) -> bool:
     """The object is written first, so a bucket that does not exist never becomes the cluster's."""
     key = f"chainfill.markers/{secrets.token_hex(8)}"
     await objects.put(key, b"Identifies the bucket of a chainfill deployment.\n")
-    if not await store.transact({BUCKET_MARKER_KEY: None}, {BUCKET_MARKER_KEY: key.encode()}):
-        await objects.delete([key])
+    conditions = {BUCKET_MARKER_KEY: previous_key}
+    if previous_key is None:
+        conditions[REPLICATION_FACTOR_KEY] = None
+    return await store.transact(conditions, {BUCKET_MARKER_KEY: key.encode()})

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from chainfill.metastore.connect import create_metadata_store
-from chainfill.metastore.storage_nodes import read_replication_factor
+from chainfill.metastore.storage_nodes import BUCKET_MARKER_KEY, read_replication_factor
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ReplicatedLocation
@@ -24,6 +24,11 @@ async def check_replication_factor(plan: NodePlan) -> None:
         while not stored_factor:
             await asyncio.sleep(POLL_SECONDS)
             with contextlib.suppress(MetadataUnavailableError):
+                if await store.get(BUCKET_MARKER_KEY) is not None:
+                    raise ChainfillError(
+                        f"The cluster keeps its segments in a bucket. Start {plan.name} with the --s3-bucket "
+                        "and --s3-endpoint of the other nodes."
+                    )
                 stored_factor = await read_replication_factor(store)
     if stored_factor != location.replication_factor:
         raise ChainfillError(
