@@ -25,7 +25,7 @@ so all sources are fetched again for its blocks. Repairs that change only other 
 reorgs, 45 of 2,672 reads equalled neither state before the fix, and 0 of 5,695 after it, on the same seed. Two further runs that deleted segments had 0 of 6,974.
 
 **Not covered, by reading.** `backup` reads the repair requests before the log. If a creation changes between the two reads, the restored repair lacks
-that entry of `creation_changes`, and does not hold the watermark for it.
+that entry of `creation_changes`, and does not hold the watermark for it. [A later fix](bug-backup-mixes-revisions.md) covers that.
 
 **Wrong guesses.** The log lines "missed", "false", "missed" for one child looked like a repair that undoes itself; they name no part. A suspect range for
 the block would have needed no new field, but it fetches unrelated sources again and may not remove a false child.
