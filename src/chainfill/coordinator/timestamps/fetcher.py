@@ -44,6 +44,8 @@ URGENT_PRIORITY_BEHIND_BACKFILL = MAX_BLOCK // 2
 BACKGROUND_PRIORITY = MAX_BLOCK
 """A priority is a block number, and the lowest one comes first."""
 MISMATCH_WARNING_COUNT = 16
+MAX_CONCURRENT_READS = 8
+"""Of stored rows, for all queries together. Each read holds its own footer and row groups."""
 
 
 class _Batching(NamedTuple):
@@ -72,6 +74,7 @@ class TimestampFetcher:
         self._client = client
         self._reader = reader
         self._blobs = blobs
+        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
         self._has_other_log_hashes = False
         self._was_near_head = False
         self._call_when_verified = call_when_verified
@@ -123,6 +126,8 @@ class TimestampFetcher:
         state = self._state
         batch_size, concurrent_count = _URGENT if is_urgent else _BACKGROUND
         slots = asyncio.Semaphore(concurrent_count)
+        # Keeps this call's other batches out of the shared queue, where they would delay a small query.
+        queue_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
         # The backfill asks for no block below the first pending one.
         urgent_priority = min((first for first, _ in state.timestamps.pending_ranges[:1]), default=0)
         if self._was_near_head or self._is_near_head():
@@ -132,7 +137,8 @@ class TimestampFetcher:
             priority = urgent_priority + start // batch_size if is_urgent else BACKGROUND_PRIORITY
             async with slots:
                 epochs = state.branch_epoch, state.fetch_epoch
-                headers = await self._fetch_row_headers(sorted(blocks[start : start + batch_size]), priority)
+                numbers = sorted(blocks[start : start + batch_size])
+                headers = await self._fetch_row_headers(numbers, priority, queue_slots)
             timestamps = BlockTimestamps.from_pairs((header.number, header.timestamp) for header in headers)
             self._submit_append(AppendTimestamps(timestamps, *epochs), is_urgent)
             return timestamps
@@ -147,12 +153,15 @@ class TimestampFetcher:
         watermark = None if state.definition is None else state.get_saved_block(state.definition)
         return watermark is not None and state.blocks[-1].number - watermark <= MAX_UNFINALIZED_BLOCKS
 
-    async def _fetch_row_headers(self, numbers: list[int], priority: int) -> list[BlockHeader]:
+    async def _fetch_row_headers(
+        self, numbers: list[int], priority: int, queue_slots: asyncio.Semaphore
+    ) -> list[BlockHeader]:
         """Ask again for each header that lacks the hash of its block's rows, which may be rolled back."""
         headers: dict[int, BlockHeader] = {}
         pending, failure_count = numbers, 0
         while pending:
-            logs = await self._read_block_logs(pending)
+            async with queue_slots, self._read_slots:
+                logs = await self._read_block_logs(pending)
             for header in await self._client.get_finalized_headers(pending, priority):
                 log = logs.get(header.number)
                 if log is None or await self._is_header_of_log(header, log, priority):
