@@ -11,12 +11,19 @@ from chainfill.metastore.backup import Backup, restore_backup
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.election import HEARTBEAT_KEY, LEADER_KEY
 from chainfill.metastore.store import FORMAT_VERSION_KEY
-from chainfill.metastore.stored_config import CONFIG_KEY, apply_config, decode_config, read_definitions
+from chainfill.metastore.stored_config import (
+    CONFIG_KEY,
+    apply_config,
+    decode_config,
+    encrypt_value,
+    read_definitions,
+)
 from chainfill.model.config.loader import parse_config
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
-from chainfill.supervisor.joining import publish_file, wait_for_compatible_leader
+from chainfill.supervisor.file_observer import OBSERVATION_PREFIX, FileObservation, ObservedFile
+from chainfill.supervisor.joining import publish_file, wait_for_compatible_leader, wait_for_config_secret
 from tests.fixtures.config_0_1_0 import create_backups
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.harness.waiting import wait_until_async
@@ -224,3 +231,61 @@ async def test_new_node_does_not_rewrite_the_config(store):
     content = await store.get(CONFIG_KEY)
     await start_node(store, "second", FILE_CONFIG)
     assert await store.get(CONFIG_KEY) == content
+
+
+async def test_node_without_a_coordinator_waits_for_a_config_with_its_secret(store):
+    await start_node(store, "a", FILE_CONFIG)
+    waiting = asyncio.create_task(wait_for_config_secret(store, "another secret"))
+    assert not (await asyncio.wait([waiting], timeout=0.3))[0]
+    await start_node(store, "a", FILE_CONFIG, "another secret")
+    await asyncio.wait_for(waiting, 30)
+
+
+async def test_worker_with_a_wrong_secret_keeps_the_applied_urls(testbed):
+    cluster = NodeCluster(testbed, peer_count=1).start()
+    cluster.peers[0].wait_for_log("Data directory: ")
+    async with create_metadata_store(cluster.peers[0].stores.metadata) as store:
+        await start_node(store, "a", FILE_CONFIG)
+        await apply_text(store, APPLIED_CONFIG)
+        worker = cluster.add_node("worker").start()
+        worker.wait_for_log("another secret")
+        assert "waits for a coordinator" in worker.read_log()
+        assert await read_sources_and_urls(store) == (["First", "Applied"], [OLD_URL, APPLIED_URL])
+
+
+@pytest.mark.parametrize(
+    ("applied_hosts", "edited_hosts"),
+    [("b", "c"), ("a/2", "a/3"), ("b/1", "b/2"), ("a/1 b c", "a/1 c"), ("b", "b c"), ("a/1 a/2", "a/3 a/2")],
+)
+@pytest.mark.parametrize("other_host", ["", "other"])
+async def test_restart_removes_an_endpoint_that_was_applied_from_its_file(
+    store, applied_hosts, edited_hosts, other_host
+):
+    def build_config(hosts):
+        urls = [f"https://{host}" for host in hosts.split()]
+        return parse_config(FILE_CONFIG.replace(f'["{OLD_URL}"]', str(urls)), Path())
+
+    await publish_file(store, SECRET, "a", build_config("a/1").chains)
+    await apply_config(store, KEY, applied := build_config(applied_hosts))
+    await apply_config(store, KEY, build_config(f"{applied_hosts} {other_host}"))
+    chain, revision = (
+        applied.chains["main"],
+        decode_config(KEY, await store.get(CONFIG_KEY)).providers.revision,
+    )
+    observation = FileObservation(revision, b"digest", {"main": chain.definition.version})
+    await store.transact({}, {OBSERVATION_PREFIX + "a": encrypt_value(KEY, observation)})
+
+    observed_file = ObservedFile(b"digest", {"main": chain.endpoints})
+    await publish_file(store, SECRET, "a", build_config(edited_hosts).chains, observed_file=observed_file)
+
+    expected = [f"https://{host}" for host in f"{edited_hosts} {other_host}".split()]
+    assert sorted((await read_sources_and_urls(store))[1]) == sorted(expected)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-wrong-secret-drops-applied-urls.md")
+async def test_coordinator_with_a_wrong_secret_keeps_the_applied_urls(store):
+    await start_node(store, "a", FILE_CONFIG)
+    await apply_text(store, APPLIED_CONFIG)
+    await start_node(store, "b", FILE_CONFIG, "a wrong secret")
+    await start_node(store, "a", FILE_CONFIG)
+    assert (await read_sources_and_urls(store))[1] == [OLD_URL, APPLIED_URL]

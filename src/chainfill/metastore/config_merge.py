@@ -42,6 +42,17 @@ class ObservedState:
         endpoint_values = list_endpoint_values(chain.endpoints, previous.endpoints if previous else ())
         return value in (chain.version, chain.endpoints, *endpoint_values)
 
+    def add_removed_endpoints(
+        self, chain_name: str, previous: FileChain, current: FileChain, stored: Sequence[Endpoint]
+    ) -> FileChain:
+        """Extend `previous` by those of `stored` that the file has gained and lost between two starts."""
+        candidates = set(map(get_identity, stored)) - set(
+            map(get_identity, previous.endpoints + current.endpoints)
+        )
+        observed = self.chains.get(chain_name, previous)
+        removed = [item for item in observed.endpoints if get_identity(item) in candidates]
+        return FileChain(previous.version, (*removed, *previous.endpoints))
+
 
 def summarize_file(chains: Mapping[str, ChainConfig]) -> dict[str, FileChain]:
     return {name: FileChain(chain.definition.version, chain.endpoints) for name, chain in chains.items()}
@@ -98,6 +109,8 @@ def merge_file(
             providers.applied_chains.discard(name)
         else:
             known_chains = [chain for chain in known if chain is not None]
+            if previous is not None and observed is not None and name in providers.applied_chains:
+                previous = observed.add_removed_endpoints(name, previous, current, old_endpoints)
             if _merge_chain(stored, chains[name], previous, known_chains, is_superseded, may_be_outdated):
                 skipped_chains.add(name)
         if replaced_values := [value for value in old_values if value not in stored.list_values(name)]:

@@ -89,6 +89,21 @@ async def wait_for_config_migration(store: MetadataStore) -> None:
         await waiter.sleep("The store is of chainfill 0.1.0. This node waits for an upgraded coordinator.")
 
 
+async def wait_for_config_secret(store: MetadataStore, secret: str) -> None:
+    """A new secret discards the stored URLs, so a node that cannot lead leaves it to one that can."""
+    waiter = Waiter()
+    while await _has_other_secret(store, secret):
+        await waiter.sleep(
+            "The stored config has another secret. This node waits for a coordinator with its own. "
+            "Check --secret-file or CHAINFILL_SECRET, and --etcd-prefix."
+        )
+
+
+async def _has_other_secret(store: MetadataStore, secret: str) -> bool:
+    content = await store.get(CONFIG_KEY)
+    return content is not None and decode_config(derive_config_key(secret), content) is None
+
+
 async def _find_incompatibility(store: MetadataStore, secret: str) -> str | None:
     leader = await get_leader(store)
     if (
@@ -97,8 +112,7 @@ async def _find_incompatibility(store: MetadataStore, secret: str) -> str | None
         and not await is_obsolete_leader(store, leader)
     ):
         return describe_version_mismatch(f"The leader {leader.node}", leader.protocol_version)
-    content = await store.get(CONFIG_KEY)
-    if content is not None and decode_config(derive_config_key(secret), content) is None:
+    if await _has_other_secret(store, secret):
         return "The leader has another secret. Check --secret-file or CHAINFILL_SECRET, and --etcd-prefix."
     return None
 

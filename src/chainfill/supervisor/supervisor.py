@@ -287,6 +287,7 @@ async def _join_cluster(
         publish_file,
         wait_for_compatible_leader,
         wait_for_config_migration,
+        wait_for_config_secret,
         wait_for_initialization,
     )
 
@@ -303,6 +304,7 @@ async def _join_cluster(
                     await wait_for_compatible_leader(store, secret)
                     if Role.COORDINATOR not in deployment.nodes[0].roles:
                         await wait_for_config_migration(store)
+                        await wait_for_config_secret(store, secret)
             async with await open_metadata_store(location, empty_store_reason is not None) as store:
                 for plan in deployment.nodes:
                     await publish_file(
