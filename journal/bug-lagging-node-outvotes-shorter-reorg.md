@@ -21,8 +21,7 @@ A rollback that was never confirmed can be undone without a further block.
 still served abandoned events. A head above the tip seemed to need no check, until an overloaded run showed a lagging endpoint that confirmed while the other's poll waited for logs.
 The last row at first covered a URL's stopped backend too. But a lagging backend that first shows with a longer abandoned branch gives the same responses.
 
-**Not explained.** With a stopped backend and 0.4 s of latency, 2 of 28 chains then served abandoned events 6.3 s after one call for `latest` had shown the reorg, and about 3 s after the next.
-That call came between two polls, just after an outage. It is probably a worker's probe of the endpoint, whose head the leader never gets. That was not verified.
+That fix missed the heads that [only a worker sees](bug-worker-head-never-reaches-follower.md).
 
 **Cost.** Beside a node that has stopped on a fork, `latest` is refused until the first block after 30 s, unless the last row applies. That repeats in each term until the fork is
 below finality. While two branches both grow, it is refused until then. Beside a lagging backend, a reorg can refuse it for the lag plus 10 s. Ten tests expected a confirmation

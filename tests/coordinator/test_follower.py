@@ -566,6 +566,17 @@ def test_head_that_only_a_search_has_shown_disputes_the_branch_of_a_stopped_back
         assert not poller.poll(0, stopped, seconds=5)
 
 
+def test_reported_head_disputes_the_tip_only_while_a_backend_has_it(poller):
+    shared = poller.world.chain.blocks
+    stopped, new = poller.fork(shared, 0, 6), poller.fork(shared, 0, 4)
+    add_backends(poller, stopped, new)
+    poller.follower.disputes.histories[0].record_reported_head(new[-1].header, poller.time)
+    for _ in range(5):
+        assert not poller.poll(0, stopped, seconds=5)
+    add_backends(poller, stopped)
+    assert poller.poll(0, stopped, seconds=11)
+
+
 def test_growth_ends_a_dispute_of_finalized_blocks_beside_a_backend_on_a_fork(poller):
     blocks = poller.world.chain.blocks
     stopped = poller.fork(blocks, 30, 31)

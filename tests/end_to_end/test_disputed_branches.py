@@ -2,12 +2,16 @@
 
 import itertools
 import time
+from types import SimpleNamespace
+
+import psutil
 
 from chainfill.coordinator.head.endpoint_views import STOPPED_SECONDS
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_stopped_backend_limits import check_latest_events
 from tests.harness.balanced_chain import LoadBalancer, copy_chain
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
+from tests.harness.scripted_chain import CLIENT_PORT
 
 UNSUPPORTED_TAG = "invalid block tag"
 
@@ -40,6 +44,36 @@ def test_lagging_endpoint_gets_no_abandoned_block_served_after_a_shorter_reorg(t
 
     balancer.remove_stopped_backend()
     assert_follows_chain(indexer, "main", prompt)
+
+
+def test_reorg_that_only_a_worker_has_seen_disputes_the_branch_of_a_stopped_backend(testbed):
+    """Workers request `latest` while the leader's calls fail."""
+    chain = IrregularChain(head_block=100, log_interval=1)
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    workers = [psutil.Process(entry["pid"]) for entry in indexer.list_processes("worker")]
+    stopped, worker_polls = copy_chain(chain), []
+
+    def is_leader_request(request):
+        ports = {connection.laddr.port for worker in workers for connection in worker.net_connections("tcp")}
+        if CLIENT_PORT.get() in ports and request.get("params", [])[:1] == ["latest"]:
+            worker_polls.append(request)
+        return CLIENT_PORT.get() not in ports
+
+    def answer_leader(request):
+        error = {"code": -32603, "message": "service unavailable"}
+        return stopped.answer(request) if worker_polls else {"id": request["id"], "error": error}
+
+    current = copy_chain(chain)
+    current.replace_branch(94, 98)
+    balancer = LoadBalancer(current, SimpleNamespace(answer=answer_leader), is_leader_request)
+    wait_until(lambda: worker_polls, "a worker's request for latest", 40)
+
+    time.sleep(5)
+    wait_for_further_polls(balancer, 4)
+    check_latest_events(indexer, current)
+    balancer.remove_stopped_backend()
+    assert_follows_chain(indexer, "main", current)
 
 
 def test_stopped_node_keeps_no_replaced_finalized_block_readable(testbed):

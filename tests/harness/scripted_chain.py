@@ -4,12 +4,15 @@ import hashlib
 import json
 import threading
 from collections import defaultdict
+from contextvars import ContextVar
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import eth_abi
 from eth_hash.auto import keccak
 
 GENESIS_TIMESTAMP = 1_400_000_000
+CLIENT_PORT = ContextVar("CLIENT_PORT")
+"""Of the request that this thread answers."""
 
 
 class RpcError(Exception):
@@ -210,6 +213,7 @@ class RequestHandler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        CLIENT_PORT.set(self.client_address[1])
         answer = self.server.chain.answer
         body = json.dumps([*map(answer, request)] if isinstance(request, list) else answer(request)).encode()
         self.send_response(200)

@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any, Literal
 
 from chainfill.model.config.model import ChainConfig
+from chainfill.rpc.anchored_calls import read_header
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallReport,
@@ -16,6 +17,7 @@ from chainfill.rpc.endpoints.permits import (
     Permit,
     PermitRequest,
     PermitSource,
+    ReportedHead,
 )
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
 from chainfill.rpc.failures import Failure
@@ -40,6 +42,7 @@ FIRST_TIMEOUT = 1.5
 TIMEOUT_GROWTH = 6
 PAUSE_MESSAGE = "it is rate-limited, and its Retry-After has not passed"
 
+_HEAD_CALL = build_header_call("latest")
 _LOG_METHODS = ("eth_getLogs", "eth_getBlockReceipts")
 BLOCK_INDEPENDENT_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.TIMEOUT)
 _RETRIED_OUTCOMES = frozenset(
@@ -70,7 +73,8 @@ class EndpointClient:
         self.limits = EndpointLimits()
         """As of the last permit."""
         self.call_count = 0
-        self.head_listener: HeadListener = lambda *_: None
+        self.head_listener: HeadListener | None = None
+        """Without one, each head is reported to the pool."""
         self.is_audit = False
         self.has_skipped_calls = False
         """Some were not sent because the endpoint was paused, so an audit has proved nothing."""
@@ -117,7 +121,7 @@ class EndpointClient:
             if result.failure is not None:
                 return [result] * len(calls)
         failure_count = timeout_count = 0
-        max_batch_size = len(calls)
+        max_batch_size, start_time = len(calls), time.monotonic()
         while pending:
             permit = await self._acquire_permit(min(len(pending), max_batch_size))
             if permit.pause_seconds:
@@ -141,6 +145,8 @@ class EndpointClient:
             retried = []
             for index, result in zip(indexes, batch_results, strict=True):
                 results[index] = result
+                if calls[index] == _HEAD_CALL and (head := read_header(result, 0)):
+                    self._record_head(head, start_time)
                 if result.failure and result.failure.outcome in _RETRIED_OUTCOMES and not is_final(result):
                     retried.append(index)
             pending = retried + pending
@@ -155,6 +161,12 @@ class EndpointClient:
                 break
             await wait_before_retry(failure_count)
         return results
+
+    def _record_head(self, head: BlockHeader, start_time: float) -> None:
+        if self.head_listener is None:
+            self.report(shown_head=ReportedHead(head.number, head.hash, head.parent_hash, head.timestamp))
+        else:
+            self.head_listener(self._endpoint_index, head, start_time)
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._transport.start_background_task(coroutine)
@@ -246,15 +258,12 @@ class EndpointClient:
     async def fetch_tag(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
         """Return None if the endpoint has no such block. Raises `UnsupportedTagError`."""
         is_absent = _is_tag_absent if tag == "finalized" else is_block_missing
-        start_time = time.monotonic()
         [result] = await self.call([build_header_call(tag)], is_absent)
         if result.failure is not None and is_absent(result) and is_tag_rejection(result.failure):
             raise UnsupportedTagError(f"{self.endpoint.label}: {result.failure.message}")
         header = None if is_absent(result) else self._parse_header(result, tag)
         if header is not None:
             self.report(**{"head_block" if tag == "latest" else "finalized_block": header.number})
-            if tag == "latest":
-                self.head_listener(self._endpoint_index, header, start_time)
         return header
 
     async def get_headers_by_hash(self, hashes: Sequence[bytes]) -> list[BlockHeader | None]:
@@ -274,7 +283,7 @@ class EndpointClient:
 
         async def fetch_headers(blocks: Sequence[BlockReference]) -> list[BlockHeader]:
             nonlocal has_headers
-            headers, start_time = [], time.monotonic()
+            headers = []
             for block, result in zip(blocks, await self._request_headers(blocks), strict=True):
                 if is_block_missing(result):
                     failures.pop(block, None)
@@ -282,8 +291,6 @@ class EndpointClient:
                     failures[block] = result.failure
                 else:
                     headers.append(self._parse_header(result, block))
-                    if block == "latest":
-                        self.head_listener(self._endpoint_index, headers[-1], start_time)
             has_headers |= bool(headers)
             return headers
 

@@ -146,6 +146,8 @@ class BranchDisputes:
             return True
         if rival.head.hash in self._state.header_chain.abandoned_hashes:
             return False  # A rollback to an earlier branch has probed for other backends.
+        if rival.is_unordered:
+            return True
         # The first evidence of a second backend is a head of a branch that the endpoint had left.
         first_block = self._list_fork_blocks(rival.head, get_hash)[-1].number
         heads = (entry.head for entry in history.entries.values() if entry.first_time < rival.first_time)

@@ -50,6 +50,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.permits import ReportedHead
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
 from chainfill.rpc.log_filter import build_head_filter
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
@@ -98,6 +99,7 @@ class HeadDriver:
         self._client = ChainClient(chain, transport, permits)
         self._follower = HeadFollower(self._state, [endpoint.label for endpoint in chain.endpoints])
         self._client.set_head_listener(self._record_head)
+        permits.head_listeners[chain.definition.name] = self._record_reported_head
         self.network_guard = NetworkGuard(
             self._state,
             self._client,
@@ -445,6 +447,11 @@ class HeadDriver:
     def _record_head(self, endpoint_index: int, head: BlockHeader, start_time: float) -> None:
         if endpoint_index in self._identified_endpoints:
             self._follower.disputes.record_head(endpoint_index, head, start_time, time.monotonic())
+
+    def _record_reported_head(self, endpoint_index: int, head: ReportedHead) -> None:
+        if endpoint_index in self._identified_endpoints:
+            header = BlockHeader(head.number, head.hash, head.parent_hash, head.timestamp)
+            self._follower.disputes.histories[endpoint_index].record_reported_head(header, time.monotonic())
 
     async def _check_chain_id(self, endpoint_index: int) -> None:
         try:

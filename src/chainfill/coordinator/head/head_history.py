@@ -27,6 +27,8 @@ class ShownHead:
     """Since when it is known to be on another branch than the stored one."""
     abandoned_ancestor: bytes = b""
     """The hash of a removed block from which it descends."""
+    is_unordered: bool = False
+    """Only reports have shown it, which may be late, or from a backend that the leader does not reach."""
 
 
 class HeadHistory:
@@ -56,7 +58,19 @@ class HeadHistory:
             if not self.is_gateway(now):
                 entry.arrival_time, entry.conflict_time = now, math.inf
         entry.last_time, entry.served_time, entry.is_replaced = now, now, False
-        self.entries[head.hash] = entry
+        entry.is_unordered = False
+        self._add_entry(entry)
+
+    def record_reported_head(self, head: BlockHeader, now: float) -> None:
+        """Record the response to another client. It replaces no head, since its time is unknown."""
+        if entry := self.entries.get(head.hash):
+            entry.served_time = now
+        elif head.hash != self._state.get_block_hash(head.number):
+            self._links.add_header(head)
+            self._add_entry(ShownHead(head, now, now, now, served_time=now, is_unordered=True))
+
+    def _add_entry(self, entry: ShownHead) -> None:
+        self.entries[entry.head.hash] = entry
         if len(self.entries) > MAX_SHOWN_HEADS:
             del self.entries[next(iter(self.entries))]
 

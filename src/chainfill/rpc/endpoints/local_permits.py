@@ -14,6 +14,7 @@ from chainfill.rpc.endpoints.permits import (
     Outcome,
     Permit,
     PermitRequest,
+    ReportedHead,
     build_release_report,
 )
 from chainfill.rpc.endpoints.pool import EndpointPool
@@ -29,6 +30,8 @@ class LocalPermitSource:
     def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
         self._pool = EndpointPool(chains)
         self.reachability = {name: Reachability() for name in chains}
+        self.head_listeners: dict[str, Callable[[int, ReportedHead], None]] = {}
+        """By chain. Each gets the endpoint index and the `shown_head` of a report."""
         self._loop = asyncio.get_running_loop()
         self._callbacks: dict[int, Callable[[Permit], None]] = {}
         """By ticket."""
@@ -69,6 +72,8 @@ class LocalPermitSource:
                 report = msgspec.structs.replace(
                     report, outcome=Outcome.CANCELLED, failed_count=0, refused_count=0, latency=0.0
                 )
+        if report.shown_head is not None and report.chain in self.head_listeners:
+            self.head_listeners[report.chain](report.endpoint_index, report.shown_head)
         self._pool.record_report(report, self._loop.time())
         self._request_dispatch()
 

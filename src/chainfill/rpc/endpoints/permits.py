@@ -164,6 +164,13 @@ class RecountReport(Struct, frozen=True, array_like=True):
     failed_blocks: tuple[int, int] | None = None
 
 
+class ReportedHead(Struct, frozen=True, array_like=True):
+    number: int
+    hash: bytes
+    parent_hash: bytes
+    timestamp: int
+
+
 class CallReport(Struct, omit_defaults=True):
     """The outcome of a permit. With `permit_id` 0 it carries only findings about an earlier response."""
 
@@ -213,6 +220,8 @@ class CallReport(Struct, omit_defaults=True):
     requires_address: bool = False
     has_right_chain_id: bool = False
     head_block: int | None = None
+    shown_head: ReportedHead | None = None
+    """A response to `latest` that the head follower has not received itself."""
     finalized_block: int | None = None
     missing_block: int | None = None
     """A block below the head that a backend did not have."""
