@@ -40,9 +40,14 @@ class StoredChain:
         self._definition = definition
         self._path = f"/v1/chains/{quote(definition.name, safe='')}"
         self.status = request_json(*self._server, self._path)
-        if self.status["config_version"] != definition.version:
+        self._check_version(self.status["config_version"])
+
+    def _check_version(self, served_version: str) -> None:
+        """Every response is checked, since another config can become active at any time."""
+        api_url, definition = self._server[0], self._definition
+        if served_version != definition.version:
             raise ChainfillError(
-                f"{api_url} serves config version {self.status['config_version']} of {definition.name}, "
+                f"{api_url} serves config version {served_version} of {definition.name}, "
                 f"but the file has version {definition.version}. Pass the config that the deployment runs."
             )
 
@@ -69,6 +74,7 @@ class StoredChain:
         parameters = {"to_block": last_block, "limit": CHILDREN_PAGE_SIZE}
         while any(source.factories for source in self._definition.sources):
             page = request_json(*self._server, f"{self._path}/children?{urlencode(parameters)}")
+            self._check_version(page["config_version"])
             for child in page["children"]:
                 addresses[child["source"]] += bytes.fromhex(child["address"][2:])
                 blocks[child["source"]].append(child["creation_block"])
@@ -87,6 +93,7 @@ class StoredChain:
         )
         with open_response(*self._server, f"{self._path}/events?{query}") as response:
             batches = list(pa.ipc.open_stream(ExactReader(response)))
+            self._check_version(response.headers["Chainfill-Config-Version"])
         return LogBatch.concatenate([restore_logs(batch) for batch in batches if len(batch)])
 
 
