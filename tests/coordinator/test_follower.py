@@ -577,6 +577,34 @@ def test_reported_head_disputes_the_tip_only_while_a_backend_has_it(poller):
     assert poller.poll(0, stopped, seconds=11)
 
 
+@pytest.mark.parametrize("endpoint_count", [1, 2])
+@pytest.mark.parametrize("added_count", [1, 3])
+def test_node_that_unwinds_during_each_reorg_is_confirmed_at_once(poller, endpoint_count, added_count):
+    blocks = poller.world.chain.blocks
+    for _ in range(4):
+        for _ in range(3):
+            blocks = poller.fork(blocks, 0, 1)
+            assert all(poller.poll(index, blocks) for index in range(endpoint_count))
+        old, blocks = blocks, poller.fork(blocks, 2, 2 + added_count)
+        for index in range(endpoint_count):
+            for shown in (old[:-1], old[:-2], blocks, blocks):
+                poller.poll(index, shown, seconds=0.1)
+        assert poller.poll(0, blocks) and poller.is_on(blocks)
+
+
+@pytest.mark.parametrize("evidence", ["probe", "recurrence", "growth"])
+def test_lagging_backend_is_not_taken_for_a_node_that_unwinds(poller, evidence):
+    shared = poller.world.chain.blocks
+    current, abandoned = poller.fork(shared, 0, 2), poller.fork(shared, 0, 5)
+    polls = {"probe": [current, shared], "recurrence": [current, shared, current]}
+    for blocks in polls.get(evidence, [current[:-1], shared, current]):
+        poller.poll(0, blocks)
+    if evidence == "probe":
+        add_backends(poller, current, abandoned)
+    for _ in range(8):
+        assert not poller.poll(0, abandoned, seconds=1)
+
+
 def test_growth_ends_a_dispute_of_finalized_blocks_beside_a_backend_on_a_fork(poller):
     blocks = poller.world.chain.blocks
     stopped = poller.fork(blocks, 30, 31)

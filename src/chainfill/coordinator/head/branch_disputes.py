@@ -142,7 +142,7 @@ class BranchDisputes:
 
     def _may_be_current(self, history: HeadHistory, rival: ShownHead, get_hash: HashLookup) -> bool:
         """Tell whether the later heads of the endpoint may come from another backend than `rival`."""
-        if not rival.is_replaced or history.is_gateway(rival.last_time):
+        if not rival.is_replaced or history.is_gateway(rival.last_time) or rival.recession_time < math.inf:
             return True
         if rival.head.hash in self._state.header_chain.abandoned_hashes:
             return False  # A rollback to an earlier branch has probed for other backends.
@@ -184,11 +184,16 @@ class BranchDisputes:
         """Tell whether a node may still have one of `rivals`, which start with the most recently shown."""
         now, head = observation.monotonic_time, rivals[0].head
         served_time = max(-math.inf if rival.served_time is None else rival.served_time for rival in rivals)
-        if not rivals[0].is_replaced or now - served_time < CONTEST_SECONDS:
+        is_gateway = self.histories[endpoint_index].is_gateway(now)
+        # Probes alone decide whether a single node has unwound these blocks.
+        may_be_unwound = not is_gateway and all(
+            rival.recession_time < math.inf and rival.head.hash in self._rollbacks for rival in rivals
+        )
+        if not rivals[0].is_replaced or (now - served_time < CONTEST_SECONDS and not may_be_unwound):
             return True
         if endpoint_index != observation.endpoint_index:
             # Only the endpoint's own polls wait for its probes.
-            return now - served_time < MAX_LAG_SECONDS and self.histories[endpoint_index].is_gateway(now)
+            return now - served_time < MAX_LAG_SECONDS and is_gateway
         if (yield ProbeBlock(BlockId(head.number, head.hash), is_thorough=True)):
             rivals[0].served_time = self.histories[endpoint_index].gateway_time = now
         for rival in rivals:

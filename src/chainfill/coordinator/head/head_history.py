@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from chainfill.coordinator.head.parent_links import ParentLinks
 from chainfill.metastore.chain_state import ChainState
@@ -29,6 +30,17 @@ class ShownHead:
     """The hash of a removed block from which it descends."""
     is_unordered: bool = False
     """Only reports have shown it, which may be late, or from a backend that the leader does not reach."""
+    recession_time: float = math.inf
+    """When the endpoint first went back from `head` to one of its ancestors."""
+    has_recurred: bool = False
+
+
+class _Recession(NamedTuple):
+    """The endpoint went back to an ancestor: a node unwinds for a reorg, or a backend lags."""
+
+    head: BlockHeader
+    ancestor_block: int
+    time: float
 
 
 class HeadHistory:
@@ -40,21 +52,28 @@ class HeadHistory:
         self._state = state
         self._links = links
         self._recurrence_time = -math.inf
+        self._recession: _Recession | None = None
 
     def record_head(self, head: BlockHeader, start_time: float, now: float) -> None:
         """Requests overlap, so only responses through `start_time` are known to precede this one."""
         self._links.add_header(head)
         entry = self.entries.pop(head.hash, None) or ShownHead(head, now, now, now)
-        for other in self.entries.values():
-            if other.last_time <= start_time and not other.is_replaced:
-                other.is_replaced = True
-                if self._is_ancestor(head, other.head):
-                    self.gateway_time = now
+        previous = [other for other in self.entries.values() if not other.is_replaced]
+        if entry.recession_time <= start_time or any(map(self._continues_receded_branch, [*previous, entry])):
+            self.gateway_time, self._recession, entry.recession_time = now, None, math.inf
+        is_recession = False
+        for other in previous:
+            other.is_replaced = other.last_time <= start_time
+            if other.first_time <= start_time and self._is_ancestor(head, other.head):
+                is_recession, other.recession_time = True, min(other.recession_time, now)
+                self._recession = _Recession(other.head, head.number, now)
         if entry.is_replaced:
-            # One recurrence is a reorg back to an earlier branch.
-            if now - self._recurrence_time < GATEWAY_EVIDENCE_SECONDS:
-                self.gateway_time = now
-            self._recurrence_time = now
+            if entry.has_recurred or not is_recession:
+                # One recurrence is a reorg back to an earlier branch.
+                if now - self._recurrence_time < GATEWAY_EVIDENCE_SECONDS:
+                    self.gateway_time = now
+                self._recurrence_time = now
+            entry.has_recurred = True
             if not self.is_gateway(now):
                 entry.arrival_time, entry.conflict_time = now, math.inf
         entry.last_time, entry.served_time, entry.is_replaced = now, now, False
@@ -83,10 +102,28 @@ class HeadHistory:
         last = next(reversed(self.entries.values()), None)
         return last is not None and last.head.hash != head.hash and last.head.number <= head.number
 
-    def _is_ancestor(self, ancestor: BlockHeader, head: BlockHeader) -> bool:
-        """A head above the tip counts as a descendant of the stored blocks, unless its links deny it."""
-        get_hash = self._state.get_block_hash
-        if ancestor.number >= head.number or get_hash(ancestor.number) != ancestor.hash:
+    def _continues_receded_branch(self, entry: ShownHead) -> bool:
+        """A node that unwinds goes on with another branch, but the backends of a gateway with the same."""
+        recession, head = self._recession, entry.head
+        if recession is None or entry.first_time <= recession.time or head.number <= recession.ancestor_block:
             return False
+        if entry.first_time > recession.time + GATEWAY_EVIDENCE_SECONDS:
+            return False
+        is_stored = self._state.get_block_hash(head.number) == head.hash
+        return self._links.is_ancestor(recession.head, head) or (
+            is_stored and self._may_be_on_stored_branch(recession.head)
+        )
+
+    def _is_ancestor(self, ancestor: BlockHeader, head: BlockHeader) -> bool:
+        if ancestor.number >= head.number:
+            return False
+        is_stored = self._state.get_block_hash(ancestor.number) == ancestor.hash
+        return (is_stored and self._may_be_on_stored_branch(head)) or self._links.is_ancestor(ancestor, head)
+
+    def _may_be_on_stored_branch(self, head: BlockHeader) -> bool:
+        """A head above the tip counts as a descendant of the stored blocks, unless its links deny it."""
         block = self._links.follow_links(head, self._state.blocks[-1].number)
-        return get_hash(block.number) in (None, block.hash)
+        is_abandoned = head.hash in self._state.header_chain.abandoned_hashes
+        return self._state.get_block_hash(head.number) == head.hash or (
+            not is_abandoned and self._state.get_block_hash(block.number) in (None, block.hash)
+        )
