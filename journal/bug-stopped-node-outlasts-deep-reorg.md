@@ -4,12 +4,12 @@
 
 **Cause.** Blocks were disputed only after 1.5 s of conflicting polls in a row, and only if no other endpoint had them. Before that, the conflict counted as another network's.
 
-**Fix.** The first poll that forks below finality with the right chain id commits `DisputeBlocks` (`head/deep_conflicts.py`). The rollback ends that, and so does a new block of the stored branch:
-30 s later if the endpoint has left that branch in this term, since the others may lag. A head that is abandoned, outgrown or not above the finalized block disputes nothing at once, since
+**Fix.** The first poll that forks below finality with the right chain id commits `DisputeBlocks` (`head/deep_conflicts.py`). The rollback ends that, and so does a new block of the stored branch
+30 s later, since the others may lag. That wait [at first needed a witness](bug-deep-reorg-predates-leader.md). A head that is abandoned, outgrown or not above the finalized block disputes nothing at once, since
 each stopped backend gets there. Nor does a history that needs `accept-reorg`, unless finality is only the [default depth](bug-finality-by-default-depth.md).
 In the tester's cases, the second read after the reorg, at one a second, is now refused.
 
-**Cost.** A URL that serves a recent fork under the same chain id makes the blocks above the fork unreadable for that time, and until the next block in each later term.
+**Cost.** A URL that serves a recent fork under the same chain id makes the blocks above the fork unreadable for that time, and again in each later term.
 Without the `finalized` tag, an older fork does so to all blocks.
 
 ## An idle chain beside another history

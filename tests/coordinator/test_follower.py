@@ -527,7 +527,10 @@ def test_stopped_endpoint_ends_no_dispute_of_finalized_blocks(poller):
         poller.poll(0, new)
         poller.poll(1, old)
     assert poller.state.first_disputed_block == 5
-    poller.poll(1, poller.fork(old, 0, 1))
+    old = poller.fork(old, 0, 1)
+    poller.poll(1, old)
+    assert poller.state.first_disputed_block == 5
+    poller.poll(1, poller.fork(old, 0, 1), seconds=MAX_LAG_SECONDS)
     assert poller.state.first_disputed_block == MAX_BLOCK
 
 
@@ -554,6 +557,72 @@ def test_replaced_blocks_are_disputed_from_the_first_poll_of_a_reorg_below_final
         old = poller.fork(old, 0, blocks_per_poll)
         poller.poll(late_index, old)
         assert poller.state.first_disputed_block <= first_block
+
+
+@pytest.mark.parametrize("late_index", [0, 1], ids=["backend", "endpoint"])
+@pytest.mark.parametrize("fork_length", [28, 31], ids=["shorter", "longer"])
+@pytest.mark.parametrize("is_disputed", [False, True], ids=["unseen", "disputed"])
+def test_lagging_node_ends_no_dispute_of_a_deep_reorg_that_predates_the_leader(
+    poller, late_index, fork_length, is_disputed
+):
+    old = poller.world.chain.blocks
+    new, first_block = poller.fork(old, 30, fork_length), len(old) - 30
+    poller.world.commit([DisputeBlocks(first_block)] * is_disputed)
+    poller.follower = HeadFollower(poller.state, ["first", "second"][: late_index + 1])
+
+    def poll_lagging_node(seconds):
+        add_backends(poller, new, *[old] * (late_index == 0))
+        poller.poll(late_index, old, seconds)
+        return poller.state.first_disputed_block <= first_block
+
+    if late_index:
+        poller.poll(0, new)
+    for _ in range(2):
+        old = poller.fork(old, 0, 1)
+        assert poll_lagging_node(0.3) or not is_disputed
+    for _ in range(14):
+        poller.poll(0, new, seconds=1)
+        old = poller.fork(old, 0, 1)
+        assert poll_lagging_node(0.5) and poll_lagging_node(0.5)
+    add_backends(poller, new)
+    for _ in range(6):
+        new = poller.fork(new, 0, 4)
+        poller.poll(0, new, seconds=1)
+        poller.poll(late_index, new, seconds=1)
+    assert poller.state.rollbacks[-1].ancestor_block < first_block
+    assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The idle endpoint looks like a stopped one")
+def test_endpoint_that_lags_by_over_30_seconds_confirms_no_abandoned_block(poller):
+    shared = poller.world.chain.blocks
+    current, abandoned = poller.fork(shared, 0, 1), shared
+    for _ in range(12):
+        poller.poll(0, current, seconds=4)
+        abandoned = poller.fork(abandoned, 0, 1)
+        assert not poller.poll(1, abandoned)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a node that stopped long ago")
+def test_new_leader_disputes_blocks_beside_an_idle_branch_that_ends_below_finality(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 30, 5)
+    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    for _ in range(6):
+        poller.poll(0, new, seconds=1)
+        poller.poll(1, old)
+    assert poller.state.first_disputed_block < MAX_BLOCK
+
+
+def test_neither_of_two_growing_branches_is_confirmed_until_the_endpoints_agree(poller):
+    poller.set_finality_depth(1_000)
+    first, second = (poller.fork(poller.world.chain.blocks, 0, 1) for _ in range(2))
+    poller.poll(0, first)
+    for _ in range(10):
+        assert not poller.poll(1, second)
+        first, second = poller.fork(first, 0, 1), poller.fork(second, 0, 1)
+        assert not poller.poll(0, first, seconds=5)
+    assert poller.poll(1, first) and poller.poll(0, first)
 
 
 def test_head_that_only_a_search_has_shown_disputes_the_branch_of_a_stopped_backend(poller):
@@ -640,7 +709,10 @@ def test_lagging_node_confirms_nothing_above_an_idle_shorter_branch(poller, late
 def test_endpoint_below_the_tip_ends_a_dispute_of_finalized_blocks(poller):
     poller.world.commit([DisputeBlocks(5)])
     poller.follower = HeadFollower(poller.state, ["first"])
-    poller.poll(0, poller.world.chain.blocks[:-2])
+    blocks = poller.world.chain.blocks[:-2]
+    poller.poll(0, blocks)
+    assert poller.state.first_disputed_block == 5  # Another backend may have the fork.
+    poller.poll(0, blocks, seconds=10.1)
     assert poller.state.first_disputed_block == MAX_BLOCK
 
 

@@ -35,6 +35,9 @@ class DeepConflicts:
         self._conflicts: dict[int, _DeepConflict] = {}
         """By endpoint index."""
         self._other_id_times = [-math.inf] * len(views)
+        self._is_inherited = state.first_disputed_block < MAX_BLOCK
+        """The dispute began in an earlier term, so the node that caused it is unknown."""
+        self._first_agreement_time = math.inf
 
     def record_other_chain_id(self, endpoint_index: int, now: float) -> None:
         """Behind a gateway, the next check of the chain id may reach another backend than the poll."""
@@ -48,6 +51,11 @@ class DeepConflicts:
     def clear_conflicts(self) -> None:
         self._conflicts.clear()
 
+    def renew_conflict(self, endpoint_index: int, now: float) -> None:
+        """Record a further poll of a fork. A lagging node may have moved the tip and finality above it."""
+        if self.is_unresolved(endpoint_index, now):
+            self._conflicts[endpoint_index].last_time = now
+
     def dispute_blocks(
         self, observation: Observation, ancestor: BlockId | None, is_unopposed: bool = False
     ) -> Steps[None]:
@@ -60,8 +68,7 @@ class DeepConflicts:
         if now - self._other_id_times[index] < GATEWAY_EVIDENCE_SECONDS and not is_unopposed:
             return
         if (conflict := self._get_recent_conflict(index, now)) is None:
-            # If the endpoint has only now left the stored branch, the others may lag.
-            conflict = _DeepConflict(now + MAX_LAG_SECONDS * self._views[index].has_agreed, now)
+            conflict = _DeepConflict(now + MAX_LAG_SECONDS, now)
         self._conflicts[index], conflict.last_time = conflict, now
         if ancestor is None and conflict.has_other_genesis is None:
             conflict.has_other_genesis = yield from self._compare_genesis(observation)
@@ -74,7 +81,9 @@ class DeepConflicts:
     def resolve_dispute(self, observation: Observation) -> Steps[None]:
         """End a dispute, unless the node that has just shown the finalized block may have stopped."""
         view, now = self._views[observation.endpoint_index], observation.monotonic_time
-        if self._state.first_disputed_block == MAX_BLOCK:
+        self._is_inherited &= self._state.first_disputed_block < MAX_BLOCK
+        self._first_agreement_time = min(self._first_agreement_time, now)
+        if self._state.first_disputed_block == MAX_BLOCK or self._may_have_unseen_fork(now):
             return
         for index, other in enumerate(self._views):
             if conflict := self._conflicts.get(index):
@@ -90,6 +99,13 @@ class DeepConflicts:
             elif other.head is not None and not (other.has_agreed or view.has_advanced):
                 return
         yield Commit([DisputeBlocks(MAX_BLOCK)])
+
+    def _may_have_unseen_fork(self, now: float) -> bool:
+        """Tell whether the polls of this term may have missed the node that caused an inherited dispute."""
+        start_time = self._first_agreement_time
+        if not self._is_inherited or self._disputes.growth_time > start_time + MAX_LAG_SECONDS:
+            return False
+        return now - start_time < CONTEST_SECONDS or not all(view.has_agreed for view in self._views)
 
     def _get_recent_conflict(self, endpoint_index: int, now: float) -> _DeepConflict | None:
         conflict = self._conflicts.get(endpoint_index)

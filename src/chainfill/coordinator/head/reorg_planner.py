@@ -18,6 +18,7 @@ While a rollback waits for such evidence, the tip is contested, and no poll conf
 """
 
 import contextlib
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -99,6 +100,8 @@ class ReorgPlanner:
         """The tip's number at the start of this term."""
         self._rejected_searches: dict[int, _Search] = {}
         """By endpoint."""
+        self._stale_checks = [(b"", math.inf)] * len(views)
+        """By endpoint, the hash of the last head in `check_stale_fork`, and when to retry a failed check."""
         self._conflicting_heads: dict[bytes, _ConflictingHead] = {}
         """By hash, the most recently seen one last."""
         self._reversible_hashes: set[bytes] = set()
@@ -165,6 +168,8 @@ class ReorgPlanner:
             return False
         entry = yield from self._record_conflicting_head(view.label, head, now)
         if entry.tip_hash != tip.hash and head.number < tip.number:
+            if entry.is_deep:
+                self.deep_conflicts.renew_conflict(observation.endpoint_index, now)
             return False
         yield StartChainIdCheck()
         ancestor = yield from self._find_ancestor(observation, conflict)
@@ -218,6 +223,7 @@ class ReorgPlanner:
         """Dispute the blocks above `ancestor`, unless finality has only passed the fork of a late node."""
         index, head, now = observation.endpoint_index, observation.head, observation.monotonic_time
         assert head is not None
+        self.deep_conflicts.renew_conflict(index, now)
         entry, tip = self._conflicting_heads.get(head.hash), self._state.blocks[-1]
         is_outgrown = entry is not None and entry.tip_hash != tip.hash
         if self.is_abandoned(head) or (is_outgrown and not self.deep_conflicts.is_unresolved(index, now)):
@@ -231,13 +237,18 @@ class ReorgPlanner:
         yield from self.deep_conflicts.dispute_blocks(observation, ancestor)
 
     def check_stale_fork(self, observation: Observation, conflict: BlockId) -> Steps[None]:
-        """Find out whether an endpoint that advances, but may cause no rollback, forks below finality."""
-        state, view = self._state, self._views[observation.endpoint_index]
-        if view.advance_time == observation.monotonic_time and conflict.number > (state.finalized_block or 0):
+        """Find out once for each head whether an endpoint that may cause no rollback forks below finality."""
+        state, index, head = self._state, observation.endpoint_index, observation.head
+        assert head is not None
+        (checked_hash, retry_time), now = self._stale_checks[index], observation.monotonic_time
+        is_known = (checked_hash == head.hash and now < retry_time) or self.is_abandoned(head)
+        if not is_known and conflict.number > (state.finalized_block or 0):
+            self._stale_checks[index] = head.hash, now + SEARCH_INTERVAL_SECONDS
             ancestor = yield from self._find_ancestor(observation, conflict)
             if ancestor is None or is_deep_reorg(state, ancestor.number):
                 yield StartChainIdCheck()
                 yield from self._record_deep_conflict(observation, ancestor, has_grown=True)
+            self._stale_checks[index] = head.hash, math.inf
 
     def record_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
         """Contest the tip for an endpoint that may cause no rollback, but may have seen a reorg first."""

@@ -1,0 +1,31 @@
+# A new leader served blocks that a reorg below finality had replaced
+
+**Found by** a review of the fix for [stopped nodes](bug-stopped-node-outlasts-deep-reorg.md). A reorg goes below finality around a restart, and a second node lags.
+The replaced blocks, labeled finalized, were readable until that node saw the reorg.
+
+| Cause | Fix |
+|---|---|
+| Only an endpoint that was seen to leave the stored branch got the wait of 30 s. Otherwise the lagging node's next block ended the dispute | Every fork gets it |
+| An endpoint with a lower head was searched for a deep fork only when it advanced | Each of its heads is searched once |
+| The first poll of a lagging backend ended the previous leader's dispute | That needs 10 s of polls in which every endpoint agrees, or growth after 30 s |
+| Once the tip or finality had passed the idle fork, its polls no longer kept the dispute alive. That needed no restart | They renew it until it is overruled |
+
+**Cost.** Beside a URL with a recent fork, each new leader refuses the blocks above the fork until the first block after 30 s. Without the `finalized` tag, an older fork does so to all blocks.
+After that URL is removed, a refusal lasts another 10 s.
+
+**Open.** A lag of over 30 s, [which no rule gets right](bug-lagging-node-outvotes-shorter-reorg.md), and an idle new branch that ends at or below the finalized block.
+Every node that has stopped on a fork comes to look like the second. Disputing it would refuse finalized blocks at each start beside such a node, and on an idle chain for good.
+
+## Refusals that were not narrowed
+
+Both are costs of the disputes. Each has a second history with the same responses, in which an answer would be wrong.
+
+| Responses | Harmless history | Other history |
+|---|---|---|
+| No `finalized` tag. Endpoint 2 shares only old blocks with the stored ones. Endpoint 1 grows for 30 s | Endpoint 2 serves an old fork | A deep reorg, and endpoint 1 lags by 30 s |
+| Two endpoints grow on different branches above finality | The other one is on a minority fork | The followed one is |
+
+Timestamps don't separate the first pair, since they may follow from the block numbers. Dating a dispute from a fork's first head would end the second refusal after 30 s, but would then serve whichever branch is stored.
+
+**Tests.** `test_lagging_node_ends_no_dispute_of_a_deep_reorg_that_predates_the_leader`, `test_neither_of_two_growing_branches_is_confirmed_until_the_endpoints_agree`. The expected failures are
+`test_endpoint_that_lags_by_over_30_seconds_confirms_no_abandoned_block` and `test_new_leader_disputes_blocks_beside_an_idle_branch_that_ends_below_finality`.
