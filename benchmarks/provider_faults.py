@@ -8,7 +8,7 @@ start during the backfill and at the head. A sudden fault of all backends ends a
                      and so was the whole chain once the faults were removed
     wrongly_stalled  any other run that did not reach the head
     wrong_digest     served events that differ from the truth, or labeled an unfinalized block as finalized
-    over_budget      with `--honest`, the audit took more than 50 calls, its bloom sample and 3% of all calls
+    over_budget      with `--honest`, the audit took more than 50 calls, 256 headers and 3% of all calls
     failed           a process exited, or the API refused a range below the watermark
 
     python benchmarks/provider_faults.py --runs 500 --jobs 20
@@ -35,7 +35,6 @@ from fault_kinds import FAULT_KINDS
 from fault_scenarios import draw_honest_scenario, draw_rare_scenario, draw_scenario
 from head_scenarios import draw_head_scenario
 
-from chainfill.ingest.audit.bloom_sample import SAMPLED_HEADER_COUNT
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import HttpError, request_json
 from chainfill.testbed.indexer import Indexer
@@ -218,7 +217,7 @@ class CampaignRun:
             return self._classify_stall(stall, healthy_settings)
         for endpoint in self._api.get("activity")["endpoints"]:
             self.audit_call_count = max(self.audit_call_count, count := endpoint["audit_call_count"])
-            if self._scenario.is_honest and count > 50 + SAMPLED_HEADER_COUNT + 0.03 * endpoint["call_count"]:
+            if self._scenario.is_honest and count > 50 + 256 + 0.03 * endpoint["call_count"]:
                 return "over_budget", f"the audit took {count} of {endpoint['call_count']} calls"
         return "right", ""
 

@@ -142,3 +142,33 @@ A review (a model) compared the sections "Off by default" and "Exemptions of the
 Not done: the suite on 2 cores, `operate` on separate machines, why the crash audit ran 4 times for 10 power losses, and a digest above the watermark after a power loss.
 
 Another review (a model) confirmed the rows on `last_error`, the planted bugs, the process faults and the skips in the code, and repeated none of the runs. One more skip exists: `test_heap.py` needs glibc.
+
+## Sixth check
+
+A review (a model) that wrote none of these changes read every edit of an existing test or campaign from a82ab7a to 06211fb, and that of `test_hidden_blocks.py` in ce870f1.
+Edits that are not listed only add cases or assertions, remove an `xfail`, move a helper or follow a changed signature.
+
+| Change | Verdict |
+|---|---|
+| `test_extended_source.py` exempts the logs of checks for a hidden cap (1366d7e) | **Looser than needed**: the code under test set the exemption. It is now at most 30,000 logs. The most in 40 applies was 20,177 |
+| `test_witnesses_that_exceed_the_result_cap_are_dropped` exempts 1.5 calls for each such check (1366d7e) | **Looser than needed**, likewise. It now exempts [the recorded cost](bug-cap-that-drops-inner-logs.md) of 77 calls, for a limit of 977. 87 runs took 949 to 965 |
+| 256 more calls for the bloom sample (9f35dcf) | [A recorded cost](bug-pruning-without-index-gaps.md), but **looser than needed** in four tests with a range cap, where the sample can be smaller: 80 calls under a cap of 20 blocks. They now exempt only its actual calls, up to 256 |
+| `provider_faults.py --honest` imported that number from the source (9f35dcf) | **Looser than needed.** It is a literal now. Dense chains, which take no sample, still get it |
+| 2,048 headers and their windows, or 40 calls for a bisection, in the search for the last log (9f35dcf) | Justified by the cost in docs/providers.md. The search takes exactly that many, and the bisection 37 |
+| Ten tests expect a confirmation 30 s after a conflict, not one block (986ef36) | [A recorded cost](bug-lagging-node-outvotes-shorter-reorg.md): the earlier forms of the eight follower tests fail. But **looser than needed**, since they imported the 30 s from the source. The tests have their own constant now |
+| The expected failure for a rollback by a delayed endpoint was replaced (986ef36) | **Weaker**: it still fails, and the replacement forbids only the confirmation. Justified, since P4 demands no more. The wrong answer after 30 s has its own expected failure |
+| That for a stopped backend after a reorg below finality was replaced (986ef36) | Justified. It still fails, but the replacement requires the dispute that refuses those blocks, in four cases |
+| The test of frequent stray logs has another provider (ff96eb9), and that of several address lists lost its `xfail` (48c0fe8) | Justified, but what remains of each known issue had no test. An endpoint that ignores topics, and over 16 filters, are expected failures now |
+| `test_head_range_over_the_result_cap_is_halved`: under 14 calls, from 12 (1366d7e) | Justified: one inner query for each half. It takes 13 |
+| `test_constant_log_rate_costs_less_than_three_calls_per_range` (1366d7e) | Stricter for each range. The earlier form passes too |
+| A third filler block in `test_repair_isolation.py` (1366d7e) | As strict. The case of a shared segment still fails on a82ab7a |
+| Half of the campaign's sudden hidden caps cut by contract (1366d7e) | As strict: a harder fault, from a separate generator |
+| `test_hidden_blocks.py` (ce870f1) | As strict. The extracted helpers build the same chain and make the same assertions |
+
+Nineteen new tests ran on the source of a82ab7a, with their references to new modules removed. Each failed with the symptom of its bug, in at least one case.
+Those of d17e21e got no refusal in 27 cases, and in that of 629edff the sink exited with `column "xmin_argument" specified more than once`.
+
+No promise of P1 to P4 changed. The limit of "A URL serves another network" is wider: under the default depth, any history with the same chain id now "looks like a reorg",
+where the text had allowed only a refusal. [No indexer can tell the two apart](bug-stopped-node-outlasts-deep-reorg.md).
+
+With an empty kernel cache, the first case of the audit's budget test fails if it runs first: two audits overlap, and take 574 calls. The likely cause is that compiling outlasts the probe's timeout of 5 s.

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from chainfill.coordinator.head.block_search import relink_headers
-from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS
 from chainfill.coordinator.head.commands import (
     FetchAncestors,
     FetchBranchHashes,
@@ -25,6 +24,7 @@ from chainfill.model.config import parse_config
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK
 from chainfill.rpc.headers import build_skipped_header
 from tests.coordinator.model import CONFIG, DEFINITION, FINALITY_DEPTH, Block, World
+from tests.harness.balanced_chain import MAX_LAG_SECONDS
 
 
 class Poller:

@@ -102,7 +102,9 @@ def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(
         # Discovery and the proofs of completeness repeat about 1,000 events. The first config has 34,000.
         served_count = chain.get("served")["events_served"]
         assert 0 < added_count <= served_count
-        assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
+        # A check for a hidden cap repeats a response of about 10,000 logs. At most three are exempt.
+        cap_check_log_count = min(proxy.cap_check_log_count, 30_000)
+        assert served_count - cap_check_log_count < added_count + previous_count // 3
     assert run_repair(indexer, "sim", 2_900, 3_100).returncode == 0
     assert_has_whole_chain(indexer, chain)
 
@@ -126,8 +128,28 @@ def test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap(testbed):
     assert_has_whole_chain(indexer, chain)
 
 
-def test_added_children_that_need_several_address_lists_repeat_no_saved_events(testbed):
-    settings = {"chain.block_time": 0, "provider.max_block_range": 2_000, "provider.max_addresses": 5}
+class RepeatedEventsError(AssertionError):
+    """An `apply` has fetched saved events again."""
+
+
+@pytest.mark.parametrize(
+    "max_addresses",
+    [
+        5,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=False, raises=RepeatedEventsError, reason="A scan replaces over 16 filters"
+            ),
+        ),
+    ],
+)
+def test_added_children_that_need_several_address_lists_repeat_no_saved_events(testbed, max_addresses):
+    settings = {
+        "chain.block_time": 0,
+        "provider.max_block_range": 2_000,
+        "provider.max_addresses": max_addresses,
+    }
     simulator = testbed.start_simulator("small", settings)
     chain, path = simulator.chain, testbed.directory / "first.toml"
     path.write_text(format_config(simulator, **LAST_OPTIONS | {"rule_count": 2}))
@@ -139,7 +161,8 @@ def test_added_children_that_need_several_address_lists_repeat_no_saved_events(t
 
     assert_has_whole_chain(indexer, chain)
     added_count = chain.get("truth")["event_count"] - previous_count
-    assert chain.get("served")["events_served"] - added_count < previous_count // 3
+    if (excess_count := chain.get("served")["events_served"] - added_count) >= previous_count // 3:
+        raise RepeatedEventsError(f"{excess_count} excess events were fetched beside {previous_count} saved")
 
 
 def test_removing_an_event_fetches_no_finalized_block(testbed):

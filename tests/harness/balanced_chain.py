@@ -5,8 +5,10 @@ import threading
 import time
 from collections import defaultdict
 
-from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS
 from tests.harness.irregular_chain import IrregularChain
+
+MAX_LAG_SECONDS = 30
+"""The documented duration of a dispute. It is not imported, so that a longer one fails the tests."""
 
 
 def copy_chain(chain):

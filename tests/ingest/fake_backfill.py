@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import aclosing
 
+from chainfill.ingest.audit import hidden_blocks
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.matching import Matcher
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys, open_client
@@ -11,6 +12,21 @@ HEAD_BLOCK = 60_000
 TASK_BLOCKS = 12_000
 BLOOM_SAMPLE_CALLS = 256
 """The headers that the history audit samples where log indexes cannot show an omission."""
+
+
+class BloomSampleCounter:
+    """Counts the calls of the bloom sample, up to `BLOOM_SAMPLE_CALLS`. A range cap makes it smaller."""
+
+    def __init__(self, monkeypatch):
+        self.call_count = 0
+        self._sample_blooms = hidden_blocks.sample_blooms
+        monkeypatch.setattr(hidden_blocks, "sample_blooms", self._count_calls)
+
+    async def _count_calls(self, reader, *arguments):
+        start_count = reader.client.call_count
+        headers = await self._sample_blooms(reader, *arguments)
+        self.call_count = min(self.call_count + reader.client.call_count - start_count, BLOOM_SAMPLE_CALLS)
+        return headers
 
 
 def count_last_log_calls(max_range=None):

@@ -5,7 +5,7 @@ import random
 import msgspec
 import pytest
 
-from tests.ingest.fake_backfill import BLOOM_SAMPLE_CALLS
+from tests.ingest.fake_backfill import BloomSampleCounter
 from tests.ingest.faulty_node import (
     HEAD_BLOCK,
     OWN_ADDRESS,
@@ -340,12 +340,13 @@ async def test_endpoints_that_number_logs_differently_store_each_log_once(max_ad
 )
 @pytest.mark.parametrize("has_state_roots", [False, True])
 async def test_audit_of_an_honest_endpoint_costs_at_most_50_calls_and_3_percent_beside_the_bloom_sample(
-    own_spacing, other_spacing, first_block, max_range, has_state_roots
+    own_spacing, other_spacing, first_block, max_range, has_state_roots, monkeypatch
 ):
+    bloom_sample = BloomSampleCounter(monkeypatch)
     node = FaultyNode(own_spacing, other_spacing, first_block=first_block)
     node.max_range, node.has_state_roots = max_range, has_state_roots
     status = await check_backfill(node)
-    assert 10 < status.audit_call_count <= 50 + BLOOM_SAMPLE_CALLS + 0.03 * node.call_count
+    assert 10 < status.audit_call_count - bloom_sample.call_count <= 50 + 0.03 * node.call_count
 
 
 @pytest.mark.parametrize("is_pruned", [False, True])

@@ -9,7 +9,7 @@ from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.reader import build_bloom_omission
 from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.log_filter import LogFilter
-from tests.ingest.fake_backfill import BLOOM_SAMPLE_CALLS, count_last_log_calls
+from tests.ingest.fake_backfill import BLOOM_SAMPLE_CALLS, BloomSampleCounter, count_last_log_calls
 from tests.ingest.faulty_node import (
     HEAD_BLOCK,
     OWN_ADDRESS,
@@ -180,13 +180,14 @@ async def test_block_with_an_index_gap_is_cured_only_by_its_log(seed, is_pruned)
     assert report.history.is_cured is not is_pruned
 
 
-async def test_state_change_between_the_windows_is_explained_by_a_served_log(seed):
+async def test_state_change_between_the_windows_is_explained_by_a_served_log(seed, monkeypatch):
+    bloom_sample = BloomSampleCounter(monkeypatch)
     node = FaultyNode(1_500, seed=seed)
     node.max_range = 500
     omission, call_count = await run_audit(node)
     assert omission is None
     last_log_calls = 40 if HEAD_BLOCK - node.blocks[-1] > 2_048 else 0  # A bisection of the state roots.
-    assert call_count <= 40 + BLOOM_SAMPLE_CALLS + last_log_calls
+    assert call_count <= 40 + bloom_sample.call_count + last_log_calls
 
 
 async def test_history_is_audited_again_once_a_task_finds_the_first_log():

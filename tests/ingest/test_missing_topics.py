@@ -105,14 +105,36 @@ def add_stray_logs(node, blocks):
     [template] = list_original_logs(1, 1)
 
 
+def ignore_topic_conditions(node):
+    list_logs = node._list_logs
+    node._list_logs = lambda first_block, last_block, query=None: list_logs(
+        first_block, last_block, query and {key: query[key] for key in query.keys() - {"topics"}}
+    )
+
+
 @pytest.mark.parametrize("event_spacing", [4, 400])
-@pytest.mark.parametrize("has_receipts", [True, False])
-async def test_frequent_stray_logs_without_topics_cost_less_than_a_call_each(has_receipts, event_spacing):
+@pytest.mark.parametrize(
+    ("has_receipts", "ignores_topics"),
+    [
+        (True, False),
+        (False, False),
+        pytest.param(
+            True,
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each block costs a call"),
+        ),
+    ],
+)
+async def test_frequent_stray_logs_without_topics_cost_less_than_a_call_each(
+    has_receipts, ignores_topics, event_spacing
+):
     node, stray_blocks = FaultyNode(10, head_block=LAST_BLOCK), range(1, LAST_BLOCK, 4)
     node.blocks = list(range(1, LAST_BLOCK, event_spacing))
     node.receipts_refusal = None if has_receipts else "method not found"
     node.has_transaction_receipts = has_receipts
     add_stray_logs(node, stray_blocks)
+    if ignores_topics:
+        ignore_topic_conditions(node)
     async with open_nodes(node) as (client, _), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
     assert node.call_count - BLOOM_SAMPLE_CALLS < len(stray_blocks)
@@ -126,9 +148,6 @@ async def test_damaged_log_is_not_taken_for_a_stray_one(ignores_topics):
         log | {"topics": []} if get_block(log) == AFFECTED_BLOCK else log for log in logs
     ]
     if ignores_topics:
-        list_logs = node._list_logs
-        node._list_logs = lambda first_block, last_block, query=None: list_logs(
-            first_block, last_block, query and {key: query[key] for key in query.keys() - {"topics"}}
-        )
+        ignore_topic_conditions(node)
     async with open_nodes(node) as (client, _), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)

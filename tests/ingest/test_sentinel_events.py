@@ -5,10 +5,9 @@ import random
 
 import pytest
 
-from chainfill.rpc.endpoints.limits import is_round_count
 from tests.ingest.fake_backfill import (
-    BLOOM_SAMPLE_CALLS,
     HEAD_BLOCK,
+    BloomSampleCounter,
     check_backfill,
     corrupt,
     count_last_log_calls,
@@ -19,7 +18,7 @@ from tests.rpc.fake_provider import FakeProvider, RefusalError, list_batch_keys,
 
 MAX_RANGE = 100
 RANGE_COUNT = HEAD_BLOCK // MAX_RANGE
-HEADER_SEARCH_CALLS = BLOOM_SAMPLE_CALLS + count_last_log_calls(MAX_RANGE)
+LAST_LOG_CALLS = count_last_log_calls(MAX_RANGE)
 
 
 def create_provider(other_count, seed=1):
@@ -31,10 +30,11 @@ def create_provider(other_count, seed=1):
 
 
 @pytest.mark.parametrize(("other_count", "max_calls_per_range"), [(60_000, 1.25), (0, 2.7)])
-async def test_an_empty_range_costs_less_than_three_calls(other_count, max_calls_per_range):
+async def test_an_empty_range_costs_less_than_three_calls(other_count, max_calls_per_range, monkeypatch):
+    bloom_sample = BloomSampleCounter(monkeypatch)
     provider = create_provider(other_count)
     await check_backfill(provider)
-    assert provider.call_count - HEADER_SEARCH_CALLS < max_calls_per_range * RANGE_COUNT
+    assert provider.call_count - bloom_sample.call_count - LAST_LOG_CALLS < max_calls_per_range * RANGE_COUNT
 
 
 @pytest.mark.parametrize("other_count", [0, 60_000])
@@ -50,28 +50,22 @@ async def test_partial_responses_leave_no_gap(fault, other_count, seed=1):
     await check_backfill(provider)
 
 
-async def test_witnesses_that_exceed_the_result_cap_are_dropped():
+async def test_witnesses_that_exceed_the_result_cap_are_dropped(monkeypatch):
+    bloom_sample = BloomSampleCounter(monkeypatch)
     provider = create_provider(30_000)
     provider.other_blocks = sorted([*provider.other_blocks, *list(range(30_000, 32_000)) * 30])
 
-    suspect_starts, max_log_count, cap_check_count = set(), 0, 0
-
-    def refuse_many(logs, first_block, _):
-        nonlocal max_log_count, cap_check_count
+    def refuse_many(logs, *_):
         if len(logs) > 200:
             raise RefusalError("query returned more than 200 results")
-        if first_block in suspect_starts:  # One narrower query follows a round or the largest count.
-            suspect_starts.remove(first_block)
-            cap_check_count += 1
-        elif is_round_count(len(logs)) or len(logs) > max_log_count:
-            suspect_starts.add(first_block)
-        max_log_count = max(max_log_count, len(logs))
         return logs
 
     provider.corrupt = refuse_many
     await check_backfill(provider)
-    # Each also leaves the blocks that it drops to a later query.
-    assert provider.call_count - HEADER_SEARCH_CALLS - 1.5 * cap_check_count < 1.5 * RANGE_COUNT
+    cap_check_calls = 77  # See the cost in journal/bug-cap-that-drops-inner-logs.md.
+    assert (
+        provider.call_count - bloom_sample.call_count - LAST_LOG_CALLS - cap_check_calls < 1.5 * RANGE_COUNT
+    )
 
 
 @pytest.mark.parametrize("other_count", [0, 60_000])
