@@ -145,7 +145,7 @@ Another review (a model) confirmed the rows on `last_error`, the planted bugs, t
 
 ## Sixth check
 
-A review (a model) that wrote none of these changes read every edit of an existing test or campaign from a82ab7a to 06211fb, and that of `test_hidden_blocks.py` in ce870f1.
+A review (a model) that wrote none of these changes read every edit of an existing test or campaign from a82ab7a to 6e342a9, and that of `test_hidden_blocks.py` in ce870f1.
 Edits that are not listed only add cases or assertions, remove an `xfail`, move a helper or follow a changed signature.
 
 | Change | Verdict |
@@ -163,6 +163,7 @@ Edits that are not listed only add cases or assertions, remove an `xfail`, move 
 | `test_constant_log_rate_costs_less_than_three_calls_per_range` (1366d7e) | Stricter for each range. The earlier form passes too |
 | A third filler block in `test_repair_isolation.py` (1366d7e) | As strict. The case of a shared segment still fails on a82ab7a |
 | Half of the campaign's sudden hidden caps cut by contract (1366d7e) | As strict: a harder fault, from a separate generator |
+| Two follower tests end an inherited dispute after 30 s or 10 s, not at once (6e342a9) | [A recorded cost](bug-deep-reorg-predates-leader.md): the earlier forms required the bug. Both times are constants of the tests, which also require the dispute at first |
 | `test_hidden_blocks.py` (ce870f1) | As strict. The extracted helpers build the same chain and make the same assertions |
 
 Nineteen new tests ran on the source of a82ab7a, with their references to new modules removed. Each failed with the symptom of its bug, in at least one case.
