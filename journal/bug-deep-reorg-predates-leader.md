@@ -13,7 +13,7 @@ The replaced blocks, labeled finalized, were readable until that node saw the re
 **Cost.** Beside a URL with a recent fork, each new leader refuses the blocks above the fork until the first block after 30 s. Without the `finalized` tag, an older fork does so to all blocks.
 After that URL is removed, a refusal lasts another 10 s.
 
-**Open.** A lag of over 30 s, [which no rule gets right](bug-lagging-node-outvotes-shorter-reorg.md), and an idle new branch that ends at or below the finalized block.
+**Open.** A lag of over 30 s, [which no rule gets right](bug-lagging-node-outvotes-shorter-reorg.md), and an idle new branch that ends at or below the finalized block, unless [the leader saw a single node move there](bug-disputes-exempt-three-kinds-of-head.md).
 Every node that has stopped on a fork comes to look like the second. Disputing it would refuse finalized blocks at each start beside such a node, and on an idle chain for good.
 
 ## Refusals that were not narrowed

@@ -298,10 +298,9 @@ def test_new_leader_confirms_neither_of_two_branches_until_one_grows(
     for _ in range(20):
         assert not poller.poll(0, lower)
         assert not poller.poll(1, higher)
-    if not is_abandoned:
-        higher = poller.fork(higher, 0, 1)
-        assert not poller.poll(1, higher)  # The second endpoint may lag behind a shorter reorg.
-        assert not poller.poll(0, lower, seconds=MAX_LAG_SECONDS)
+    higher = poller.fork(higher, 0, 1)
+    assert not poller.poll(1, higher)  # The second endpoint may lag behind a shorter reorg.
+    assert not poller.poll(0, lower, seconds=MAX_LAG_SECONDS)
     higher = poller.fork(higher, 0, 1)
     for _ in range(3):
         assert poller.poll(1, higher)
@@ -623,6 +622,90 @@ def test_neither_of_two_growing_branches_is_confirmed_until_the_endpoints_agree(
         first, second = poller.fork(first, 0, 1), poller.fork(second, 0, 1)
         assert not poller.poll(0, first, seconds=5)
     assert poller.poll(1, first) and poller.poll(0, first)
+
+
+@pytest.mark.parametrize("blocks_per_poll", [0, 1], ids=["at_tip", "above_tip"])
+def test_blocks_are_disputed_once_an_endpoint_leaves_them_for_a_head_below_finality(poller, blocks_per_poll):
+    old = poller.world.chain.blocks
+    for _ in range(30):
+        poller.poll(0, old := poller.fork(old, 0, 1))
+    new, first_block = poller.fork(old, 20, 5), len(old) - 20
+    poller.poll(0, new)
+    for _ in range(10):
+        poller.poll(0, new, seconds=2)
+        poller.poll(1, old := poller.fork(old, 0, blocks_per_poll))
+        assert poller.state.first_disputed_block <= first_block
+
+
+def test_endpoint_disputes_the_tip_right_after_its_reorg_below_finality(poller):
+    shared = poller.fork(poller.world.chain.blocks, 30, 31)
+    for _ in range(8):
+        shared = poller.fork(shared, 0, 1)
+        for endpoint_index in (0, 1):
+            poller.poll(endpoint_index, shared, seconds=0.2)
+    assert poller.is_on(shared)
+    current, abandoned = poller.fork(shared, 0, 1), shared
+    for _ in range(6):
+        poller.poll(0, current, seconds=1)
+        abandoned = poller.fork(abandoned, 0, 1)
+        assert not poller.poll(1, abandoned)
+
+
+def test_new_leader_confirms_nothing_beside_an_endpoint_that_has_returned_to_an_abandoned_head(poller):
+    first = poller.world.chain.blocks
+    second = poller.fork(first, 2, 3)
+    poller.poll(0, second)
+    assert poller.poll(0, second)
+    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    for _ in range(5):
+        poller.poll(0, first, seconds=3)
+        second = poller.fork(second, 0, 1)
+        assert not poller.poll(1, second)
+
+
+def replace_tip_beside_late_backend(poller, earlier_seconds=1):
+    """Return the old branch, which a poll has still shown after the rollback, and the new one."""
+    shared = poller.world.chain.blocks
+    old, new = poller.fork(shared, 0, 1), poller.fork(shared, 0, 3)
+    header = replace(old[-1].header, timestamp=old[-1].header.timestamp - earlier_seconds)
+    old[-1] = Block(header, old[-1].logs)
+    for blocks in (old, shared, old, new[:-1], new[:-1], old):
+        poller.poll(0, blocks)
+    assert not poller.poll(0, new)
+    return old, new
+
+
+def test_longer_branch_is_confirmed_once_probes_find_no_backend_with_the_abandoned_head(poller):
+    old, new = replace_tip_beside_late_backend(poller)
+    add_backends(poller, old, new)
+    assert not poller.poll(0, new, seconds=2)
+    add_backends(poller, new)
+    assert poller.poll(0, new, seconds=2)
+    poller.poll(0, old)
+    assert not poller.poll(0, new, seconds=2)  # The probes have missed a backend.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The longer branch may be a lagging backend's")
+def test_longer_branch_is_confirmed_within_10_seconds_if_timestamps_follow_from_block_numbers(poller):
+    _, new = replace_tip_beside_late_backend(poller, earlier_seconds=0)
+    assert poller.poll(0, new, seconds=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The remaining endpoint may lag behind a reorg")
+def test_tip_is_confirmed_after_an_endpoint_on_a_fork_has_stopped_answering(poller):
+    blocks = poller.world.chain.blocks
+    poller.poll(1, poller.fork(blocks, 0, 1))
+    for _ in range(8):
+        poller.poll(0, blocks := poller.fork(blocks, 0, 1), seconds=2)
+    assert poller.poll(0, blocks)
+
+
+def test_failed_probes_do_not_shorten_a_dispute(poller):
+    _, new = replace_tip_beside_late_backend(poller)
+    execute = poller.world.execute
+    poller.world.execute = lambda command: None if isinstance(command, ProbeBlock) else execute(command)
+    for _ in range(4):
+        assert not poller.poll(0, new, seconds=2)
 
 
 def test_head_that_only_a_search_has_shown_disputes_the_branch_of_a_stopped_backend(poller):

@@ -18,7 +18,7 @@ from typing import NamedTuple
 from chainfill.coordinator.head.commands import Observation, ProbeBlock, Steps
 from chainfill.coordinator.head.head_history import HeadHistory, ShownHead
 from chainfill.coordinator.head.parent_links import MAX_FETCHED_DISTANCE, ParentLinks
-from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
+from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS, PROBE_INTERVAL_SECONDS
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
 from chainfill.rpc.headers import BlockHeader
@@ -70,6 +70,9 @@ class BranchDisputes:
     def record_deep_fork(self, endpoint_index: int, now: float) -> None:
         """Leave the endpoint's heads to `DeepConflicts`, since they may be those of another network."""
         self._deep_fork_times[endpoint_index] = now
+
+    def clear_deep_forks(self) -> None:
+        self._deep_fork_times = [-math.inf] * len(self.histories)
 
     def record_abandoned_ancestor(self, endpoint_index: int, head: BlockHeader, block_hash: bytes) -> None:
         if entry := self.histories[endpoint_index].entries.get(head.hash):
@@ -166,13 +169,14 @@ class BranchDisputes:
         if block_hash is None:
             return False
         rollback = self._rollbacks.get(block_hash)
-        ancestor_block = (rollback or state.rollbacks[-1]).ancestor_block
-        is_return = get_hash(ancestor_block + 1) in abandoned
-        if is_return if rollback is None else not rollback.is_witnessed:
+        # After a rollback of an earlier term, the endpoint may have followed it and then returned.
+        if rollback is None or not rollback.is_witnessed:
             return False
+        ancestor_block = rollback.ancestor_block
         if history.is_gateway(rival.last_time):
             # The order of its responses is not that of the branches, so no backend may remain on this one.
-            is_gone = rollback is not None and all(entry.last_time <= rollback.time for entry in rivals)
+            is_gone = all(entry.last_time <= rollback.time for entry in rivals)
+            is_return = get_hash(ancestor_block + 1) in abandoned
             return is_gone and not is_return
         # A node that has been on the stored branch has left it in turn.
         heads = (entry.head for entry in history.entries.values())
@@ -182,21 +186,47 @@ class BranchDisputes:
         self, observation: Observation, endpoint_index: int, rivals: list[ShownHead]
     ) -> Steps[bool]:
         """Tell whether a node may still have one of `rivals`, which start with the most recently shown."""
-        now, head = observation.monotonic_time, rivals[0].head
+        now, last, history = observation.monotonic_time, rivals[0], self.histories[endpoint_index]
         served_time = max(-math.inf if rival.served_time is None else rival.served_time for rival in rivals)
-        is_gateway = self.histories[endpoint_index].is_gateway(now)
-        # Probes alone decide whether a single node has unwound these blocks.
-        may_be_unwound = not is_gateway and all(
-            rival.recession_time < math.inf and rival.head.hash in self._rollbacks for rival in rivals
-        )
-        if not rivals[0].is_replaced or (now - served_time < CONTEST_SECONDS and not may_be_unwound):
+        recent = [item for item in rivals if now - (item.served_time or 0) < CONTEST_SECONDS]
+        probe_count = self._count_early_probes(observation, history, recent, served_time) if recent else 1
+        if not (last.is_replaced and probe_count):
             return True
         if endpoint_index != observation.endpoint_index:
             # Only the endpoint's own polls wait for its probes.
-            return now - served_time < MAX_LAG_SECONDS and is_gateway
-        if (yield ProbeBlock(BlockId(head.number, head.hash), is_thorough=True)):
-            rivals[0].served_time = self.histories[endpoint_index].gateway_time = now
+            return now - served_time < MAX_LAG_SECONDS and history.is_gateway(now)
+        for _ in range(probe_count):
+            is_found = yield ProbeBlock(BlockId(last.head.number, last.head.hash), is_thorough=True)
+            if is_found is not False:
+                break
+        last.is_probed |= not is_found
+        if is_found is None and recent:
+            return True
+        if is_found:
+            last.served_time = history.gateway_time = now
         for rival in rivals:
             if rival.served_time is not None and rival.served_time <= served_time:
                 rival.served_time = None
         return any(rival.served_time is not None for rival in rivals)
+
+    def _count_early_probes(
+        self, observation: Observation, history: HeadHistory, rivals: list[ShownHead], served_time: float
+    ) -> int:
+        """Return how many thorough probes may replace the wait of `CONTEST_SECONDS`, or 0 if none may."""
+        now, head = observation.monotonic_time, observation.head
+        assert head is not None
+        if any(rival.is_probed or rival.head.hash not in self._rollbacks for rival in rivals):
+            return 0
+        if not history.is_gateway(now) and all(rival.recession_time < math.inf for rival in rivals):
+            return 1  # A single node has unwound them.
+        is_outgrown = all(self._is_mined_before(rival.head, head) for rival in rivals)
+        # The second one has as many requests as the polls of that wait.
+        return 2 if is_outgrown and now - served_time >= PROBE_INTERVAL_SECONDS else 0
+
+    def _is_mined_before(self, rival: BlockHeader, head: BlockHeader) -> bool:
+        """Timestamps that are equal at one height may follow from the block numbers, and prove nothing."""
+        stored = self._links.get_header(
+            BlockId(rival.number, self._state.get_block_hash(rival.number) or b"")
+        )
+        has_own_timestamp = stored is not None and stored.timestamp != rival.timestamp
+        return has_own_timestamp and rival.number < head.number and rival.timestamp < head.timestamp

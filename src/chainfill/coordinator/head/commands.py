@@ -63,7 +63,7 @@ class FetchBranchHashes:
 
 @dataclass(frozen=True)
 class ProbeBlock:
-    """Result: whether any of several requests shows `block` at its height."""
+    """Result: whether any of several requests shows `block` at its height. None if it may be a failed one."""
 
     block: BlockId
     is_thorough: bool = False

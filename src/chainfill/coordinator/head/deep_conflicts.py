@@ -50,6 +50,7 @@ class DeepConflicts:
 
     def clear_conflicts(self) -> None:
         self._conflicts.clear()
+        self._disputes.clear_deep_forks()
 
     def renew_conflict(self, endpoint_index: int, now: float) -> None:
         """Record a further poll of a fork. A lagging node may have moved the tip and finality above it."""

@@ -423,21 +423,23 @@ class HeadDriver:
             hashes = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index)
         return hashes
 
-    async def _probe_block(self, block: BlockId, round_count: int, endpoint_index: int) -> bool:
+    async def _probe_block(self, block: BlockId, round_count: int, endpoint_index: int) -> bool | None:
         """Separate requests may reach different backends."""
 
-        async def request_block() -> bool:
+        async def request_block() -> bool | None:
             with contextlib.suppress(RpcError):
                 results = await self._client.call_anchored(
                     [], Anchor(block.number, block.hash), endpoint_index, attempt_count=1
                 )
                 return results is not None
-            return False
+            return None
 
+        answers: list[bool | None] = []
         for _ in range(round_count):
-            if any(await asyncio.gather(*(request_block() for _ in range(PROBE_COUNT)))):
+            answers += await asyncio.gather(*(request_block() for _ in range(PROBE_COUNT)))
+            if any(answers):
                 return True
-        return False
+        return None if None in answers else False
 
     def _repeat_head_report(self) -> list[ReportHead]:
         """Readers date a poll by the entry before it, so a recent entry keeps its result fresh for longer."""

@@ -33,6 +33,8 @@ class ShownHead:
     recession_time: float = math.inf
     """When the endpoint first went back from `head` to one of its ancestors."""
     has_recurred: bool = False
+    is_probed: bool = False
+    """Probes have not found it. If it is still shown, they miss its backend."""
 
 
 class _Recession(NamedTuple):

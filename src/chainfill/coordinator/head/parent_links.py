@@ -17,12 +17,15 @@ MAX_FETCH_ROUNDS = 4
 
 class ParentLinks:
     def __init__(self) -> None:
-        self._parent_hashes: dict[BlockId, bytes] = {}
+        self._headers: dict[BlockId, BlockHeader] = {}
 
     def add_header(self, header: BlockHeader) -> None:
-        self._parent_hashes[BlockId(header.number, header.hash)] = header.parent_hash
-        if len(self._parent_hashes) > MAX_CACHED_LINKS:
-            del self._parent_hashes[next(iter(self._parent_hashes))]
+        self._headers[BlockId(header.number, header.hash)] = header
+        if len(self._headers) > MAX_CACHED_LINKS:
+            del self._headers[next(iter(self._headers))]
+
+    def get_header(self, block: BlockId) -> BlockHeader | None:
+        return self._headers.get(block)
 
     def is_ancestor(self, ancestor: BlockHeader, head: BlockHeader) -> bool:
         """False also while a link between the two is missing."""
@@ -34,7 +37,7 @@ class ParentLinks:
             lowest_block = self.follow_links(head, first_block).number
             if not first_block < lowest_block <= first_block + MAX_FETCHED_DISTANCE:
                 return
-            cached_numbers = {block.number for block in self._parent_hashes}
+            cached_numbers = {block.number for block in self._headers}
             numbers = sorted({*range(first_block + 1, lowest_block)} - cached_numbers)
             headers: list[BlockHeader | None] = yield FetchHeaders([*numbers, lowest_block])
             for header in filter(None, headers):
@@ -43,8 +46,8 @@ class ParentLinks:
     def iterate_ancestors(self, head: BlockHeader) -> Iterator[BlockId]:
         """Yield `head` and its known ancestors, in descending order."""
         yield (block := BlockId(head.number, head.hash))
-        while (parent_hash := self._parent_hashes.get(block)) is not None:
-            yield (block := BlockId(block.number - 1, parent_hash))
+        while (header := self._headers.get(block)) is not None:
+            yield (block := BlockId(block.number - 1, header.parent_hash))
 
     def follow_links(self, head: BlockHeader, first_block: int) -> BlockId:
         """Return the lowest known ancestor of `head` from `first_block` on, or `head` itself."""

@@ -100,8 +100,10 @@ class ReorgPlanner:
         """The tip's number at the start of this term."""
         self._rejected_searches: dict[int, _Search] = {}
         """By endpoint."""
-        self._stale_checks = [(b"", math.inf)] * len(views)
+        self._stale_checks: dict[int, tuple[bytes, float]] = {}
         """By endpoint, the hash of the last head in `check_stale_fork`, and when to retry a failed check."""
+        self._probed_hashes: dict[int, bytes] = {}
+        """By endpoint, of the last head beside which no probe has found the finalized block."""
         self._conflicting_heads: dict[bytes, _ConflictingHead] = {}
         """By hash, the most recently seen one last."""
         self._reversible_hashes: set[bytes] = set()
@@ -200,6 +202,7 @@ class ReorgPlanner:
         self._disputes.record_rollback(observation, reorg.ancestor.number, abandoned_hashes, entry.has_grown)
         if entry.is_deep:
             self.deep_conflicts.clear_conflicts()
+            self._stale_checks.clear()
         view.rejection_reason = None
         if not view.has_advanced and tip.hash in view.seen_hashes:
             view.advance_time = now  # An endpoint that stays on the old tip is now stale.
@@ -231,23 +234,46 @@ class ReorgPlanner:
         has_left_tip = tip.hash in self._views[index].seen_hashes
         if head.number > (self._state.finalized_block or 0):
             self._disputes.record_deep_fork(index, now)
-        elif not (has_grown and has_left_tip) or self._disputes.histories[index].is_gateway(now):
+        elif self._disputes.histories[index].is_gateway(now) or not (
+            (has_grown and has_left_tip) or (yield from self._has_lost_finalized_block(observation))
+        ):
             return
         yield CheckChainId()
         yield from self.deep_conflicts.dispute_blocks(observation, ancestor)
+
+    def _has_left_branch(self, observation: Observation) -> bool:
+        view, now = self._views[observation.endpoint_index], observation.monotonic_time
+        assert view.conflict_time is not None
+        return view.has_agreed and now - view.conflict_time >= CONFLICT_SECONDS
+
+    def _has_lost_finalized_block(self, observation: Observation) -> Steps[bool]:
+        """Tell a node that has left the stored branch from the first answers of a backend far behind."""
+        index, head = observation.endpoint_index, observation.head
+        assert head is not None
+        if not self._has_left_branch(observation):
+            return False
+        number = self._state.finalized_block or 0
+        if self._probed_hashes.get(index) != head.hash and (block_hash := self._state.get_block_hash(number)):
+            if (yield ProbeBlock(BlockId(number, block_hash), is_thorough=True)):
+                self._disputes.histories[index].gateway_time = observation.monotonic_time
+                return False
+            self._probed_hashes[index] = head.hash
+        return True
 
     def check_stale_fork(self, observation: Observation, conflict: BlockId) -> Steps[None]:
         """Find out once for each head whether an endpoint that may cause no rollback forks below finality."""
         state, index, head = self._state, observation.endpoint_index, observation.head
         assert head is not None
-        (checked_hash, retry_time), now = self._stale_checks[index], observation.monotonic_time
+        now = observation.monotonic_time
+        checked_hash, retry_time = self._stale_checks.get(index, (b"", now))
         is_known = (checked_hash == head.hash and now < retry_time) or self.is_abandoned(head)
-        if not is_known and conflict.number > (state.finalized_block or 0):
+        is_unfinalized = conflict.number > (state.finalized_block or 0)
+        if not is_known and (is_unfinalized or self._has_left_branch(observation)):
             self._stale_checks[index] = head.hash, now + SEARCH_INTERVAL_SECONDS
             ancestor = yield from self._find_ancestor(observation, conflict)
             if ancestor is None or is_deep_reorg(state, ancestor.number):
                 yield StartChainIdCheck()
-                yield from self._record_deep_conflict(observation, ancestor, has_grown=True)
+                yield from self._record_deep_conflict(observation, ancestor, has_grown=False)
             self._stale_checks[index] = head.hash, math.inf
 
     def record_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
