@@ -55,8 +55,8 @@ Resetting the failure count alone left seed 724944355 at block 34,363 after 200 
 requests reach the lagging backend in a quarter of the reads. Accepting a broken link takes many reads in a row. That is from the code, not from a trace. No fix has been tried.
 The expected failure is `test_header_is_read_although_two_requests_reach_a_backend_that_lags_far`.
 
-**A sparse start among the pruned headers.** With a required address and a range cap, the first window had too few logs to rule out pruning. Now a declared contract's log
-in up to 16 windows below `start_block` does. Rejected: reading more windows above it. The wider the spacing of the logs, the longer the pruned prefix that would pass.
+**A sparse start among the pruned headers.** With a required address and a range cap, the first window had too few logs to rule out pruning. It is open: accepting a declared contract's log
+below `start_block` as proof [lost events](bug-kept-contract-hides-pruning.md). Rejected: reading more windows above it. The wider the spacing of the logs, the longer the pruned prefix that would pass.
 
 **Two pauses without a `stall_reason`** showed in 36 runs with `--kinds range_start irregularities pruned_headers selective_pruning`. The first is fixed.
 

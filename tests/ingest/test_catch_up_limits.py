@@ -97,6 +97,41 @@ async def test_failed_transaction_with_bloom_bits_delays_a_catch_up_only_until_t
         assert list_batch_keys(task.result()) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
 
 
+@pytest.mark.parametrize(
+    "later_blocks",
+    [
+        pytest.param(
+            [],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="It looks like the end of a stuck log index"
+            ),
+        ),
+        [550],
+    ],
+    ids=str,
+)
+async def test_transaction_without_a_receipt_does_not_stall_a_chain_without_blooms(later_blocks, monkeypatch):
+    def edit_header(header):
+        hashes = [transaction_hash] if header["number"] == hex(450) else header["transactions"]
+        return header | {"logsBloom": f"0x{0:0512x}", "transactions": hashes}
+
+    monkeypatch.setattr(index_lag, "MAX_LAG_SECONDS", 0.5)
+    node, transaction_hash = FaultyNode(10, head_block=600), format_hash(450 << 32)
+    node.blocks, node.edit_header = [*range(1, 400, 7), *later_blocks], edit_header
+    get_result = node._get_result
+    node._get_result = lambda method, parameter=None, option=None: (
+        None if parameter == transaction_hash else get_result(method, parameter, option)
+    )
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        task = asyncio.create_task(fetch_logs(client, 0, 500))
+        while not (task.done() or "lacks block 450" in (permits.get_stall_reason("test") or "")):
+            await asyncio.sleep(0.1)
+        task.cancel()
+        await asyncio.wait([task])
+        assert not task.cancelled(), "The backfill has stalled for longer than MAX_LAG_SECONDS"
+        assert list_batch_keys(task.result()) == node.list_keys(0, 500)
+
+
 async def check_exact_after_stall(node, client, permits, first_block, last_block):
     """The node's index catches up as soon as the task has stalled, for any reason."""
     task = asyncio.create_task(fetch_logs(client, first_block, last_block))

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 from collections import Counter
 
+import msgspec
 import pytest
 
 from chainfill.ingest.audit.diagnosis import diagnose_omission
@@ -13,6 +14,7 @@ from chainfill.ingest.audit.sampling import Query
 from chainfill.rpc.endpoints.audit_findings import Workaround
 from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import (
+    OWN_ADDRESS,
     FaultyNode,
     StalledError,
     build_definition,
@@ -72,7 +74,18 @@ async def test_shard_boundary_is_recognized_although_other_responses_are_empty_a
     assert omission.workaround == Workaround(boundaries=(boundary,))
 
 
-@pytest.mark.parametrize("is_pruned", [False, True])
+@pytest.mark.parametrize(
+    "is_pruned",
+    [
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=StalledError, reason="A node may keep that log and prune others"
+            ),
+        ),
+        True,
+    ],
+)
 async def test_log_below_the_start_block_shows_that_a_node_without_old_headers_is_not_pruned(is_pruned):
     """The pruned node still returns the logs of each range's first block."""
     node = FaultyNode(10, first_block=6_000, head_block=10_000)
@@ -86,6 +99,34 @@ async def test_log_below_the_start_block_shows_that_a_node_without_old_headers_i
         with pytest.raises(StalledError) if is_pruned else contextlib.nullcontext():
             logs = await asyncio.wait_for(run_backfill(client, permits, node.head_block), 25)
             assert list_batch_keys(logs) == node.list_keys(3_000, node.head_block)
+
+
+@pytest.mark.parametrize(
+    "kept_spacing",
+    [
+        1_000,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="It looks like a later deployment"
+            ),
+        ),
+    ],
+)
+async def test_kept_contract_does_not_hide_a_pruned_one_below_the_first_header(kept_spacing):
+    node = FaultyNode(10, head_block=10_000)
+    node.blocks, node.other_blocks = list(range(2, 10_000, 2)), list(range(777, 10_000, kept_spacing))
+    definition = build_definition(start_block=3_000)
+    addresses = {bytes.fromhex(log["address"][2:]) for log in node._list_true_logs(2_776, 2_777)}
+    source = msgspec.structs.replace(definition.sources[0], addresses=tuple(sorted(addresses)))
+    definition = msgspec.structs.replace(definition, sources=(source,))
+    node.edit_header = lambda header: header if int(header["number"], 16) >= 6_000 else None
+    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and get_block(log) < 6_000
+    async with open_nodes(node, definition=definition) as (client, permits), asyncio.timeout(25):
+        with contextlib.suppress(StalledError):
+            logs = await run_backfill(client, permits, node.head_block)
+            missing_count = len(set(node.list_keys(3_000, node.head_block)) - set(list_batch_keys(logs)))
+            assert missing_count == 0
 
 
 async def test_pruning_errors_of_some_backends_discard_no_other_confirmations():

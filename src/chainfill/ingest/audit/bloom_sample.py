@@ -25,6 +25,7 @@ SIGNIFICANCE_LEVEL = 1e-3
 
 @dataclass
 class _BloomComparison:
+    block_count: int = 0
     bloom_count: int = 0
     read_count: int = 0
     incomplete: list[SampledHeader] = field(default_factory=list)
@@ -37,7 +38,8 @@ class _BloomComparison:
         unexplained = {sampled.header.number for sampled in reader.select_unexplained(headers, logs)}
         for sampled in headers:
             if self.read_count >= MAX_READ_BLOCK_COUNT:
-                return
+                numbers = numbers[: numbers.index(sampled.header.number)]
+                break
             self.bloom_count += 1
             if sampled.header.number in unexplained:
                 self.read_count += 1
@@ -46,6 +48,7 @@ class _BloomComparison:
                     self.incomplete.append(sampled)
                 elif find_missing_logs(reading.logs, logs):
                     self.recovered.append(sampled)
+        self.block_count += len(numbers)
 
 
 async def sample_blooms(reader: AuditReader, samples: Sequence[Sample], blocks: range) -> list[SampledHeader]:
@@ -101,8 +104,14 @@ async def _scan_blocks(reader: AuditReader, blocks: range) -> _BloomComparison:
 
 
 def _compute_p_value(old: _BloomComparison, newest: _BloomComparison) -> float:
-    """Return the probability that `old` has this many of the incomplete blocks by chance."""
-    share = old.bloom_count / (old.bloom_count + newest.bloom_count)
+    """Return the probability that `old` has this many of the incomplete blocks by chance.
+
+    It is the lower of those per bloom and per block, so that a lack of blooms in `newest` refutes nothing.
+    """
+    share = min(
+        old.bloom_count / (old.bloom_count + newest.bloom_count),
+        old.block_count / (old.block_count + newest.block_count),
+    )
     total = len(old.incomplete) + len(newest.incomplete)
     return sum(
         math.comb(total, count) * share**count * (1 - share) ** (total - count)

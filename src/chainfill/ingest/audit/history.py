@@ -53,7 +53,6 @@ logger = logging.getLogger(__name__)
 RECENT_WINDOW_WIDTHS = (8, 256, 8_192)
 MIN_RECENT_LOG_COUNT = 4
 HISTORY_CALL_COUNT = 36
-EARLIER_WINDOW_COUNT = 16
 
 
 async def audit_history(
@@ -280,7 +279,7 @@ class _HistoryAudit:
         return False
 
     async def _has_logs_from_start(self, stop: int) -> bool:
-        """Without headers, only an earlier log or an even density from the start on rules out pruning."""
+        """Without headers, only logs that are as dense at the start as after it show that none is pruned."""
         blocks = range(self._blocks.start, stop)
         density = self._log_density or self._previous.audit.log_density
         window = blocks[: max(1, int(min(self.reader.get_window_width(density), len(blocks))))]
@@ -293,26 +292,6 @@ class _HistoryAudit:
                 and log_blocks[0] - blocks.start <= EDGE_SPACINGS * np.diff(log_blocks).mean()
             ):
                 return True
-        return await self._has_earlier_log()
-
-    async def _has_earlier_log(self) -> bool:
-        """It must be of a declared contract, since a pruned node may keep the logs of others."""
-        blocks, addresses = (
-            range(self._blocks.start + 2),
-            self._addresses[: self._client.limits.max_addresses],
-        )
-        if not addresses:
-            return False
-        log_filter = LogFilter(None, pack_addresses(addresses))
-        width = math.ceil(self.reader.get_window_width(self._log_density or self._previous.audit.log_density))
-        for _ in range(EARLIER_WINDOW_COUNT):
-            window, logs = await self.reader.read_window(log_filter, blocks[-width:], keeps_end=True)
-            # A pruned node may still add the logs of a range's first and last block.
-            if logs and any(number in window[1:-1] for number in logs.block_number.tolist()):
-                return True
-            if logs is None or not (blocks := range(window.start)):
-                break
-            width = 4 * len(window)
         return False
 
     async def _check_first_header(self) -> Omission | None:

@@ -1,0 +1,15 @@
+# A kept contract hid a pruned one on a node without old headers
+
+**Found by** an independent tester (a model). The node has no header below block 6,000, and keeps the logs of only one of two declared contracts there.
+With `start_block = 3000`, the chain went `live` with 2,008 of 3,508 events. f1caf36 stalls, which is right.
+
+**Cause.** To end [a stall](bug-campaign-stalls.md), ff96eb9 took a log of any declared contract below `start_block` as proof that none is pruned.
+
+**Fix.** That rule is removed. Rejected: requiring such a log of every declared contract. The audit knows only some of them, and no children.
+
+**Cost.** A node that has all logs but no old headers stalls the chain again if it shows few logs near `start_block`. The expected failure is
+`test_log_below_the_start_block_shows_that_a_node_without_old_headers_is_not_pruned[False]`.
+
+**Remains.** An older rule has the same mistake: frequent logs of any contract from `start_block` on count for all.
+
+**Test.** `test_kept_contract_does_not_hide_a_pruned_one_below_the_first_header`. What remains is its expected failure.
