@@ -21,7 +21,7 @@ def remove_freshness_check():
 
 
 def remove_fencing():
-    """A leader's writes are unconditional, so a deposed one keeps writing."""
+    """A leader's writes are unconditional, so a deposed one keeps writing, and no reader notices."""
     from chainfill.metastore.commit_log import CommitLog
     from chainfill.metastore.election import Leadership
 
@@ -35,8 +35,13 @@ def remove_fencing():
         leadership.conditions = {}
         await maintain(leadership)
 
+    async def read_unlimited_sequence(log):
+        return 1 << 62
+
     replace("chainfill.metastore.commit_log.CommitLog._write", write_unconditionally)
     replace("chainfill.metastore.election.Leadership.maintain", maintain_unconditionally)
+    replace("chainfill.metastore.commit_log.CommitLog.read_last_sequence", read_unlimited_sequence)
+    replace("chainfill.coordinator.committer.Committer._link_mutations", lambda _, entry: entry.mutations)
 
 
 def commit_before_upload():
