@@ -4,7 +4,8 @@
 
 **Cause.** Every other reader reports a missing or corrupt object to the leader. The backup only printed it.
 
-**Fix.** An incomplete backup requests the repair of each segment that it could not read.
+**Fix.** An incomplete backup requests the repair of each segment that it could not read. A second tester showed that a removed chain
+is never repaired, since it has no provider. The message now names the two ways out.
 
 **Cost.** None.
 

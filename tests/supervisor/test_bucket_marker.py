@@ -2,8 +2,10 @@
 
 import pytest
 
+from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import create_metadata_store
-from chainfill.metastore.storage_nodes import BUCKET_MARKER_KEY, list_storage_nodes, read_replication_factor
+from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.storage_nodes import BUCKET_MARKER_KEY, read_replication_factor
 from chainfill.metastore.store import get_key_range
 from chainfill.storage.object_store.interface import ObjectStore
 from chainfill.testbed.waiting import wait_until
@@ -81,7 +83,7 @@ async def test_node_with_a_bucket_is_refused_by_a_cluster_of_storage_nodes(testb
     assert_refused(node, "The cluster keeps its segments on storage nodes")
 
 
-async def test_node_without_the_bucket_is_refused_and_registers_no_disk(testbed, bucket):
+async def test_node_without_the_bucket_is_refused_and_stores_no_replication_factor(testbed, bucket):
     simulator = testbed.start_simulator("small", scale=0.1)
     roles = "metadata,storage,coordinator,worker,api"
     cluster = NodeCluster(testbed, peer_count=1, roles=roles, config_path=simulator.config_path)
@@ -96,4 +98,7 @@ async def test_node_without_the_bucket_is_refused_and_registers_no_disk(testbed,
     node.kill()
     assert_indexes_chain(start_with_bucket(node, bucket), simulator.chain)
     async with create_metadata_store(node.stores.metadata) as store:
-        assert (await read_replication_factor(store), await list_storage_nodes(store)) == (0, [])
+        assert await read_replication_factor(store) == 0
+        (chain_key,) = await list_log_names(store)
+        await (replica := ChainReplica(store, chain_key)).synchronize()
+        assert replica.state.objects.history.replication_factor == 0

@@ -56,7 +56,10 @@ def back_up_metadata(
     print(f"Saved {len(backup.items):,} metadata items to {path}.")
     if errors:
         run_on_store(data_directory, lambda store: _request_repairs(store, backup, errors))
-        print("Requested the repair of the damaged segments. Run the backup again afterwards.")
+        print(
+            "Requested the repair of the damaged segments. Run the backup again afterwards. A chain that was "
+            "removed from the config has no provider for that: add it again, or `chainfill prune` it."
+        )
     _report_damaged_segments(errors)
 
 

@@ -73,14 +73,14 @@ async def initialize_replication_factor(store: MetadataStore, replication_factor
 
 
 async def register_storage_node(store: MetadataStore, node: StorageNode) -> None:
-    """A drain lasts until the node has another disk. A cluster that has a bucket accepts no node."""
+    """A drain lasts until the node has another disk."""
     key = NODE_PREFIX + node.name
     if (stored := await store.get(key)) is not None:
         previous = msgspec.json.decode(stored, type=StorageNode)
         is_draining = previous.is_draining and previous.disk_id == node.disk_id
         node = msgspec.structs.replace(node, is_draining=is_draining, has_acknowledged_drain=is_draining)
     if (value := msgspec.json.encode(node)) != stored:
-        await store.transact({key: stored, BUCKET_MARKER_KEY: None}, {key: value})
+        await store.transact({key: stored}, {key: value})
 
 
 async def set_draining(store: MetadataStore, node: StorageNode, is_draining: bool) -> bool:

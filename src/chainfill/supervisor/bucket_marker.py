@@ -66,7 +66,8 @@ async def _check_marker(objects: ObjectStore, bucket: str, key: str) -> None:
     except MissingObjectError:
         raise ChainfillError(
             f"The bucket {bucket} is not the cluster's, since it lacks the object {key}. Use the --s3-bucket "
-            "and --s3-endpoint of the other nodes. If theirs is lost, create that object with any content."
+            "and --s3-endpoint of the other nodes. To move to this bucket, stop all nodes and copy the "
+            "objects again. Only if theirs is lost, create that object with any content."
         ) from None
 
 

@@ -21,6 +21,7 @@ from chainfill.metastore.object_catalog import ObjectCatalog
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import report_corrupt_object
 from chainfill.metastore.storage_nodes import (
+    BUCKET_MARKER_KEY,
     MIGRATED_PREFIX,
     REPORT_PREFIX,
     ReplicationReport,
@@ -132,6 +133,9 @@ class ReplicationDriver:
             return
         # Read second, since a storage node stores the factor before it registers.
         self._stored_factor = self._stored_factor or await read_replication_factor(self._store)
+        if not self._stored_factor and await self._store.get(BUCKET_MARKER_KEY) is not None:
+            self._nodes = ()  # They only cache the cluster's bucket, which this node lacks until it exits.
+            return
         history, copy_count = self._catalog.history, self._copy_count
         registered_ids = frozenset(node.disk_id for node in self._nodes)
         disk_ids = frozenset(node.disk_id for node in self._nodes if not node.is_draining)
