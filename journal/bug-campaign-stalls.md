@@ -1,4 +1,4 @@
-# Stalls and slow backfills of a provider fault campaign (causes 2 to 5 are open)
+# Stalls and slow backfills of a provider fault campaign (causes 2 to 4 are open)
 
 **Found by** the provider fault campaign of 500 runs from seed 789928317. None of the seeds below gave a wrong event. Each also ran once against b550dd0.
 
@@ -51,9 +51,11 @@ Seeds 531929069, 52300700 and 837253437 (`--kinds cut_start`) passed in one run 
 The fixes cost up to 11 more calls for each such read of a diagnosis, and 2 or 3 for each poll of a trailing index.
 Resetting the failure count alone left seed 724944355 at block 34,363 after 200 s. For seed 531929109 we first used only the highest known log, which half of the backends lacked.
 
-**5. Unlinked parents behind a backend that lags far** (seed 531929109). A `null` header is requested again only if `latest` lies above it, and both
-requests reach the lagging backend in a quarter of the reads. Accepting a broken link takes many reads in a row. That is from the code, not from a trace. No fix has been tried.
-The expected failure is `test_header_is_read_although_two_requests_reach_a_backend_that_lags_far`.
+**5. Unlinked parents behind a backend that lags far** (seed 531929109, fixed). A `null` header was requested again only if `latest` lay above it, and both
+requests reach the lagging backend in a quarter of the reads. Accepting a broken link takes many reads in a row. That is from the code, not from a trace.
+Now a header is also requested up to 8 more times if `latest` is 32 or more blocks below a head of the last 30 s that included it. After a reorg that is that much shorter, those calls are wasted.
+The seed then passed in 4 of 4 runs. Two runs without the fix stalled earlier, in the backfill ("pruned history unavailable" at block 1, and "its responses omit logs"). Those were not traced, and may have another cause.
+The test is `test_header_is_read_although_two_requests_reach_a_backend_that_lags_far`.
 
 **A sparse start among the pruned headers.** With a required address and a range cap, the first window had too few logs to rule out pruning. It is open: accepting a declared contract's log
 below `start_block` as proof [lost events](bug-kept-contract-hides-pruning.md). Rejected: reading more windows above it. The wider the spacing of the logs, the longer the pruned prefix that would pass.

@@ -158,9 +158,6 @@ async def test_empty_responses_do_not_hide_a_limit_whose_error_reads_like_a_rate
         assert permits.get_range_cap("test") <= 300
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a header below `latest` is requested again"
-)
 async def test_header_is_read_although_two_requests_reach_a_backend_that_lags_far():
     node = FaultyNode(10, head_block=10_000)
     async with open_nodes(node) as (client, _):

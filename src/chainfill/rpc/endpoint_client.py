@@ -40,6 +40,7 @@ MAX_CONCURRENT_HEADER_BATCHES = 8
 MAX_TIMEOUTS = 2
 FIRST_TIMEOUT = 1.5
 TIMEOUT_GROWTH = 6
+RECENT_HEAD_SECONDS = 30.0
 PAUSE_MESSAGE = "it is rate-limited, and its Retry-After has not passed"
 
 _HEAD_CALL = build_header_call("latest")
@@ -97,6 +98,8 @@ class EndpointClient:
         """By signature."""
         self._header_failure_signatures: set[int] = set()
         """Of the errors that were not about one block."""
+        self._highest_head = -1, -math.inf
+        """The number of the highest recent response to `latest`, and its time."""
         self.sources = chain.definition.sources
         self.definition = chain.definition
         self._transport = transport
@@ -162,7 +165,13 @@ class EndpointClient:
             await wait_before_retry(failure_count)
         return results
 
+    def _get_recent_head_block(self) -> int:
+        number, shown_time = self._highest_head
+        return number if time.monotonic() - shown_time < RECENT_HEAD_SECONDS else -1
+
     def _record_head(self, head: BlockHeader, start_time: float) -> None:
+        if head.number >= self._get_recent_head_block():
+            self._highest_head = head.number, start_time
         if self.head_listener is None:
             self.report(shown_head=ReportedHead(head.number, head.hash, head.parent_hash, head.timestamp))
         else:
@@ -294,7 +303,7 @@ class EndpointClient:
             has_headers |= bool(headers)
             return headers
 
-        resolved = await resolve_headers(numbers, fetch_headers)
+        resolved = await resolve_headers(numbers, fetch_headers, self._get_recent_head_block())
         for number, header in zip(numbers, resolved, strict=True):
             if (failure := failures.get(number)) is not None:
                 if header is not None and header.is_skipped:

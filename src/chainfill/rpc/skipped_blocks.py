@@ -12,17 +12,26 @@ from chainfill.rpc.headers import ZERO_HASH, BlockHeader, BlockReference, build_
 MAX_HOLE_RETRIES = 8
 """A load balancer may send several requests in a row to a backend that lags."""
 MAX_PARENT_LOOKUPS = 256
+MIN_RETRIED_LAG_BLOCKS = 32
+"""A smaller fall of the head may be a shorter reorg, which retries would only delay."""
 
 HeaderFetcher = Callable[[Sequence[BlockReference]], Awaitable[Sequence[BlockHeader]]]
 """Returns the headers that a node has sent for these blocks, whatever their numbers are."""
 
 
-async def resolve_headers(numbers: Sequence[int], fetch: HeaderFetcher) -> list[BlockHeader | None]:
-    """Return for each number its header, one with `is_skipped`, or None if the node proves neither."""
+async def resolve_headers(
+    numbers: Sequence[int], fetch: HeaderFetcher, recent_head_block: int = -1
+) -> list[BlockHeader | None]:
+    """Return for each number its header, one with `is_skipped`, or None if the node proves neither.
+
+    Some backend has lately had the blocks through `recent_head_block`.
+    """
     search = _HeaderSearch(fetch)
     await search.load_headers(numbers)
     if max(numbers, default=-1) > search.highest_block:
-        await search.load_headers(["latest"])
+        heads = await search.load_headers(["latest"])
+        if any(head.number <= recent_head_block - MIN_RETRIED_LAG_BLOCKS for head in heads):
+            await search.retry_highest_blocks([number for number in numbers if number <= recent_head_block])
     holes = sorted(number for number in numbers if number < search.highest_block)
     for attempt in range(MAX_HOLE_RETRIES):
         if not (holes := [number for number in holes if search.find_header(number) is None]):
@@ -52,12 +61,19 @@ class _HeaderSearch:
     def highest_block(self) -> int:
         return self._numbers[-1] if self._numbers else -1
 
-    async def load_headers(self, blocks: Sequence[BlockReference]) -> None:
+    async def load_headers(self, blocks: Sequence[BlockReference]) -> Sequence[BlockHeader]:
         blocks = [block for block in blocks if block not in self._headers]
-        for header in await self._fetch(blocks):
+        headers = await self._fetch(blocks)
+        for header in headers:
             if header.number not in self._headers:
                 insort(self._numbers, header.number)
                 self._headers[header.number] = header
+        return headers
+
+    async def retry_highest_blocks(self, numbers: Sequence[int]) -> None:
+        for _ in range(MAX_HOLE_RETRIES):
+            if missing := [number for number in numbers if number > self.highest_block]:
+                await self.load_headers(missing)
 
     def find_header(self, number: int) -> BlockHeader | None:
         if number in self._headers:
