@@ -199,6 +199,17 @@ async def test_catch_up_awaits_a_log_below_many_empty_blocks(has_state_roots):
         await check_exact_after_stall(node, client, permits, AUDITED_BLOCK + 1, node.head_block)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Any block may have a log that the index lacks")
+async def test_catch_up_of_a_quiet_chain_takes_fewer_calls_than_blocks():
+    node, block_count = FaultyNode(10, head_block=AUDITED_BLOCK), 8_000
+    node.has_state_roots = False
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        node.head_block, node.call_count = AUDITED_BLOCK + block_count, 0
+        await fetch_logs(client, AUDITED_BLOCK + 1, node.head_block)
+    assert node.call_count < block_count
+
+
 async def test_catch_up_skips_the_headers_between_equal_state_roots():
     node = FaultyNode(10, head_block=AUDITED_BLOCK)
     async with open_nodes(node) as (client, permits), asyncio.timeout(60):

@@ -102,18 +102,20 @@ async def test_log_below_the_start_block_shows_that_a_node_without_old_headers_i
 
 
 @pytest.mark.parametrize(
-    "kept_spacing",
+    ("kept_spacing", "pruned_stop"),
     [
-        1_000,
+        (1_000, 6_000),
+        (1, 6_000),
         pytest.param(
             1,
+            4_500,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="It looks like a later deployment"
             ),
         ),
     ],
 )
-async def test_kept_contract_does_not_hide_a_pruned_one_below_the_first_header(kept_spacing):
+async def test_kept_contract_does_not_hide_a_pruned_one_below_the_first_header(kept_spacing, pruned_stop):
     node = FaultyNode(10, head_block=10_000)
     node.blocks, node.other_blocks = list(range(2, 10_000, 2)), list(range(777, 10_000, kept_spacing))
     definition = build_definition(start_block=3_000)
@@ -121,12 +123,22 @@ async def test_kept_contract_does_not_hide_a_pruned_one_below_the_first_header(k
     source = msgspec.structs.replace(definition.sources[0], addresses=tuple(sorted(addresses)))
     definition = msgspec.structs.replace(definition, sources=(source,))
     node.edit_header = lambda header: header if int(header["number"], 16) >= 6_000 else None
-    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and get_block(log) < 6_000
+    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and get_block(log) < pruned_stop
     async with open_nodes(node, definition=definition) as (client, permits), asyncio.timeout(25):
         with contextlib.suppress(StalledError):
             logs = await run_backfill(client, permits, node.head_block)
             missing_count = len(set(node.list_keys(3_000, node.head_block)) - set(list_batch_keys(logs)))
             assert missing_count == 0
+
+
+@pytest.mark.parametrize("deployment_block", [1, 4_500, 5_990, 6_100])
+async def test_deployment_away_from_the_first_header_is_no_pruning(deployment_block):
+    node = FaultyNode(10, head_block=10_000)
+    node.blocks, node.other_blocks = list(range(deployment_block, 10_000, 2)), list(range(1, 10_000))
+    node.edit_header = lambda header: header if int(header["number"], 16) >= 6_000 else None
+    async with open_nodes(node, definition=build_definition(start_block=3_000)) as (client, permits):
+        logs = await asyncio.wait_for(run_backfill(client, permits, node.head_block), 25)
+    assert list_batch_keys(logs) == node.list_keys(3_000, node.head_block)
 
 
 async def test_pruning_errors_of_some_backends_discard_no_other_confirmations():

@@ -2,14 +2,18 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.audit.bisection import bisect_boundary
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
+from chainfill.ingest.audit.sampling import SURPRISING_GAP_SPACINGS
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
+from chainfill.rpc.log_filter import LogFilter, pack_addresses
 
 
 class FirstHeader(NamedTuple):
@@ -54,6 +58,48 @@ async def _serves_by_number(reader: AuditReader, blocks: range) -> bool:
         if await reader.read_headers([number]):
             return True
     return False
+
+
+async def has_declared_onset(
+    reader: AuditReader, log_filter: LogFilter, lower_blocks: range, upper_blocks: range
+) -> bool:
+    """Whether a declared contract's logs begin abruptly at the first header, which starts `upper_blocks`.
+
+    A deployment at that block is unlikely, but a node may prune logs with its headers and keep others.
+    """
+    upper_logs = await _read_inner_logs(reader, log_filter, upper_blocks, keeps_end=False)
+    lower_logs = await _read_inner_logs(reader, log_filter, lower_blocks, keeps_end=True)
+    kept_addresses = set(map(bytes, lower_logs.address))
+    blocks_by_address: defaultdict[bytes, set[int]] = defaultdict(set)
+    kept_count = 0
+    for address, number in zip(map(bytes, upper_logs.address), upper_logs.block_number.tolist(), strict=True):
+        blocks_by_address[address].add(number)
+        kept_count += address in kept_addresses
+    coverage = min(1, len(lower_logs) / max(1, kept_count))  # The lower response may be truncated.
+    declared_addresses = {address for source in reader.client.sources for address in source.addresses}
+    for address in (blocks_by_address.keys() & declared_addresses) - kept_addresses:
+        numbers = blocks_by_address[address]
+        spacing = (max(numbers) - min(numbers)) / len(numbers)
+        if (
+            coverage * len(numbers) >= 2 * SURPRISING_GAP_SPACINGS
+            and min(numbers) - upper_blocks.start <= SURPRISING_GAP_SPACINGS * spacing
+            and not await _read_inner_logs(
+                reader, LogFilter(None, pack_addresses([address])), lower_blocks, keeps_end=True
+            )
+        ):
+            return True
+    return False
+
+
+async def _read_inner_logs(
+    reader: AuditReader, log_filter: LogFilter, blocks: range, keeps_end: bool
+) -> LogBatch:
+    """Leave out the logs of the window's first and last block, which a pruned node may still add."""
+    for _ in range(CONFIRMATION_COUNT if blocks[1:-1] else 0):  # A response may be empty at random.
+        window, logs = await reader.read_window(log_filter, blocks, keeps_end)
+        if logs and window[1:-1] and (logs := logs.slice_blocks(window.start + 1, window[-1] - 1)):
+            return logs
+    return LogBatch.empty()
 
 
 async def resolve_header(client: EndpointClient, numbers: Sequence[int]) -> BlockHeader | None:

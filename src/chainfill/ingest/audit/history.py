@@ -14,7 +14,12 @@ from chainfill.ingest.audit.comparison import (
     read_sample,
 )
 from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT
-from chainfill.ingest.audit.first_header import FirstHeader, find_first_header, resolve_header_below
+from chainfill.ingest.audit.first_header import (
+    FirstHeader,
+    find_first_header,
+    has_declared_onset,
+    resolve_header_below,
+)
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.last_log import build_sync_error, find_last_logs
 from chainfill.ingest.audit.pruning import find_history_start, find_pruning
@@ -291,7 +296,8 @@ class _HistoryAudit:
                 len(log_blocks) > EDGE_SPACINGS
                 and log_blocks[0] - blocks.start <= EDGE_SPACINGS * np.diff(log_blocks).mean()
             ):
-                return True
+                lower, upper = blocks[-len(window) :], range(stop, self._blocks.stop)[: len(window)]
+                return not await has_declared_onset(self.reader, self._window_filter, lower, upper)
         return False
 
     async def _check_first_header(self) -> Omission | None:
