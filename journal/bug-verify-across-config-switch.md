@@ -9,3 +9,6 @@
 **Cost.** Such a run has to be repeated with the new file.
 
 **Test.** `test_verify_refuses_a_response_of_another_config`.
+
+**Regression.** The first fix required the `Chainfill-Config-Version` header, so `verify` failed behind a proxy that drops it, as an earlier
+tester's script showed. It then reads the status after the response.

@@ -93,7 +93,8 @@ class StoredChain:
         )
         with open_response(*self._server, f"{self._path}/events?{query}") as response:
             batches = list(pa.ipc.open_stream(ExactReader(response)))
-            self._check_version(response.headers["Chainfill-Config-Version"])
+            version = response.headers["Chainfill-Config-Version"]  # A proxy may drop it.
+        self._check_version(version or request_json(*self._server, self._path)["config_version"])
         return LogBatch.concatenate([restore_logs(batch) for batch in batches if len(batch)])
 
 
