@@ -9,6 +9,7 @@ The replaced blocks, labeled finalized, were readable until that node saw the re
 | An endpoint with a lower head was searched for a deep fork only when it advanced | Each of its heads is searched once |
 | The first poll of a lagging backend ended the previous leader's dispute | That needs 10 s of polls in which every endpoint agrees, or growth after 30 s |
 | Once the tip or finality had passed the idle fork, its polls no longer kept the dispute alive. That needed no restart | They renew it until it is overruled |
+| Any rollback ended the dispute, also one above the fork, as after a search that reached both backends. With the other fixes, that still showed on 3 of 18 chains | Only a rollback of all disputed blocks ends it |
 
 **Cost.** Beside a URL with a recent fork, each new leader refuses the blocks above the fork until the first block after 30 s. Without the `finalized` tag, an older fork does so to all blocks.
 After that URL is removed, a refusal lasts another 10 s.
@@ -27,5 +28,6 @@ Both are costs of the disputes. Each has a second history with the same response
 
 Timestamps don't separate the first pair, since they may follow from the block numbers. Dating a dispute from a fork's first head would end the second refusal after 30 s, but would then serve whichever branch is stored.
 
-**Tests.** `test_lagging_node_ends_no_dispute_of_a_deep_reorg_that_predates_the_leader`, `test_neither_of_two_growing_branches_is_confirmed_until_the_endpoints_agree`. The expected failures are
+**Tests.** `test_lagging_node_ends_no_dispute_of_a_deep_reorg_that_predates_the_leader`, `test_rollback_above_the_fork_ends_no_dispute_of_finalized_blocks`,
+`test_neither_of_two_growing_branches_is_confirmed_until_the_endpoints_agree`. The expected failures are
 `test_endpoint_that_lags_by_over_30_seconds_confirms_no_abandoned_block` and `test_new_leader_disputes_blocks_beside_an_idle_branch_that_ends_below_finality`.

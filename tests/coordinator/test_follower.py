@@ -708,6 +708,14 @@ def test_failed_probes_do_not_shorten_a_dispute(poller):
         assert not poller.poll(0, new, seconds=2)
 
 
+def test_rollback_above_the_fork_ends_no_dispute_of_finalized_blocks(poller):
+    old = poller.world.chain.blocks
+    poller.poll(0, poller.fork(old, 30, 31))
+    poller.poll(1, poller.fork(old, 2, 4))
+    assert poller.state.rollbacks[-1].ancestor_block == len(old) - 3
+    assert poller.state.first_disputed_block <= len(old) - 30
+
+
 def test_head_that_only_a_search_has_shown_disputes_the_branch_of_a_stopped_backend(poller):
     stopped = poller.world.chain.blocks
     new = poller.fork(stopped, 4, 2)

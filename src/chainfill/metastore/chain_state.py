@@ -570,7 +570,9 @@ class ChainState:
             assert self.backfill_end_block is not None and self.finalized_block is not None
             self.backfill_end_block = min(self.backfill_end_block, ancestor)
             self.finalized_block = min(self.finalized_block, ancestor)
-            self.confirmation, self.first_disputed_block = None, MAX_BLOCK
+            self.confirmation = None
+            if ancestor < self.first_disputed_block:
+                self.first_disputed_block = MAX_BLOCK
         if self.end_block is not None and self.end_block.number > ancestor:
             self.end_block = None
 
