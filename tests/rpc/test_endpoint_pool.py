@@ -319,3 +319,16 @@ def test_returning_endpoint_answers_for_the_blocks_that_it_has_served(remaining_
     ledger = pool.list_trust_states("test")[1].audit
     assert (ledger.served_blocks, ledger.checked_blocks) == ((0, 99), {})
     assert b"removed test-" not in pool.export_state()
+
+
+def test_endpoint_that_returns_beside_its_successor_answers_for_the_blocks_that_it_has_served():
+    def create_pool(*paths):
+        endpoints = tuple(Endpoint(f"http://host/{path}", f"host#{path}") for path in paths)
+        return EndpointPool({"test": ChainConfig(DEFINITION, endpoints)})
+
+    pool = create_pool("faulty")
+    pool.list_trust_states("test")[0].audit.served_blocks = (0, 99)
+    for paths in ["sound"], ["faulty", "sound"]:
+        saved_state, pool = pool.export_state(), create_pool(*paths)
+        pool.import_state(saved_state, 0.0)
+    assert [trust.audit.served_blocks for trust in pool.list_trust_states("test")] == [(0, 99)] * 2

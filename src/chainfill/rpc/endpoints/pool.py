@@ -125,6 +125,11 @@ class _Chain:
             for other in candidates:
                 if other != predecessor:
                     state.trust.inherit_blocks(saved_endpoints[other].trust)
+            # It may have served before, and another endpoint of its host has taken over its blocks since.
+            for other in saved_endpoints.keys() & keys:
+                blocks = saved_endpoints[other].trust.audit.served_blocks
+                if blocks is not None and other.partition("#")[0] == host_key:
+                    state.trust.audit.record_query(blocks, is_outdated=False)
         for key, state in itertools.product(unclaimed_keys, new_states or self.endpoints):
             state.trust.inherit_blocks(saved_endpoints[key].trust)
 
