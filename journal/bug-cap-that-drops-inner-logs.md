@@ -27,7 +27,16 @@ and 50 logs a block under a cap of 10 took 232 instead of 131. Responses of abou
 - Trusting an endpoint once it has cut only at an end, or a round count once a larger response has arrived: the cap may apply to only some calls or backends.
 - Checking a few blocks of the suspect response: a cap may have dropped a single log.
 - Accepting any narrower response that agrees. At a constant rate, caps of 1,000 and 500 on two backends cut a range and its half to the same logs. So it must have over half of them.
-  An independent tester (a model) then lost events to caps of 1,000 and 1,024 at 50 logs a block. So two round counts must also differ by a round count. Caps of 1,000 and 1,500 at exactly 500 logs a block still pass.
+  An independent tester (a model) then lost events to caps of 1,000 and 1,024 at 50 logs a block.
+- Accepting two round counts that differ by a round count. Caps of 1,000 and 1,100 at 100 logs a block still lost events.
+
+**Two backends.** A narrower response with a round count is now narrowed once more. Of three different counts, two caps explain at most two, so one response is whole.
+At the head, inner blocks with a round count are requested again in two parts. At exactly 50 logs a block, 80 ranges of 20 blocks take 304 calls instead of under 240.
+No fixed number of queries closes the general case: k caps that each differ by one block's logs send the same k responses as an honest provider at a constant rate.
+The expected failure is `test_caps_of_three_backends_do_not_corroborate_each_other`.
+
+**A regression of the fix**, found in a review. Where every count is round, a range that had shrunk to two blocks never grew again, since only a usable response raised the limit
+or allowed another narrower query. After a few timeouts the task read each remaining block from its receipts. A block read now resets the check, and one with a round count raises the limit to 8 blocks.
 
 **Still open.** A cap that is not round, and that a larger response has exceeded, has no suspect count until one response is refuted.
 No rule on counts closes that. An honest provider with N logs in a range, and one with N + 1 whose cap of N drops an inner log on that call, send the same response.

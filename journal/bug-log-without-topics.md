@@ -26,10 +26,14 @@ Without any receipts, the block stalls the chain unless its bloom excludes the f
 We had thought that only receipts tell the two kinds apart. A second query does too: the same range and addresses, with a topic that no event has.
 A node whose `LOG0` passes any topic condition returns it again. One that has matched a log and then lost its topics does not. That holds only
 if the node filters by topics at all, so the query must also leave out a known log with topics.
-A log whose topics are lost before the node matches it is an omission like any other, and is left to the audit.
 The cost is one or two calls for each response with such a log.
 
+**That proof lost events**, as an independent tester (a model) showed: 40 of 10,004, behind a node whose log index had lost the topics, and whose logs without topics
+pass every condition. We had left that case to the audit, which found it in none of 3 runs. Such a block now also needs a bloom that excludes the filter, or receipts with no further matching log.
+That costs a header for each block with a stray log, and receipts if its bloom matches. Without any receipts, it passes if it has a matching log or no bloom,
+since a damaged log there can't be told from a `LOG0`. A block whose header is pruned stalls.
+
 **Remains.** An endpoint that ignores topic conditions answers alike for both kinds, so its blocks need receipts. So does a block with a matching bloom
-and only a stray log, if the endpoint requires an address.
+and only a stray log.
 
 **Test.** `tests/ingest/test_missing_topics.py`.

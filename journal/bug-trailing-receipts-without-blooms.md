@@ -18,6 +18,10 @@ were missing from `eth_getLogs` and from the receipts. All blooms were zero. Two
 last block never gets a receipt, and the reference blocks have all theirs, a catch-up waits for a later log or a later block with all receipts.
 The head waits for the same. A block for which `eth_getBlockReceipts` answers `[]` costs 5 more queries if no transaction has a receipt either.
 
+An independent tester (a model) saw the watermark trail by 3 to 6 blocks behind an endpoint that always answers `[]`, on a chain whose blocks all end with a transaction without logs.
+It is now treated like [one without receipts](bug-head-block-without-receipts.md), which trailed by 4 to 14 blocks before this fix too. Accepting `[]` again would save partly indexed blocks.
+The expected failure is `test_last_transaction_without_logs_delays_no_block_if_receipts_are_always_empty`.
+
 **What can't be fixed.** A node that [has no receipts](bug-head-block-without-receipts.md), or that
 [indexes a block long after later ones](bug-expired-head-refusal.md), answers like an honest one. So does one whose reference blocks lack receipts too.
 

@@ -16,6 +16,8 @@ FACTORY, SLOW_FACTORY, CHILD, OTHER_CHILD = map(build_address, range(4))
 PING_BLOCKS = [201, 301, 401]
 FILLER_BLOCKS = [1, 580, 585]
 """They get enough rows for a segment. One response spans `CREATION_BLOCK`, even without the last of them."""
+FILLER_LOG_COUNT = 1_001
+"""Of each. A response with a round count would be narrowed twice."""
 RESPONSE_DELAY_SECONDS = 0.05
 CHILD_SOURCE = """
 [sources.Child]
@@ -105,7 +107,7 @@ def test_answers_are_old_or_new(testbed, old_creator, new_creator, finality_dept
 def test_creation_event_in_a_replaced_segment_gets_its_child(testbed):
     chain = start_chain(testbed, None)
     for number in FILLER_BLOCKS:
-        for _ in range(1000):
+        for _ in range(FILLER_LOG_COUNT):
             chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     indexer = testbed.start_indexer(testbed.write_config(format_config(chain, FACTORY)))
     indexer.wait_for_watermark(HEAD_BLOCK)
@@ -138,7 +140,7 @@ def test_child_of_a_replaced_segment_is_found_for_a_returning_source(
     if has_equal_count:
         chain.add_log(CREATION_BLOCK, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     for number in FILLER_BLOCKS:
-        for _ in range(1000):
+        for _ in range(FILLER_LOG_COUNT):
             chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     config = format_config(chain, FACTORY)
     indexer = testbed.start_indexer(testbed.write_config(config + first_source))
@@ -161,7 +163,7 @@ def test_child_of_a_replaced_segment_is_found_for_a_returning_source(
 
 def test_intact_records_of_a_returning_source_are_checked_after_an_uncompared_replacement(testbed):
     chain = start_chain(testbed, None)
-    for number in CREATION_BLOCK, *[1, 580, 585] * 1000:
+    for number in CREATION_BLOCK, *FILLER_BLOCKS * FILLER_LOG_COUNT:
         chain.add_log(number, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
     config = format_config(chain, FACTORY)
     other_source = f'[sources.Other]\nevents = ["Pong()"]\nchains.main.addresses = ["{SLOW_FACTORY}"]\n'

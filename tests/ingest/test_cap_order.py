@@ -1,15 +1,19 @@
 """A hidden result cap that is applied before the logs are sorted by block drops logs of inner blocks."""
 
 import asyncio
+import itertools
 
 import numpy as np
 import pytest
 
+from chainfill.ingest.audit.ranges import audit_contradiction
+from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.sources.get_logs.cap_check import CapCheck
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.check_budget import CheckBudget
+from chainfill.rpc.client import ChainClient
 from chainfill.rpc.log_filter import build_head_filter
-from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_index, open_nodes
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_index, open_nodes, refuse
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys
 
 LAST_BLOCK = 4_000
@@ -78,22 +82,126 @@ async def test_cap_that_drops_only_inner_logs_loses_no_event(result_cap):
     await check_backfill(node)
 
 
+def are_caps_corroborated(result_caps, logs_per_block):
+    check, query = CapCheck(), RangeQuery(0, 20)
+    for log_count in result_caps:
+        response = RangeResponse(query, np.arange(log_count) // logs_per_block, log_count, True, False)
+        if check.is_corroborated(response, log_count):
+            return True
+        assert check.record_suspect(response, 0)
+        query = check.take_query()
+    return False
+
+
+@pytest.mark.parametrize(("suspect_count", "logs_per_block"), [(1_024, 50), (1_500, 500), (1_050, 50)])
+def test_caps_of_two_backends_do_not_corroborate_each_other(suspect_count, logs_per_block):
+    assert not are_caps_corroborated([suspect_count, 1_000], logs_per_block)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It equals a constant log rate")
+def test_caps_of_three_backends_do_not_corroborate_each_other():
+    assert not are_caps_corroborated([1_000, 950, 900], logs_per_block=50)
+
+
+def cap_by_address(result_caps, rare_indexes):
+    """The responses above 1,000 logs take turns at `result_caps`, which drop `rare_indexes` first."""
+
+    def apply_cap(logs, *_):
+        by_address = sorted(logs, key=lambda log: get_index(log) in rare_indexes)
+        return sorted(by_address[: next(caps)], key=get_index) if len(logs) > 1_000 else logs
+
+    caps = itertools.cycle(result_caps)
+    return apply_cap
+
+
+def create_node_with_two_caps(result_caps):
+    """Each block has 100 logs of a frequent contract, and every fifth block one log of a rare contract."""
+    node, rare_blocks = FaultyNode(20, head_block=60), range(3, 61, 5)
+    node.blocks = sorted([*list(range(1, 61)) * 100, *rare_blocks])
+    node.corrupt = cap_by_address(result_caps, {node.blocks.index(number) for number in rare_blocks})
+    return node
+
+
+@pytest.mark.parametrize("result_caps", [(1_100, 1_000), (1_000, 1_100)])
+async def test_two_caps_that_differ_by_the_logs_of_a_block_lose_no_event(result_caps):
+    node = create_node_with_two_caps(result_caps)
+    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+        assert list_batch_keys(await fetch_logs(client, 0, 60)) == node.list_keys(0, 60)
+
+
+async def test_two_caps_lose_no_inner_log_of_a_head_range(monkeypatch):
+    def apply_cap(logs, first_block, last_block):
+        result_cap = 1_200 if last_block - first_block >= 11 else 1_000
+        by_address = sorted(logs, key=lambda log: get_index(log) == rare_index)
+        return sorted(by_address[:result_cap], key=get_index)
+
+    monkeypatch.setattr(CheckBudget, "is_suspended", True)
+    node = FaultyNode(20, head_block=40)
+    node.blocks = sorted([*list(range(20, 32)) * 100, 25])
+    node.corrupt, rare_index = apply_cap, node.blocks.index(26) - 1
+    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+        headers = await client.get_headers(range(20, 32), 0)
+        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+    assert list_batch_keys(logs) == node.list_keys(20, 31)
+
+
+async def test_range_queries_resume_after_slow_queries_at_a_constant_log_rate():
+    def refuse_wide_ranges(logs, first_block, last_block):
+        if first_block <= 100 <= last_block and last_block > first_block + 1:
+            refuse("query timeout exceeded")
+        return logs
+
+    def record_read(logs):
+        read_blocks.update(map(get_block, logs))
+        return logs
+
+    node, read_blocks = FaultyNode(20, head_block=600), set()
+    node.blocks, node.max_range = sorted([*range(1, 601)] * 50), 50
+    node.corrupt, node.corrupt_block = refuse_wide_ranges, record_read
+    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+        assert list_batch_keys(await fetch_logs(client, 0, 600)) == node.list_keys(0, 600)
+    assert len(read_blocks) < 100
+
+
+def create_node_with_round_block(round_block, other_blocks, max_range):
+    node = FaultyNode(20, head_block=440)
+    node.blocks, node.max_range = sorted([*other_blocks, *[round_block] * 50]), max_range
+    node.receipts_refusal, node.has_transaction_receipts = "method not found", False
+    return node
+
+
 @pytest.mark.parametrize(
-    ("suspect_count", "logs_per_block"),
+    ("round_block", "max_range"),
     [
-        (1_024, 50),
+        (10, None),
+        (115, 10),
         pytest.param(
-            1_500, 500, marks=pytest.mark.xfail(strict=True, reason="It equals a constant log rate")
+            110,
+            10,
+            marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="No response can have 51 logs"),
         ),
     ],
 )
-def test_caps_of_two_backends_do_not_corroborate_each_other(suspect_count, logs_per_block):
-    def build_response(query, log_count):
-        return RangeResponse(query, np.arange(log_count) // logs_per_block, log_count, True, False)
+async def test_block_with_a_round_count_and_no_earlier_log_needs_no_receipts(round_block, max_range):
+    node = create_node_with_round_block(round_block, range(20, 441, 20), max_range)
+    async with open_nodes(node) as (client, _), asyncio.timeout(20):
+        assert list_batch_keys(await fetch_logs(client, 0, 400)) == node.list_keys(0, 400)
 
-    check = CapCheck()
-    assert check.record_suspect(build_response(RangeQuery(0, 20), suspect_count), 0)
-    assert not check.is_corroborated(build_response(check.take_query(), 1_000), 1_000)
+
+async def test_block_that_cannot_be_proven_whole_has_a_stall_reason(monkeypatch):
+    def record_report(*arguments, **fields):
+        if "has no receipts" in (fields.get("stall_reason") or ""):
+            has_reason.set()
+        report(*arguments, **fields)
+
+    has_reason, report = asyncio.Event(), ChainClient.report
+    monkeypatch.setattr("chainfill.rpc.stall_tracker.STALL_SECONDS", 0.5)
+    monkeypatch.setattr(ChainClient, "report", record_report)
+    node = create_node_with_round_block(110, range(20, 441, 20), 10)
+    async with open_nodes(node) as (client, _), asyncio.timeout(20), asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(fetch_logs(client, 0, 400))
+        await has_reason.wait()
+        task.cancel()
 
 
 @pytest.mark.parametrize("result_cap", [77, 100])
@@ -107,8 +215,8 @@ async def test_head_range_loses_no_inner_log_while_receipts_are_suspended(result
     assert list_batch_keys(logs) == node.list_keys(20, 31)
 
 
-@pytest.mark.parametrize(("logs_per_block", "max_range", "max_calls_per_range"), [(1, 100, 2), (50, 20, 3)])
-async def test_constant_log_rate_costs_less_than_three_calls_per_range(
+@pytest.mark.parametrize(("logs_per_block", "max_range", "max_calls_per_range"), [(1, 100, 2), (50, 20, 4.5)])
+async def test_constant_log_rate_costs_a_bounded_call_count_per_range(
     logs_per_block, max_range, max_calls_per_range
 ):
     range_count = 80
@@ -125,3 +233,16 @@ async def test_constant_log_rate_costs_less_than_three_calls_per_range(
     async with open_nodes(node) as (client, _), asyncio.timeout(120):
         await fetch_logs(client, 0, last_block)
     assert len(log_counts) < max_calls_per_range * range_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The audit takes the cap for a range limit")
+async def test_cap_that_drops_inner_logs_gets_no_range_workaround():
+    node = FaultyNode(20, head_block=LAST_BLOCK)
+    node.blocks = sorted([*node.blocks, *list(range(2_300, 2_340)) * 20])
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        known_logs = (await fetch_logs(client, 0, LAST_BLOCK)).slice_blocks(2_300, 2_339)
+        node.corrupt = lambda logs, *_: truncate_by_partition(logs, 77)
+        query = Query(build_head_filter(DEFINITION.sources), range(2_300, 2_340))
+        await audit_contradiction(client.select_endpoint(0, priority=0), query, known_logs)
+        workaround = permits.list_trust_states("test")[0].audit.findings.workaround
+    assert not (workaround.max_range or workaround.boundaries)

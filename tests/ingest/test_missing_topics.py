@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from chainfill.rpc.block_logs import fetch_whole_block
+from chainfill.rpc.errors import OversizedBlockError
 from chainfill.rpc.headers import parse_header
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from tests.ingest.fake_backfill import BLOOM_SAMPLE_CALLS
@@ -125,7 +126,7 @@ def ignore_topic_conditions(node):
         ),
     ],
 )
-async def test_frequent_stray_logs_without_topics_cost_less_than_a_call_each(
+async def test_frequent_stray_logs_without_topics_cost_only_their_headers_and_receipts(
     has_receipts, ignores_topics, event_spacing
 ):
     node, stray_blocks = FaultyNode(10, head_block=LAST_BLOCK), range(1, LAST_BLOCK, 4)
@@ -137,7 +138,9 @@ async def test_frequent_stray_logs_without_topics_cost_less_than_a_call_each(
         ignore_topic_conditions(node)
     async with open_nodes(node) as (client, _), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
-    assert node.call_count - BLOOM_SAMPLE_CALLS < len(stray_blocks)
+    # Without block receipts, the header is read twice, and a receipt is requested for each transaction.
+    check_call_count = len(stray_blocks) + len(node.blocks) * (1 if has_receipts else 4)
+    assert node.call_count - BLOOM_SAMPLE_CALLS - check_call_count < len(stray_blocks)
 
 
 @pytest.mark.parametrize("ignores_topics", [False, True])
@@ -151,3 +154,36 @@ async def test_damaged_log_is_not_taken_for_a_stray_one(ignores_topics):
         ignore_topic_conditions(node)
     async with open_nodes(node) as (client, _), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
+
+
+@pytest.mark.parametrize("intact_log_count", [0, 1])
+@pytest.mark.parametrize("receipts_refusal", [None, "method not found"])
+async def test_damaged_log_that_passes_every_topic_condition_is_read_from_receipts(
+    receipts_refusal, intact_log_count
+):
+    def list_logs(first_block, last_block, query=None):
+        logs = list_intact_logs(first_block, last_block, query)
+        if query is None or not first_block <= AFFECTED_BLOCK <= last_block:
+            return logs
+        return sorted(
+            [*(log for log in logs if log != damaged_log), damaged_log | {"topics": []}], key=get_index
+        )
+
+    node = create_node_without_block_receipts(1 + intact_log_count)
+    damaged_log = node._list_logs(AFFECTED_BLOCK, AFFECTED_BLOCK)[0]
+    list_intact_logs, node._list_logs, node.receipts_refusal = node._list_logs, list_logs, receipts_refusal
+    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+        assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
+
+
+@pytest.mark.xfail(strict=True, raises=OversizedBlockError, reason="A damaged log gives the same responses")
+async def test_stray_log_of_a_node_that_ignores_topics_needs_no_receipts():
+    node = create_node_without_block_receipts(matching_log_count=1)
+    node.has_transaction_receipts = False
+    add_stray_logs(node, [AFFECTED_BLOCK])
+    ignore_topic_conditions(node)
+    header = parse_header(node._format_header(AFFECTED_BLOCK, False), AFFECTED_BLOCK)
+    log_filter = LogFilter((EVENT.topic0,), pack_addresses([ADDRESS]))
+    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+        logs = await fetch_whole_block(client.select_endpoint(0, priority=0), header, log_filter)
+    assert list_batch_keys(logs) == node.list_keys(AFFECTED_BLOCK, AFFECTED_BLOCK)

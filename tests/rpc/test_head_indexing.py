@@ -48,6 +48,18 @@ async def test_last_transaction_without_logs_delays_a_block_until_a_later_log(mo
         assert await task == 3
 
 
+@pytest.mark.xfail(strict=True, raises=MissingLogsError, reason="It looks like a partly indexed block")
+async def test_last_transaction_without_logs_delays_no_block_if_receipts_are_always_empty():
+    node = LateLogNode(None)
+    append_transaction_without_logs(node)
+    get_result = node._get_result
+    node._get_result = lambda method, *parameters: (
+        [] if method == "eth_getBlockReceipts" else get_result(method, *parameters)
+    )
+    async with open_nodes(node) as (client, _):
+        assert await count_logs(client, 100, 100) == 3
+
+
 async def test_last_block_of_a_quiet_chain_is_delayed_only_until_the_timeout(monkeypatch):
     node = LateLogNode(None)
     append_transaction_without_logs(node)

@@ -12,6 +12,7 @@ from chainfill.rpc.block_query import (
     fetch_receipt_logs,
     fetch_transaction_logs,
     is_excluded_by_bloom,
+    list_damaged_blocks,
     query_block,
     validate_block_logs,
 )
@@ -26,7 +27,6 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import find_renumbered, match_logs, merge_responses, subtract_logs
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.other_log_hashes import check_branch_by_transactions, detect_other_log_hashes
-from chainfill.rpc.stray_logs import list_damaged_blocks
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_unrequested_logs,
@@ -190,14 +190,21 @@ async def _is_below_cap(
     wider = await query_block(client, header, LogFilter(None, log_filter.addresses))
     if wider.logs is not None and len(wider.logs) > log_count:
         return True
-    first_block = max(0, header.number + 1 - min(CAP_TEST_BLOCKS, client.limits.max_range or CAP_TEST_BLOCKS))
-    [result] = await client.call([log_filter.build_range_call(first_block, header.number)])
-    # Under a cap of `log_count`, the logs of earlier blocks would displace some of this block's.
-    blocks = drop_unrequested_logs(
-        result.logs or LogBatch.empty(), log_filter, first_block + 1, header.number
-    ).block_number
-    if len(blocks) > int((blocks == header.number).sum()) == log_count:
-        return True
+    number, limits = header.number, client.limits
+    max_distance = min(CAP_TEST_BLOCKS, limits.max_range or CAP_TEST_BLOCKS) - 1
+    # The widest ranges may be refused for their size.
+    for distance in sorted({max_distance, min(2, max_distance)}, reverse=True):
+        upper_block = max(number, min(number + distance, limits.lowest_head))
+        for first_block, last_block in (max(0, number - distance), number), (number, upper_block):
+            [result] = await client.call([log_filter.build_range_call(first_block, last_block)])
+            # An endpoint may add the logs of a range's first and last block to a response that it has cut.
+            inner_blocks = min(first_block + 1, number), max(last_block - 1, number)
+            blocks = drop_unrequested_logs(
+                result.logs or LogBatch.empty(), log_filter, *inner_blocks
+            ).block_number
+            # Under a cap of `log_count`, the logs of other blocks would displace some of this block's.
+            if len(blocks) > int((blocks == number).sum()) == log_count:
+                return True
     # Being the largest response so far is no evidence of a cap by itself; a round or known count is.
     if is_suspicious_count(log_count, client.limits):
         return False

@@ -4,6 +4,7 @@ Any backend may ignore a `blockHash` filter, lag, or answer `[]` before it has i
 answer needs the header's bloom, other logs with the block's hash, or the receipts as proof.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 from dataclasses import replace
@@ -12,6 +13,7 @@ import msgspec
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import BlockHashMismatchError, PositionConflictError, RejectedLogsError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
@@ -20,10 +22,11 @@ from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
-from chainfill.rpc.stray_logs import list_damaged_blocks
+from chainfill.rpc.stray_logs import list_unconfirmed_blocks
 from chainfill.rpc.validation import (
     drop_unrequested_logs,
     is_possibly_truncated,
+    select_logs_lacking_topics,
     separate_positions,
     sort_logs,
 )
@@ -31,6 +34,7 @@ from chainfill.rpc.validation import (
 ANSWERS_WITHOUT_RECEIPTS = 5
 RENUMBERING_ANSWERS = 3
 ATTEMPTS_PER_ANSWER = 4
+CONCURRENT_TOPIC_CHECKS = 32
 
 _UNKNOWN_HASH = bytes(range(32))
 _PARAMETER_REJECTIONS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcome.RANGE_TOO_WIDE)
@@ -84,6 +88,49 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
         )
     client.has_omitted_block_logs |= bool(result.logs)
     return result
+
+
+async def list_damaged_blocks(
+    client: EndpointClient,
+    logs: LogBatch,
+    log_filter: LogFilter,
+    first_block: int,
+    last_block: int,
+    known_log: ReferenceLog | None = None,
+    intact_blocks: set[int] | None = None,
+) -> set[int]:
+    """Return the blocks of the range in which a log of the response `logs` may have lost its topics.
+
+    `intact_blocks` gains the blocks whose bloom or receipts show that the log index has lost none.
+    """
+    intact_blocks = set() if intact_blocks is None else intact_blocks
+    damaged = await list_unconfirmed_blocks(client, logs, log_filter, first_block, last_block, known_log)
+    others = set(select_logs_lacking_topics(logs, log_filter).block_number.tolist()) - damaged
+    numbers = sorted(number for number in others - intact_blocks if first_block <= number <= last_block)
+
+    async def check_block(number: int) -> None:
+        with contextlib.suppress(RpcError):
+            [header] = await client.get_headers([number])
+            if header is not None and await _has_all_matching_logs(client, header, log_filter, logs):
+                intact_blocks.add(number)
+
+    for start in range(0, len(numbers), CONCURRENT_TOPIC_CHECKS):
+        await asyncio.gather(*map(check_block, numbers[start : start + CONCURRENT_TOPIC_CHECKS]))
+    return damaged | (set(numbers) - intact_blocks)
+
+
+async def _has_all_matching_logs(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, logs: LogBatch
+) -> bool:
+    """Compare `logs` with the block's receipts, or with its bloom if it has none. Raises `RpcError`."""
+    if is_excluded_by_bloom(header, log_filter):
+        return True
+    served = validate_block_logs(client, logs, header, log_filter)
+    if receipt_logs := await fetch_receipt_logs(client, header) or await fetch_transaction_logs(
+        client, header
+    ):
+        return len(_select_logs(receipt_logs, header, log_filter)) <= len(served)
+    return bool(served) or header.logs_bloom is None
 
 
 def is_excluded_by_bloom(header: BlockHeader, log_filter: LogFilter) -> bool:

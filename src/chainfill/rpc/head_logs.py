@@ -15,6 +15,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_whole_block, is_filter_allowed
 from chainfill.rpc.block_query import check_block_hash_support, fetch_receipt_logs, has_hash, has_omitted_logs
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.head_receipts import CheckedLogs, ReceiptChecker, ServedLogs
@@ -348,11 +349,20 @@ class HeadLogReader:
         outer = list_outer_blocks(headers, logs)
         inner = [header for header in headers if header.number not in outer]
         expected = logs.slice_blocks(inner[0].number, inner[-1].number)
-        if not expected or (
-            may_equal_cap(len(expected), self._client.limits) and not is_near_count(len(expected), len(logs))
-        ):
+        is_suspect = may_equal_cap(len(expected), self._client.limits)
+        if not expected or (is_suspect and not is_near_count(len(expected), len(logs))):
             return False
-        return len(await self._request_superset(inner, query, inner[0].number)) == len(expected)
+        if len(await self._request_superset(inner, query, inner[0].number)) != len(expected):
+            return False
+        if not is_round_count(len(expected)):
+            return True
+        # The count may be another backend's cap, which cuts neither of two smaller parts to the same logs.
+        split_index = expected.block_number.item(-1) - inner[0].number
+        for part in inner[:split_index], inner[split_index:]:
+            log_count = len(expected.slice_blocks(part[0].number, part[-1].number)) if part else 0
+            if not log_count or len(await self._request_superset(part, query, part[0].number)) != log_count:
+                return False
+        return True
 
     def report_truncation(self, log_count: int, checked_block: int | None = None) -> None:
         """A cap of `log_count` has cut a response, and so all since the last larger one with that count.

@@ -15,17 +15,18 @@ from chainfill.rpc.validation import select_logs_lacking_topics
 _UNUSED_TOPICS = (bytes(range(32)),)
 
 
-async def list_damaged_blocks(
+async def list_unconfirmed_blocks(
     client: EndpointClient,
     logs: LogBatch,
     log_filter: LogFilter,
     first_block: int,
     last_block: int,
-    known_log: ReferenceLog | None = None,
+    known_log: ReferenceLog | None,
 ) -> set[int]:
     """Return the blocks of the range in which the response `logs` may have lost the topics of a log.
 
-    A log has none to lose if an endpoint that filters by topics also returns it for `_UNUSED_TOPICS`.
+    It has lost none if an endpoint that filters by topics also returns the log for `_UNUSED_TOPICS`.
+    The log index may have, which `block_query.list_damaged_blocks` checks.
     """
     suspects = select_logs_lacking_topics(logs, log_filter)
     suspects = suspects.take((suspects.block_number >= first_block) & (suspects.block_number <= last_block))

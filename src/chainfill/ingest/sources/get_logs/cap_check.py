@@ -2,6 +2,7 @@
 
 Such a *suspect* response may lack logs of any block. Its query is repeated without the last block that had
 logs. A cap would fill that response up to the same count, whereas a complete one has fewer logs.
+If that count is round too, it may be another backend's cap, so the query is narrowed a second time.
 
 See journal/bug-cap-that-drops-inner-logs.md.
 """
@@ -11,21 +12,14 @@ from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.rpc.validation import is_near_count
 
 
-def _may_be_two_caps(log_count: int, larger_count: int) -> bool:
-    """Whether both counts are round, as 1,000 and 1,024 are, although the dropped blocks' count is not."""
-    return (
-        is_round_count(log_count)
-        and is_round_count(larger_count)
-        and not is_round_count(larger_count - log_count)
-    )
-
-
 class CapCheck:
     def __init__(self) -> None:
         self._suspect: RangeResponse | None = None
         """The last suspect response."""
+        self._has_larger_suspect = False
+        """`_suspect` agrees with the previous one, so two caps would be needed to cut both."""
         self._query: RangeQuery | None = None
-        """The narrower query, until a forward response is usable."""
+        """The narrower query, until a forward response is usable or a block is read whole."""
         self.is_due = False
         """The narrower query has not been sent."""
         self._avoided_block_count = 0
@@ -33,30 +27,39 @@ class CapCheck:
 
     def is_corroborated(self, response: RangeResponse, known_count: int) -> bool:
         """`known_count` counts the logs that all responses, including `response`, have in its blocks."""
+        return (
+            self._agrees_with_suspect(response)
+            and len(response.blocks) == known_count
+            and (
+                self._has_larger_suspect
+                or not any(map(is_round_count, (known_count, response.raw_log_count)))
+            )
+        )
+
+    def _agrees_with_suspect(self, response: RangeResponse) -> bool:
         if (suspect := self._suspect) is None:
             return False
         query = response.query
         start, stop = suspect.blocks.searchsorted((query.first_block, query.last_block + 1)).tolist()
         return (
             suspect.query.first_block <= query.first_block <= query.last_block <= suspect.query.last_block
-            and stop - start == len(response.blocks) == known_count
-            and is_near_count(known_count, len(suspect.blocks))
-            and not _may_be_two_caps(known_count, len(suspect.blocks))
+            and stop - start == len(response.blocks)
+            and is_near_count(len(response.blocks), len(suspect.blocks))
             and response.raw_log_count < suspect.raw_log_count
         )
 
     def record_suspect(self, response: RangeResponse, forward_block: int) -> bool:
-        """Return whether a narrower query is due. It must reach `forward_block`, and is tried only once."""
+        """Return whether a narrower query is due. It must reach `forward_block`."""
+        is_second_suspect = self._agrees_with_suspect(response) and not self._has_larger_suspect
         query, previous, self._suspect = response.query, self._suspect, response
-        if (
-            previous is not None
-            and self._query is None
-            and (previous.query.block_count, len(previous.blocks))
-            == (query.block_count, len(response.blocks))
-        ):
+        self._has_larger_suspect = is_second_suspect
+        has_same_count = previous is not None and len(previous.blocks) == len(response.blocks)
+        if self._query is not None and (query == self._query or has_same_count) and not is_second_suspect:
+            return False
+        if previous is not None and has_same_count and previous.query.block_count == query.block_count:
             self._avoided_block_count = query.block_count
         last_block = response.blocks.item(-1) - 1
-        if self._query is not None or last_block < max(forward_block, response.blocks.item(0)):
+        if last_block < max(forward_block, response.blocks.item(0)):
             return False
         first_block = query.first_block
         if not query.is_padded and (margin_count := int(response.blocks.searchsorted(forward_block))):

@@ -29,12 +29,15 @@ from chainfill.ingest.sources.get_logs.range_response import (
 from chainfill.ingest.sources.get_logs.range_sizer import FAILURES_BEFORE_SHRINKING, RangeSizer
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 MAX_WINDOW_QUERIES = 128
 """More would share their checks better, but a worker that dies loses all of them."""
+MIN_CORROBORATED_BLOCKS = 8
+"""A range of this width still has new blocks after `CapCheck` has narrowed it twice."""
 
 
 class FilterCursor:
@@ -215,11 +218,15 @@ class FilterCursor:
         """`logs` are all from the frontier through `last_block`. Raises `InvalidResponseError`."""
         start_block, insertion = self.proof.next_block, self.buffer.add_logs(logs)
         self.proof.accept_blocks(last_block)
+        self._cap_check.record_usable_response()
         self._record_progress(start_block)
         if self._sizer.failure_count:
             # A count that stays high would send every later block here before the refusal is understood.
             self._sizer.failure_count = 0
             self._sizer.limit_block_count(MIN_PADDED_BLOCKS)
+        elif is_round_count(len(logs)):
+            # If all counts are round, no narrower response is usable, so none would raise the limit.
+            self._sizer.raise_block_limit(MIN_CORROBORATED_BLOCKS)
         return insertion
 
     def take_logs(self, first_block: int, last_block: int) -> LogBatch:

@@ -29,6 +29,7 @@ from chainfill.ingest.sources.get_logs.retry_state import RetryState
 from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents, fetch_sample
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.block_query import list_damaged_blocks
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -42,7 +43,6 @@ from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
-from chainfill.rpc.stray_logs import list_damaged_blocks
 from chainfill.rpc.validation import drop_unrequested_logs, list_ambiguous_blocks
 from chainfill.runtime.hedging import HedgedAttempts
 
@@ -140,6 +140,8 @@ class FilterStream:
             self.next_block, self._query_bounds, self.sizer, len(client.chain.endpoints), client.limits
         )
         self._cursor.proof.indexed_logs = self._indexed_logs
+        self._intact_blocks: set[int] = set()
+        """Their logs without topics are no damaged events."""
         self._queries: list[ServedQuery] = []
         """Those that no audit has seen."""
         self._earlier_queries: list[ServedQuery] = []
@@ -170,6 +172,7 @@ class FilterStream:
         proof.has_weak_gap &= blocks.stop < proof.next_block
         self._failed_endpoints, self._hedge_count, self._retries = 0, 0, RetryState()
         self._gaps.record_logs(logs.block_number)
+        self._intact_blocks -= {number for number in self._intact_blocks if number < blocks.start}
         self.next_block = blocks.stop
         return logs
 
@@ -478,8 +481,9 @@ class FilterStream:
                 if matching := drop_unrequested_logs(result.logs, query_filter, *query[:2]):
                     self._matching_log = build_reference_log(matching, 0)
                 client = self._select_endpoint(context.permit.endpoint_index)
+                self._attempts.set_hedge_delay(None)
                 numbers = await list_damaged_blocks(
-                    client, result.logs, query_filter, *query[:2], self._matching_log
+                    client, result.logs, query_filter, *query[:2], self._matching_log, self._intact_blocks
                 )
                 blocks.setdefault(query, set()).update(numbers)
         return blocks
@@ -639,10 +643,15 @@ class FilterStream:
             if isinstance(error, InvalidResponseError | OversizedBlockError):
                 self._sentinels.drop_events()
                 self._restart()
-            self._record_failure(context, None, str(error).removeprefix(f"{context.endpoint.label}: "))
+            cause = str(error).removeprefix(f"{context.endpoint.label}: ")
+            self._record_failure(context, None, cause)
+            stall = self._stall
+            if isinstance(error, OversizedBlockError):
+                stall = self._lag_stall  # The new proof's first response resets `_stall`.
+                stall.record_failure(context.endpoint, numbers[0], numbers[-1], cause)
             self._has_read_failed = True
             cursor.record_failed_read()
-            await wait_before_retry(self._stall.failure_count)
+            await wait_before_retry(stall.failure_count)
         else:
             self._client.hash_links.record_headers(headers, numbers[0])
             client.report(audit=AuditReport(read_blocks=(numbers[0], numbers[-1])))

@@ -133,6 +133,9 @@ class RangeSizer:
         self._block_limit = max(1, block_count)
         self._limit_growth = growth
 
+    def raise_block_limit(self, block_count: int) -> None:
+        self._block_limit = max(self._block_limit, block_count)
+
     def _shrink_after_refusal(self, failure: Failure, query: RangeQuery, first_new_block: int) -> None:
         is_near_miss = self._refusal_count == 0 and self.forecast.has_measured
         if is_near_miss and failure.outcome is not Outcome.RANGE_TOO_WIDE and failure.stated_limit is None:
