@@ -6,10 +6,19 @@ from pathlib import Path
 
 import pytest
 
+from chainfill.query import warm_up as query_warm_up
 from chainfill.supervisor.plans import get_default_worker_count
+from chainfill.worker import warm_up as worker_warm_up
 from tests.harness.testbed import Harness
 
 REAL_DATA_DIRECTORY = Path(__file__).resolve().parents[2] / "shared" / "data"
+
+
+@pytest.fixture(scope="session", autouse=True)
+def preload_kernels():
+    """As in a node's processes. Compiling on first use would block the event loop beyond its timeouts."""
+    for step in worker_warm_up.WARM_UP_STEPS + query_warm_up.WARM_UP_STEPS:
+        step()
 
 
 @pytest.fixture(scope="session")
