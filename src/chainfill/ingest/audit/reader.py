@@ -299,7 +299,7 @@ class AuditReader:
         logs = (await self.read_window(UNFILTERED, blocks)).logs or LogBatch.empty()
         numbers = sorted(blocks, key=lambda number: abs(number - block_number))
         verdicts: list[tuple[int, Verdict]] = []
-        incomplete_count = 0
+        incomplete_count, window_count = 0, 1
         for offset in range(0, len(numbers), REGION_BATCH_SIZE):
             for sample in await self.read_headers(numbers[offset : offset + REGION_BATCH_SIZE]):
                 reading = BlockReading(sample.header, _select_block(logs, sample.header), is_whole=False)
@@ -307,6 +307,11 @@ class AuditReader:
                 verdict = self.judge_block(reading)
                 if self._has_unexplained_bloom(reading):
                     verdict = await self.judge_repeatedly(sample, logs)
+                    if verdict is Verdict.COMPLETE and window_count < CONFIRMATION_COUNT:
+                        # A pruned backend may have sent `logs`. Another one saves a read of each block.
+                        window_count += 1
+                        if other_logs := (await self.read_window(UNFILTERED, blocks)).logs:
+                            logs = unite_logs(logs, other_logs)
                 verdicts.append((sample.header.number, verdict))
                 if sample.header.logs_bloom is None and reading.logs:
                     return None  # The chain has no blooms.
