@@ -43,6 +43,8 @@ No rule on counts closes that. An honest provider with N logs in a range, and on
 Only a second call that includes the log's block tells them apart. It may be any block, so every range would have to be read twice.
 With N = 333 on half of the calls, 1 of 30 backfills lost events. An attempt also checked each response without a forecast, with under a third of it, or under a range workaround.
 Then 0 of 24 did, but 4 of 36 campaign seeds stalled on an overloaded machine, three of which had passed before. It was not kept, and the cause was not isolated.
+A second experiment made every range response of 16 logs or more suspect. `test_cap_below_an_earlier_response_loses_no_event` then passed, and 80 ranges with one log a block took 193 calls,
+where the test allows 160. Each ran once. So a fix exists, and it reads nearly every log twice. It is not in the product: neither the campaign nor the end-to-end tests have run with it.
 
 The audit takes such an omission for a fault of the range, and adds a `max_range` or `boundaries` workaround. That costs calls, but also fetches the served blocks again.
 
