@@ -1,7 +1,9 @@
 """The complete logs of one block with a known hash, whatever the endpoint's caps."""
 
 import contextlib
+import functools
 import math
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
 import numpy as np
@@ -24,7 +26,13 @@ from chainfill.rpc.errors import (
     PositionConflictError,
 )
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_comparison import find_renumbered, match_logs, merge_responses, subtract_logs
+from chainfill.rpc.log_comparison import (
+    find_renumbered,
+    match_logs,
+    merge_responses,
+    renumber_block,
+    subtract_logs,
+)
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.other_log_hashes import check_branch_by_transactions, detect_other_log_hashes
 from chainfill.rpc.validation import (
@@ -37,21 +45,31 @@ from chainfill.rpc.validation import (
 
 CAP_TEST_BLOCKS = 256
 
+_Route = Callable[[EndpointClient, BlockHeader, LogFilter, LogBatch], Awaitable[LogBatch | None]]
+
 
 async def fetch_whole_block(
-    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, suspect_count: float = math.inf
+    client: EndpointClient,
+    header: BlockHeader,
+    log_filter: LogFilter,
+    suspect_count: float = math.inf,
+    references: list[LogBatch] | None = None,
 ) -> LogBatch:
     """Return the sorted logs of one block, with timestamps. Raises `RpcError`.
 
     A response with `suspect_count` logs or more counts as truncated, whatever earlier ones had.
+    `references` collects the unfiltered logs of the block whose numbering the result may have.
     """
+    references = [] if references is None else references
     had_other_hashes = client.has_other_log_hashes
     try:
-        logs = await _fetch_untruncated(client, header, log_filter, suspect_count, may_use_receipts=True)
+        logs = await _fetch_untruncated(
+            client, header, log_filter, suspect_count, may_use_receipts=True, references=references
+        )
     except BlockHashMismatchError:
         if had_other_hashes or not await detect_other_log_hashes(client):
             raise
-        return await fetch_whole_block(client, header, log_filter, suspect_count)
+        return await fetch_whole_block(client, header, log_filter, suspect_count, references)
     except PositionConflictError:
         if (confirmed := await _read_ambiguous_block(client, header, log_filter)) is None:
             raise
@@ -82,12 +100,15 @@ async def _fetch_untruncated(
     log_filter: LogFilter,
     suspect_count: float,
     may_use_receipts: bool,
+    references: list[LogBatch],
 ) -> LogBatch:
     partial = LogBatch.empty()
     cause = "eth_getLogs may be truncated or is refused"
     may_lack_topics = False
     if is_filter_allowed(client, log_filter):
         result = await query_block(client, header, log_filter)
+        if result.numbering_reference is not None:
+            references.append(result.numbering_reference)
         if result.failure is not None:
             cause = result.failure.message
         if result.logs is not None:
@@ -104,15 +125,16 @@ async def _fetch_untruncated(
                 client.report(log_count=len(partial))
                 return partial
 
-    routes = [_read_receipts, _read_transactions] if may_use_receipts else []
+    read_narrower = functools.partial(_read_narrower, references=references)
+    routes: list[_Route] = [_read_receipts, _read_transactions] if may_use_receipts else []
     # A filter that is only too long costs less in partitions than the receipts do.
     is_too_long = log_filter.exceeds(client.limits) and not client.limits.audit.workaround.reads_blocks
     if not may_lack_topics:  # A narrower query would return the same log without its topics.
-        routes.insert(0 if is_too_long else 1, _read_narrower)
+        routes.insert(0 if is_too_long else 1, read_narrower)
     for read_logs in routes:
-        if (complete := await read_logs(client, header, log_filter, partial)) is None:
+        if (received := await read_logs(client, header, log_filter, partial)) is None:
             continue
-        complete = validate_block_logs(client, complete, header, log_filter)
+        complete = validate_block_logs(client, received, header, log_filter)
         try:
             # Receipts lack the logs that some chains add outside of transactions.
             logs = merge_responses(partial, complete)
@@ -126,7 +148,8 @@ async def _fetch_untruncated(
                 truncation_count=len(partial) if is_truncated else None,
                 is_block_truncation=True,
             )
-        if is_truncated and read_logs is not _read_narrower:
+        if is_truncated and read_logs is not read_narrower:
+            references.append(received)
             return await renumber_receipt_logs(client, header, log_filter, logs)
         return logs
     raise OversizedBlockError(f"{client.endpoint.label}: block {header.number} has no receipts, and {cause}")
@@ -147,7 +170,7 @@ async def renumber_receipt_logs(
         with contextlib.suppress(OversizedBlockError, InvalidResponseError):
             by_address = LogFilter(log_filter.topics, addresses)
             return merge_responses(
-                await _fetch_untruncated(client, header, by_address, MIN_HIDDEN_CAP, False), logs
+                await _fetch_untruncated(client, header, by_address, MIN_HIDDEN_CAP, False, []), logs
             )
     return logs
 
@@ -162,19 +185,26 @@ async def _read_receipts(
 
 
 async def _read_narrower(
-    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, partial: LogBatch
+    client: EndpointClient,
+    header: BlockHeader,
+    log_filter: LogFilter,
+    partial: LogBatch,
+    references: list[LogBatch],
 ) -> LogBatch | None:
-    """Use only `eth_getLogs`, so that all parts of the filter have one numbering."""
+    """Query the parts of the filter. If only the receipts have the logs of one, all get their numbering."""
     parts = log_filter.partition(client.limits) if log_filter.exceeds(client.limits) else log_filter.split()
     if not parts:
         return partial if partial and await _is_below_cap(client, header, log_filter, len(partial)) else None
     suspect_count = len(partial) or math.inf
     try:
-        return LogBatch.concatenate(
-            [await _fetch_untruncated(client, header, part, suspect_count, False) for part in parts]
-        )
+        batches = [
+            await _fetch_untruncated(client, header, part, suspect_count, False, references) for part in parts
+        ]
     except OversizedBlockError:
         return None
+    if references:
+        batches = [renumber_block(logs, header.number, references[0]) for logs in batches]
+    return LogBatch.concatenate(batches)
 
 
 async def _read_transactions(

@@ -75,13 +75,17 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     if await list_damaged_blocks(client, result.logs, log_filter, header.number, header.number):
         return result  # The unfiltered logs would lack their topics too, so the caller reads the receipts.
     if (all_logs := await _fetch_all_logs(client, header)) is not None:
+        preferred = LogBatch.empty()
         if logs := validate_block_logs(client, all_logs, header, log_filter):
             # They may be from receipts. Other filters read the block in the numbering of `eth_getLogs`.
             with contextlib.suppress(RpcError):
                 repeated = await _repeat_query(client, header, log_filter, RENUMBERING_ANSWERS)
+                if _has_outcome(repeated, Outcome.TOO_MANY_RESULTS):
+                    client.has_omitted_block_logs = True
+                    return repeated  # The caller splits the filter.
                 preferred = validate_block_logs(client, repeated.logs or LogBatch.empty(), header, log_filter)
                 logs = merge_responses(preferred, logs)
-        result = CallResult(logs=logs)
+        result = CallResult(logs=logs, numbering_reference=all_logs if len(logs) > len(preferred) else None)
     else:
         result = await _repeat_query(
             client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS * (1 + has_omitted_logs(client))

@@ -24,6 +24,8 @@ class CallResult:
     receipt_count: int = 0
     invalid_logs: Sequence[InvalidLog] = ()
     """`logs` lacks these malformed logs that no source needs, so they may not explain a block's bloom."""
+    numbering_reference: LogBatch | None = None
+    """All logs of the block, if `logs` were selected from them and not served for their own filter."""
 
     @property
     def invalid_log_count(self) -> int:

@@ -7,6 +7,7 @@ responses are compared as multisets.
 
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,6 +43,19 @@ def find_renumbered(logs: LogBatch, other: LogBatch, matches: NDArray[np.int64])
     is_renumbered: NDArray[np.bool_] = logs.log_index[rows] != other.log_index[matches[rows]]
     is_renumbered |= logs.transaction_index[rows] != other.transaction_index[matches[rows]]
     return rows[is_renumbered]
+
+
+def renumber_block(logs: LogBatch, block: int, reference: LogBatch) -> LogBatch:
+    """Return the sorted `logs` with the indexes that `reference` has for those of `block`."""
+    block_logs = logs.slice_blocks(block, block)
+    matches = match_logs(block_logs, reference)
+    if not len(rows := find_renumbered(block_logs, reference, matches)):
+        return logs
+    logs = replace(logs, transaction_index=logs.transaction_index.copy(), log_index=logs.log_index.copy())
+    start = logs.block_number.searchsorted(block)
+    logs.transaction_index[start + rows] = reference.transaction_index[matches[rows]]
+    logs.log_index[start + rows] = reference.log_index[matches[rows]]
+    return logs
 
 
 def merge_responses(preferred: LogBatch, other: LogBatch) -> LogBatch:

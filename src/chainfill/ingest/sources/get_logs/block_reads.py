@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from itertools import chain
 
 from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.model.logs import LogBatch
@@ -28,8 +29,14 @@ async def read_whole_blocks(
         raise client.build_error(f"it does not have block {numbers[-1]}")
     if has_other_branch(known_logs, headers) and not await detect_other_log_hashes(client):
         raise InvalidResponseError(f"earlier responses had other hashes for the blocks from {numbers[0]}")
-    reads = (fetch_whole_block(client, header, log_filter, suspect_count) for header in headers)
+    references: list[list[LogBatch]] = [[] for _ in headers]
+    reads = (
+        fetch_whole_block(client, header, log_filter, suspect_count, block_references)
+        for header, block_references in zip(headers, references, strict=True)
+    )
     logs = LogBatch.concatenate(await asyncio.gather(*reads))
+    for reference in chain.from_iterable(references) if numbering.is_shared else ():
+        numbering.record_receipts(reference, logs)
     for header in headers if numbering.is_shared and len(logs) >= suspect_count else ():
         numbering.record_receipts(await fetch_receipt_logs(client, header), logs)
     return headers, logs

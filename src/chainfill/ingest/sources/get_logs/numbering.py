@@ -1,9 +1,7 @@
 """Keeps the logs of a block in one numbering, although endpoints may differ in it. No I/O and no clock."""
 
-from dataclasses import replace
-
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.log_comparison import find_renumbered, match_logs
+from chainfill.rpc.log_comparison import find_renumbered, match_logs, renumber_block
 
 
 class NumberingChangedError(Exception):
@@ -35,17 +33,5 @@ class Numbering:
         """Return the sorted logs of each filter through `last_block`, with one numbering for each block."""
         for block in [block for block in self._receipt_logs if block <= last_block]:
             reference = self._receipt_logs.pop(block)
-            parts = [_renumber_block(logs, block, reference) for logs in parts]
+            parts = [renumber_block(logs, block, reference) for logs in parts]
         return parts
-
-
-def _renumber_block(logs: LogBatch, block: int, reference: LogBatch) -> LogBatch:
-    block_logs = logs.slice_blocks(block, block)
-    matches = match_logs(block_logs, reference)
-    if not len(rows := find_renumbered(block_logs, reference, matches)):
-        return logs
-    logs = replace(logs, transaction_index=logs.transaction_index.copy(), log_index=logs.log_index.copy())
-    start = logs.block_number.searchsorted(block)
-    logs.transaction_index[start + rows] = reference.transaction_index[matches[rows]]
-    logs.log_index[start + rows] = reference.log_index[matches[rows]]
-    return logs
