@@ -71,6 +71,13 @@ below `start_block` as proof [lost events](bug-kept-contract-hides-pruning.md). 
 
 Rejected: calling every pause of 30 s a stall. An honest audit under a low rate limit takes longer.
 
+**Two open stalls of 200 runs from seed 342895857.** Both ended with their faults, and the events were exact. Neither was traced, and neither has a test.
+
+- Seed 342896054 stalled in 1 of 2 further runs, with "its log index lacks block 58116". The chain skips 60% of its numbers, and half of the requests reach a backend that lags by 4,812 blocks.
+  A guess from the code: `_IndexSearch._read_headers` discards all skipped numbers of a step if one of their reads fails, and on a sparse chain no later log then vouches for them.
+- Seed 342895884 stayed `backfilling` near the head for 40 s without a `stall_reason`, and passed in 4 of 4 further runs. Its queries without topics lack half of the blocks,
+  beside a lagging backend and a hidden cap. The cause is unknown.
+
 **Tests.** Causes 2 and 3 are expected failures in `tests/ingest/test_slow_progress.py`: `test_chain_with_a_late_first_block_is_read_from_a_node_without_old_headers` and
 `test_large_block_is_read_from_a_node_without_old_headers`. The fixes have `tests/ingest/test_combined_faults.py`, `tests/ingest/test_retry_state.py`,
 `test_served_query_beside_a_pruning_error_keeps_the_endpoint_healthy`, `test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range`, `tests/rpc/test_truncation_counts.py`,
