@@ -28,7 +28,7 @@ from chainfill.coordinator.head.block_search import (
     fetch_branch_hashes,
     find_ancestor,
 )
-from chainfill.coordinator.head.branch_disputes import BranchDisputes
+from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS, BranchDisputes
 from chainfill.coordinator.head.commands import (
     CheckChainId,
     Commit,
@@ -102,6 +102,8 @@ class ReorgPlanner:
         """By endpoint."""
         self._stale_checks: dict[int, tuple[bytes, float]] = {}
         """By endpoint, the hash of the last head in `check_stale_fork`, and when to retry a failed check."""
+        self._fork_points: dict[int, tuple[BlockId | None, float]] = {}
+        """By endpoint, the ancestor of its last search, and since when its searches have found that one."""
         self._probed_hashes: dict[int, bytes] = {}
         """By endpoint, of the last head beside which no probe has found the finalized block."""
         self._conflicting_heads: dict[bytes, _ConflictingHead] = {}
@@ -218,6 +220,9 @@ class ReorgPlanner:
             search = _Search(conflict, (yield from find_ancestor(state, head, conflict.number)), now)
         if search.ancestor is None or is_deep_reorg(state, search.ancestor.number):
             self._rejected_searches[observation.endpoint_index] = search
+        fork_point = self._fork_points.get(observation.endpoint_index)
+        if fork_point is None or fork_point[0] != search.ancestor:
+            self._fork_points[observation.endpoint_index] = search.ancestor, now
         return search.ancestor
 
     def _record_deep_conflict(
@@ -246,11 +251,18 @@ class ReorgPlanner:
         assert view.conflict_time is not None
         return view.has_agreed and now - view.conflict_time >= CONFLICT_SECONDS
 
+    def _is_fork_overruled(self, endpoint_index: int) -> bool:
+        """Tell whether the stored branch grew over `MAX_LAG_SECONDS` after the endpoint moved to its fork."""
+        conflict_time = self._views[endpoint_index].conflict_time
+        assert conflict_time is not None
+        _, search_time = self._fork_points[endpoint_index]
+        return self._disputes.growth_time > max(conflict_time, search_time) + MAX_LAG_SECONDS
+
     def _has_lost_finalized_block(self, observation: Observation) -> Steps[bool]:
         """Tell a node that has left the stored branch from the first answers of a backend far behind."""
         index, head = observation.endpoint_index, observation.head
         assert head is not None
-        if not self._has_left_branch(observation):
+        if not self._has_left_branch(observation) or self._is_fork_overruled(index):
             return False
         number = self._state.finalized_block or 0
         if self._probed_hashes.get(index) != head.hash and (block_hash := self._state.get_block_hash(number)):
