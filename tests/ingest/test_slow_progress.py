@@ -75,6 +75,17 @@ async def test_large_block_is_read_from_a_node_without_old_headers():
         assert list_batch_keys(await fetch_logs(client, 0, 1_500)) == node.list_keys(0, 1_500)
 
 
+@pytest.mark.xfail(
+    reason="An empty range needs the header of its last block", raises=TimeoutError, strict=True
+)
+async def test_empty_ranges_above_the_last_log_are_read_from_a_node_without_old_headers():
+    node = FaultyNode(1, head_block=3_000)
+    node.blocks, node.max_range = [block for block in node.blocks if block <= 1_000], 100
+    node.edit_header = lambda header: header if int(header["number"], 16) >= 2_000 else None
+    async with open_nodes(node) as (client, _), asyncio.timeout(8):
+        assert list_batch_keys(await fetch_logs(client, 0, 1_500)) == node.list_keys(0, 1_500)
+
+
 async def test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range(testbed):
     chain = {"block_time": 0, "block_count": 60_000, "event_count": 300_000, "child_count": 5}
     chain |= {"density_ratio": 1, "noise_share": 0.2, "decoy_share": 0.8}

@@ -224,7 +224,8 @@ class HeadFollower:
             if finality is not None and (yield from self._reorgs.check_first_endpoint(observation)):
                 yield Commit([*(yield from self._extend_backfill(head, finality)), report])
                 if any(source.factories for item in state.definitions for source in item.sources):
-                    self._raise_lag_limit()
+                    # The base may trail by this much when discovery ends.
+                    self._lag_limit = MAX_BACKFILL_LAG_BLOCKS
             return
 
         finality = finality or self._descendants.pending_finality
@@ -472,7 +473,9 @@ class HeadFollower:
                         yield Commit([RejectLogs(tip_number)])
                     raise
         self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
-        if not has_more_headers:
+        # The chain has grown during a long step, so only a short one shows that the head is reached.
+        block_count = 0 if work is None else work[1].last_block + 1 - work[1].first_block
+        if not self.is_behind and max(block_count, len(headers)) <= MAX_FOLLOWER_LAG_BLOCKS:
             self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
 
     def _can_defer(self, gap: Gap, tip_number: int, finality: Finality | None) -> bool:
