@@ -173,3 +173,20 @@ No promise of P1 to P4 changed. The limit of "A URL serves another network" is w
 where the text had allowed only a refusal. [No indexer can tell the two apart](bug-stopped-node-outlasts-deep-reorg.md).
 
 With an empty kernel cache, the first case of the audit's budget test fails if it runs first: two audits overlap, and take 574 calls. The likely cause is that compiling outlasts the probe's timeout of 5 s.
+
+## Seventh check
+
+A review (a model) that wrote none of these changes read every edit of an existing test from 77c3fa1 to cc96311. No benchmark changed.
+Edits that are not listed only add cases or remove an `xfail`.
+
+| Change | Verdict |
+|---|---|
+| A constant rate of 50 logs a block may take 4.5 calls a range, from 3 (55d5034) | [A recorded cost](bug-cap-that-drops-inner-logs.md), but **looser than needed**: the calls rose by 103 and the limit by 120. It is now 4.25, or 340 calls. Each of 19 runs took 304 |
+| The test of frequent stray logs exempts headers and receipts (55d5034) | [A recorded cost](bug-log-without-topics.md), but **looser than needed** without receipts: it exempted 4 calls for each block with an event, and the fix added 3. With 3, the limit for frequent events is 1,506. Twelve runs took 1,333 to 1,339 |
+| A node without old headers that has a log below `start_block` is an expected failure again (e620b20) | [A recorded cost](bug-kept-contract-hides-pruning.md) and a known issue. The mark is strict and accepts only a stall |
+| `test_new_leader_confirms_neither_of_two_branches_until_one_grows` waits 30 s in all cases (65d2ac9) | [A recorded cost](bug-disputes-exempt-three-kinds-of-head.md). It also requires the refusal before |
+| A node without the bucket may register its disk (e146ef5) | Justified: [the earlier assertion required a bug](bug-node-without-bucket.md). The test now forbids the harm, a replication factor in the commit log |
+| `test_caps_of_two_backends_do_not_corroborate_each_other` (55d5034) | Stricter: one more case, and no expected failure |
+| 1,001 filler logs a block in `test_repair_isolation.py` (55d5034) | As strict: the same assertions. It was not run on the source that had the bugs |
+| The kernels are loaded before the first test (1bc5330) | As strict. `test_kernel_loading.py` uses new processes |
+| The planted bug `remove_fencing` also removes the readers' detection of a rewritten log (d1fb40b) | As strict: the same scenario and assertion, without a second safeguard. But **the test is flaky**: in the review's one run, under load, the checker saw no violation. An unconfirmed guess is that the deposed leader overwrites too few entries in the 2 s before the API servers restart |

@@ -215,7 +215,9 @@ async def test_head_range_loses_no_inner_log_while_receipts_are_suspended(result
     assert list_batch_keys(logs) == node.list_keys(20, 31)
 
 
-@pytest.mark.parametrize(("logs_per_block", "max_range", "max_calls_per_range"), [(1, 100, 2), (50, 20, 4.5)])
+@pytest.mark.parametrize(
+    ("logs_per_block", "max_range", "max_calls_per_range"), [(1, 100, 2), (50, 20, 4.25)]
+)
 async def test_constant_log_rate_costs_a_bounded_call_count_per_range(
     logs_per_block, max_range, max_calls_per_range
 ):

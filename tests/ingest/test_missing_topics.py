@@ -139,7 +139,7 @@ async def test_frequent_stray_logs_without_topics_cost_only_their_headers_and_re
     async with open_nodes(node) as (client, _), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
     # Without block receipts, the header is read twice, and a receipt is requested for each transaction.
-    check_call_count = len(stray_blocks) + len(node.blocks) * (1 if has_receipts else 4)
+    check_call_count = len(stray_blocks) + len(node.blocks) * (1 if has_receipts else 3)
     assert node.call_count - BLOOM_SAMPLE_CALLS - check_call_count < len(stray_blocks)
 
 
