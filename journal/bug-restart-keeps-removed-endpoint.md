@@ -6,6 +6,9 @@
 
 **Fix.** The base also gets the stored endpoints that the observed file had, and that the files of both starts lack.
 
+**A regression of that fix,** found by another tester. If the last edit brought A back beside another change, B was removed, but A was still in the base and so no addition.
+The base now loses the endpoints that the current file has, and that both the observed file and the stored config lack.
+
 **Rejected.** The observed file as the whole base. It is read with the current variables, so a key that was rotated in a variable would be no edit.
 
 **Cost.** None. A file that is edited back to that of the last start still counts as unchanged, as documented.

@@ -255,7 +255,17 @@ async def test_worker_with_a_wrong_secret_keeps_the_applied_urls(testbed):
 
 @pytest.mark.parametrize(
     ("applied_hosts", "edited_hosts"),
-    [("b", "c"), ("a/2", "a/3"), ("b/1", "b/2"), ("a/1 b c", "a/1 c"), ("b", "b c"), ("a/1 a/2", "a/3 a/2")],
+    [
+        ("b", "a/1 c"),
+        ("a/2", "a/1 c"),
+        ("b", "a/1 b"),
+        ("b", "c"),
+        ("a/2", "a/3"),
+        ("b/1", "b/2"),
+        ("a/1 b c", "a/1 c"),
+        ("b", "b c"),
+        ("a/1 a/2", "a/3 a/2"),
+    ],
 )
 @pytest.mark.parametrize("other_host", ["", "other"])
 async def test_restart_removes_an_endpoint_that_was_applied_from_its_file(

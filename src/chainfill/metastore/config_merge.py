@@ -45,13 +45,20 @@ class ObservedState:
     def add_removed_endpoints(
         self, chain_name: str, previous: FileChain, current: FileChain, stored: Sequence[Endpoint]
     ) -> FileChain:
-        """Extend `previous` by those of `stored` that the file has gained and lost between two starts."""
+        """Extend `previous` by those of `stored` that the file has gained and lost between two starts.
+
+        Leave out those that it has lost and regained, so that they count as additions if `stored` lacks them.
+        """
         candidates = set(map(get_identity, stored)) - set(
             map(get_identity, previous.endpoints + current.endpoints)
         )
         observed = self.chains.get(chain_name, previous)
         removed = [item for item in observed.endpoints if get_identity(item) in candidates]
-        return FileChain(previous.version, (*removed, *previous.endpoints))
+        regained = set(map(get_identity, current.endpoints)) - set(
+            map(get_identity, (*observed.endpoints, *stored))
+        )
+        kept = [item for item in previous.endpoints if get_identity(item) not in regained]
+        return FileChain(previous.version, (*removed, *kept))
 
 
 def summarize_file(chains: Mapping[str, ChainConfig]) -> dict[str, FileChain]:
