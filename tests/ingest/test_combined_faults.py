@@ -9,10 +9,11 @@ import msgspec
 import pytest
 
 from chainfill.ingest.audit.diagnosis import diagnose_omission
+from chainfill.ingest.audit.first_header import has_declared_onset
 from chainfill.ingest.audit.reader import AuditReader
 from chainfill.ingest.audit.sampling import Query
 from chainfill.rpc.endpoints.audit_findings import Workaround
-from chainfill.rpc.log_filter import build_head_filter
+from chainfill.rpc.log_filter import UNFILTERED, build_head_filter
 from tests.ingest.faulty_node import (
     OWN_ADDRESS,
     FaultyNode,
@@ -129,6 +130,34 @@ async def test_kept_contract_does_not_hide_a_pruned_one_below_the_first_header(k
             logs = await run_backfill(client, permits, node.head_block)
             missing_count = len(set(node.list_keys(3_000, node.head_block)) - set(list_batch_keys(logs)))
             assert missing_count == 0
+
+
+@pytest.mark.parametrize("first_log_block", [500, 600])
+@pytest.mark.parametrize(("logs_per_block", "max_range"), [(30, 1_000), (1, 10)])
+async def test_onset_at_the_first_header_is_found_with_narrow_windows(
+    logs_per_block, max_range, first_log_block
+):
+    node = FaultyNode(10, head_block=800)
+    node.blocks, node.other_blocks = (
+        list(range(first_log_block, 801)),
+        sorted([*range(1, 801)] * logs_per_block),
+    )
+    node.max_range = max_range
+    node.edit_header = lambda header: header if int(header["number"], 16) >= 600 else None
+    async with open_nodes(node, definition=build_definition(start_block=300)) as (client, permits):
+        with pytest.raises(StalledError) if first_log_block == 600 else contextlib.nullcontext():
+            logs = await asyncio.wait_for(run_backfill(client, permits, node.head_block), 60)
+            assert list_batch_keys(logs) == node.list_keys(300, node.head_block)
+
+
+@pytest.mark.parametrize("refused_block", [599, 600])
+async def test_refused_window_does_not_rule_out_an_onset(refused_block):
+    node = FaultyNode(10, head_block=800)
+    node.blocks = list(range(1, 801))
+    node.omits = lambda _, sent: refused_block in get_range(sent) and refuse("pruned history unavailable")
+    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+        reader = AuditReader(client.select_endpoint(0, 0), UNFILTERED)
+        assert await has_declared_onset(reader, UNFILTERED, range(300, 600), range(600, 801), 100)
 
 
 @pytest.mark.parametrize("deployment_block", [1, 4_500, 5_990, 6_100])

@@ -156,3 +156,13 @@ async def test_log_of_block_1_shows_that_a_node_without_old_headers_has_its_old_
     node.edit_header = lambda header: header if int(header["number"], 16) >= FIRST_BLOCK else None
     async with open_nodes(node) as (client, _):
         assert (await run_audit(client)).omission is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a chain that was idle")
+async def test_log_of_block_1_does_not_hide_pruning_of_all_later_logs():
+    node = FaultyNode(7)
+    node.blocks.insert(0, 1)
+    node.omits = lambda log, _: 1 < int(log["blockNumber"], 16) < FIRST_BLOCK
+    node.edit_header = lambda header: header if int(header["number"], 16) >= FIRST_BLOCK else None
+    async with open_nodes(node) as (client, _):
+        assert (await run_audit(client)).omission is not None

@@ -15,6 +15,9 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 
+MIN_ONSET_WIDTH = 64
+"""The blocks to compare on each side of the first header."""
+
 
 class FirstHeader(NamedTuple):
     number: int
@@ -61,14 +64,41 @@ async def _serves_by_number(reader: AuditReader, blocks: range) -> bool:
 
 
 async def has_declared_onset(
-    reader: AuditReader, log_filter: LogFilter, lower_blocks: range, upper_blocks: range
+    reader: AuditReader, log_filter: LogFilter, lower_blocks: range, upper_blocks: range, width: int
 ) -> bool:
     """Whether a declared contract's logs begin abruptly at the first header, which starts `upper_blocks`.
 
     A deployment at that block is unlikely, but a node may prune logs with its headers and keep others.
+    `width` blocks fit a query with `log_filter`. Also true if the endpoint refuses the logs to compare.
     """
-    upper_logs = await _read_inner_logs(reader, log_filter, upper_blocks, keeps_end=False)
-    lower_logs = await _read_inner_logs(reader, log_filter, lower_blocks, keeps_end=True)
+    addresses = {address for source in reader.client.sources for address in source.addresses}
+    if not addresses:
+        return False
+    if width >= MIN_ONSET_WIDTH:
+        has_onset = await _compare_windows(
+            reader, log_filter, addresses, lower_blocks[-width:], upper_blocks[:width]
+        )
+        if has_onset is not None:
+            return has_onset
+    windows = lower_blocks[-MIN_ONSET_WIDTH:], upper_blocks[:MIN_ONSET_WIDTH]
+    for address_filter in LogFilter(None, pack_addresses(sorted(addresses))).partition(reader.client.limits):
+        if await _compare_windows(reader, address_filter, addresses, *windows) is not False:
+            return True
+    return False
+
+
+async def _compare_windows(
+    reader: AuditReader,
+    log_filter: LogFilter,
+    addresses: set[bytes],
+    lower_blocks: range,
+    upper_blocks: range,
+) -> bool | None:
+    """Return whether the logs of one of `addresses` begin with `upper_blocks`, or None if a read fails."""
+    if not (upper_logs := await _read_inner_logs(reader, log_filter, upper_blocks, keeps_end=False)):
+        return None if upper_logs is None else False
+    if (lower_logs := await _read_inner_logs(reader, log_filter, lower_blocks, keeps_end=True)) is None:
+        return None
     kept_addresses = set(map(bytes, lower_logs.address))
     blocks_by_address: defaultdict[bytes, set[int]] = defaultdict(set)
     kept_count = 0
@@ -76,12 +106,13 @@ async def has_declared_onset(
         blocks_by_address[address].add(number)
         kept_count += address in kept_addresses
     coverage = min(1, len(lower_logs) / max(1, kept_count))  # The lower response may be truncated.
-    declared_addresses = {address for source in reader.client.sources for address in source.addresses}
-    for address in (blocks_by_address.keys() & declared_addresses) - kept_addresses:
+    if log_filter.addresses is not None and not lower_logs:
+        coverage = 1  # All contracts of `log_filter` may be pruned.
+    for address in (blocks_by_address.keys() & addresses) - kept_addresses:
         numbers = blocks_by_address[address]
         spacing = (max(numbers) - min(numbers)) / len(numbers)
         if (
-            coverage * len(numbers) >= 2 * SURPRISING_GAP_SPACINGS
+            min(coverage, len(lower_blocks) / len(upper_blocks)) * len(numbers) >= 2 * SURPRISING_GAP_SPACINGS
             and min(numbers) - upper_blocks.start <= SURPRISING_GAP_SPACINGS * spacing
             and not await _read_inner_logs(
                 reader, LogFilter(None, pack_addresses([address])), lower_blocks, keeps_end=True
@@ -93,13 +124,26 @@ async def has_declared_onset(
 
 async def _read_inner_logs(
     reader: AuditReader, log_filter: LogFilter, blocks: range, keeps_end: bool
-) -> LogBatch:
-    """Leave out the logs of the window's first and last block, which a pruned node may still add."""
-    for _ in range(CONFIRMATION_COUNT if blocks[1:-1] else 0):  # A response may be empty at random.
-        window, logs = await reader.read_window(log_filter, blocks, keeps_end)
-        if logs and window[1:-1] and (logs := logs.slice_blocks(window.start + 1, window[-1] - 1)):
-            return logs
-    return LogBatch.empty()
+) -> LogBatch | None:
+    """Read windows until they span `blocks` or `MIN_ONSET_WIDTH` of them. Return None if one is refused.
+
+    Leave out the logs of a window's first and last block, which a pruned node may still add.
+    """
+    batches, block_count = [LogBatch.empty()], 0
+    while blocks[1:-1] and block_count < MIN_ONSET_WIDTH:
+        batch = None
+        for _ in range(CONFIRMATION_COUNT):  # A response may be empty at random.
+            window, logs = await reader.read_window(log_filter, blocks, keeps_end)
+            if logs is not None:
+                inner = window[1:-1] or window
+                if batch := logs.slice_blocks(inner[0], inner[-1]):
+                    break
+        if batch is None:
+            return None
+        batches.append(batch)
+        block_count += len(inner)
+        blocks = blocks[: -len(inner)] if keeps_end else blocks[len(inner) :]
+    return LogBatch.concatenate(batches)
 
 
 async def resolve_header(client: EndpointClient, numbers: Sequence[int]) -> BlockHeader | None:

@@ -296,8 +296,10 @@ class _HistoryAudit:
                 len(log_blocks) > EDGE_SPACINGS
                 and log_blocks[0] - blocks.start <= EDGE_SPACINGS * np.diff(log_blocks).mean()
             ):
-                lower, upper = blocks[-len(window) :], range(stop, self._blocks.stop)[: len(window)]
-                return not await has_declared_onset(self.reader, self._window_filter, lower, upper)
+                upper = range(stop, self._blocks.stop)
+                return not await has_declared_onset(
+                    self.reader, self._window_filter, blocks, upper, len(window)
+                )
         return False
 
     async def _check_first_header(self) -> Omission | None:
