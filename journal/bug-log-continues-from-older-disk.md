@@ -14,7 +14,11 @@ of a leader that it has not seen.
 
 **Rejected options.** Comparing the last entry's bytes fails on a quiet chain, whose head reports are equal in both logs. Reading only the log's end misses a process that was paused until the log had grown again.
 
+**A gap in the fix.** A second tester started the API before the coordinator. Until the new leader's first entry, the sink's cursor looked merely ahead and was replaced by an older one,
+so the copy kept 8 abandoned rows. The change feed now reads the log first, and takes an entry above its end as lost (`test_feed_cursor_above_the_end_of_the_log_reloads_all_tables`).
+
 **Still open.** An anchor has only an epoch and a block, which both logs use alike (`test_anchor_of_lost_commits_is_refused`). Telling them apart takes a new epoch for each leader, so every
-failover would raise `branch_epoch`. That was not tried. By reading, a node with only workers has no replica, so it keeps its children if no other node stayed up.
+failover would raise `branch_epoch`. A prototype made each leader skip to an epoch from the clock and record its watermark, and refused an anchor in the gap or above that watermark.
+It is unfinished: it changed the `branch_epoch` that the three store fixtures expect, and the promise checker has not run on it. By reading, a node with only workers has no replica, so it keeps its children if no other node stayed up.
 
 **Tests.** `tests/metastore/test_lost_entries.py`, `tests/end_to_end/test_older_metadata.py`.

@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 import pytest
 
+from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.manifest import (
     ActivateDefinition,
     Change,
@@ -19,7 +20,9 @@ from chainfill.metastore.manifest import (
     SetFinalized,
 )
 from chainfill.metastore.stored_config import apply_config
+from chainfill.query.cursors import decode_token, encode_cursor
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.table_changes import FeedCursor
 from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import (
     FACTORY_BIT,
@@ -241,3 +244,12 @@ async def test_change_feed_is_not_current_during_a_catch_up(deployment, leader, 
         await server.wait_for_status(watermark=blocks[1], head_block=100)
         await asyncio.sleep(0.5)  # The server then has a head report whose age it knows.
         assert (await server.get("changes", to_block=to_block))["is_current"] is is_current
+
+
+async def test_feed_cursor_above_the_end_of_the_log_reloads_all_tables(server, leader):
+    cursor = decode_token((await server.get("changes"))["cursor"], FeedCursor)
+    for is_lost in (False, True):
+        entry = EntryId(leader.state.history.writer_id, leader.state.sequence + 1000 * is_lost)
+        token = encode_cursor(msgspec.structs.replace(cursor, position=cursor.position._replace(entry=entry)))
+        update = await server.get("changes", cursor=token, timeout=0)
+        assert {bool(table["changed_blocks"]) for table in update["tables"]} == {is_lost}

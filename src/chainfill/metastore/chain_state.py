@@ -233,16 +233,17 @@ class ChainState:
         ancestor = self.get_ancestor(epoch)
         return ancestor is not None and ancestor < block_number
 
-    def lacks_position(self, position: FeedPosition) -> bool:
+    def lacks_position(self, position: FeedPosition, is_current: bool = False) -> bool:
         """Tell whether `position` is that of a lost entry or, unless the state is current, of a new leader.
 
-        The feed describes what a restore has lost.
+        With `is_current`, an entry above `sequence` is lost too. The feed describes what a restore has lost.
         """
         if position.entry is None or any(
             position.epoch < item.restored_epoch for item in self.feed.lost_epochs
         ):
             return False
-        return not self.history.may_contain(position.entry)
+        is_above_end = is_current and position.entry.sequence > self.sequence
+        return is_above_end or not self.history.may_contain(position.entry)
 
     def get_last_checked_block(self, fingerprint: str) -> int:
         """Return the block before the source's first unchecked one, or `MAX_BLOCK`."""

@@ -381,6 +381,12 @@ class ChainReader:
         if self.replica.state.lacks_position(position):
             await self._synchronize()
 
+    async def is_position_lost(self, position: FeedPosition) -> bool:
+        """Tell whether the log has lost the entry of `position`, even if no leader has written since."""
+        if self.replica.state.lacks_position(position, is_current=True):
+            await self._synchronize()
+        return self.replica.state.lacks_position(position, is_current=True)
+
     async def _refuse_lost_anchor(self, anchor: Anchor) -> None:
         """After a restore on a machine whose clock was behind, the lost epochs lie above the log's."""
         feed = self.replica.state.feed

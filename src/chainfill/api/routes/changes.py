@@ -46,10 +46,8 @@ async def get_changes(request: web.Request) -> web.Response:
     if isinstance(to_block, int):
         raise InvalidRequestError("The change feed has no end: to_block must be latest or finalized.")
     previous = decode_token(query.get_values("cursor")[0], FeedCursor) if "cursor" in query else None
-    if previous is not None:
-        await reader.load_position(previous.position)
-        if reader.replica.state.lacks_position(previous.position):
-            previous = None
+    if previous is not None and await reader.is_position_lost(previous.position):
+        previous = None
     # Afterwards, every process of this node can answer the export for the response's range.
     async with report_current_state(chain):
         while True:
