@@ -176,7 +176,7 @@ With an empty kernel cache, the first case of the audit's budget test fails if i
 
 ## Seventh check
 
-A review (a model) that wrote none of these changes read every edit of an existing test from 77c3fa1 to cc96311. No benchmark changed.
+A review (a model) that wrote none of these changes read every edit of an existing test from 77c3fa1 to 8765a65. No benchmark changed.
 Edits that are not listed only add cases or remove an `xfail`.
 
 | Change | Verdict |
@@ -189,4 +189,4 @@ Edits that are not listed only add cases or remove an `xfail`.
 | `test_caps_of_two_backends_do_not_corroborate_each_other` (55d5034) | Stricter: one more case, and no expected failure |
 | 1,001 filler logs a block in `test_repair_isolation.py` (55d5034) | As strict: the same assertions. It was not run on the source that had the bugs |
 | The kernels are loaded before the first test (1bc5330) | As strict. `test_kernel_loading.py` uses new processes |
-| The planted bug `remove_fencing` also removes the readers' detection of a rewritten log (d1fb40b) | As strict: the same scenario and assertion, without a second safeguard. But **the test is flaky**: in the review's one run, under load, the checker saw no violation. An unconfirmed guess is that the deposed leader overwrites too few entries in the 2 s before the API servers restart |
+| The planted bug `remove_fencing` also removes the readers' detection of a rewritten log (d1fb40b) | As strict: the same scenario and assertion, without a second safeguard. But **the test is flaky**: the checker saw no violation in 2 of 3 runs on two loaded cores. An unconfirmed guess is that the deposed leader overwrites too few entries in the 2 s before the API servers restart |
