@@ -190,3 +190,5 @@ Edits that are not listed only add cases or remove an `xfail`.
 | 1,001 filler logs a block in `test_repair_isolation.py` (55d5034) | As strict: the same assertions. It was not run on the source that had the bugs |
 | The kernels are loaded before the first test (1bc5330) | As strict. `test_kernel_loading.py` uses new processes |
 | The planted bug `remove_fencing` also removes the readers' detection of a rewritten log (d1fb40b) | As strict: the same scenario and assertion, without a second safeguard. But **the test is flaky**: the checker saw no violation in 2 of 3 runs on two loaded cores. One of them logged no second term, and `resume_deposed_leader` does not require one: `find_leader` picks a random node if no server answers within 1 s. For the other, an unconfirmed guess is that the deposed leader overwrote too few entries in the 2 s before the API servers restarted |
+
+The fencing scenario now waits until a server names the leader, and requires that its pause reaches a process. The log of one more failure had shown a standby being paused.

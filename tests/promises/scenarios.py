@@ -46,8 +46,16 @@ class Scenario:
         if fault.nodes:
             self.recorder.history.append(fault)
 
-    async def find_leader(self):
+    async def find_leader(self, is_required=False):
         """The index of the node that most servers name, or a random one if none answers."""
+        leaders = await self.list_leaders()
+        async with asyncio.timeout(START_TIMEOUT_SECONDS):
+            while is_required and not leaders:
+                await asyncio.sleep(0.1)
+                leaders = await self.list_leaders()
+        return max(leaders, key=leaders.count, default=self.generator.choice(self.deployment.indexes))
+
+    async def list_leaders(self):
         leaders, names = [], [node.name for node in self.deployment.nodes]
         async with aiohttp.ClientSession(
             headers=get_headers(self.deployment.api_key), timeout=aiohttp.ClientTimeout(total=1)
@@ -56,7 +64,7 @@ class Scenario:
                 with contextlib.suppress(aiohttp.ClientError, TimeoutError, KeyError, ValueError):
                     async with http.get(f"{url}/v1/cluster") as response:
                         leaders.append(names.index((await response.json())["leader"]))
-        return max(leaders, key=leaders.count, default=self.generator.choice(self.deployment.indexes))
+        return leaders
 
     async def inject_fault(self, kind, role, indexes, seconds=0):
         seed = self.generator.getrandbits(32)
@@ -191,9 +199,9 @@ async def pause_all_coordinators(scenario):
 async def resume_deposed_leader(scenario):
     """The leader sleeps through two reorgs. Restarted API servers then read the log that it left."""
     await scenario.wait_for_head()
-    leader = await scenario.find_leader()
+    leader = await scenario.find_leader(is_required=True)
     with scenario.record_fault("pause coordinator", [leader]):
-        scenario.deployment.nodes[leader].pause("coordinator")
+        assert scenario.deployment.nodes[leader].pause("coordinator")
         for kind in ("longer", "longer"):
             await scenario.chain.apply_action(kind)
             await scenario.wait_for_head()
