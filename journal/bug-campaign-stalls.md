@@ -53,8 +53,8 @@ Resetting the failure count alone left seed 724944355 at block 34,363 after 200 
 
 **5. Unlinked parents behind a backend that lags far** (seed 531929109, fixed). A `null` header was requested again only if `latest` lay above it, and both
 requests reach the lagging backend in a quarter of the reads. Accepting a broken link takes many reads in a row. That is from the code, not from a trace.
-Now a header is also requested up to 8 more times if `latest` is 32 or more blocks below a head of the last 30 s that included it. After a reorg that is that much shorter, those calls are wasted.
-The seed then passed in 4 of 4 runs. Two runs without the fix stalled earlier, in the backfill ("pruned history unavailable" at block 1, and "its responses omit logs"). Those were not traced, and may have another cause.
+Now a header is also requested up to 5 more times if `latest` is 32 or more blocks below a head of the last 30 s that included it. After a reorg that is that much shorter, those calls are wasted.
+With 8 retries the seed passed in 4 of 4 runs, but they exceeded the bound of `test_head_that_a_shorter_reorg_has_removed_is_not_requested_again_and_again`. Two runs without the fix stalled earlier, in the backfill ("pruned history unavailable" at block 1, and "its responses omit logs"). Those were not traced, and may have another cause.
 The test is `test_header_is_read_although_two_requests_reach_a_backend_that_lags_far`.
 
 **A sparse start among the pruned headers.** With a required address and a range cap, the first window had too few logs to rule out pruning. It is open: accepting a declared contract's log
@@ -77,6 +77,9 @@ Rejected: calling every pause of 30 s a stall. An honest audit under a low rate 
   A guess from the code: `_IndexSearch._read_headers` discards all skipped numbers of a step if one of their reads fails, and on a sparse chain no later log then vouches for them.
 - Seed 342895884 stayed `backfilling` near the head for 40 s without a `stall_reason`, and passed in 4 of 4 further runs. Its queries without topics lack half of the blocks,
   beside a lagging backend and a hidden cap. The cause is unknown.
+
+**A refusal in 40 runs with `--head` from seed 950468162.** Seed 950468180 has a stopped backend, and its last read got `stale_head` after 30 s. It was not traced.
+It fits the known refusal beside a node that stopped on another branch.
 
 **Tests.** Causes 2 and 3 are expected failures in `tests/ingest/test_slow_progress.py`: `test_chain_with_a_late_first_block_is_read_from_a_node_without_old_headers` and
 `test_large_block_is_read_from_a_node_without_old_headers`. The fixes have `tests/ingest/test_combined_faults.py`, `tests/ingest/test_retry_state.py`,

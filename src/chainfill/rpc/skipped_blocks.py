@@ -14,6 +14,8 @@ MAX_HOLE_RETRIES = 8
 MAX_PARENT_LOOKUPS = 256
 MIN_RETRIED_LAG_BLOCKS = 32
 """A smaller fall of the head may be a shorter reorg, which retries would only delay."""
+MAX_LAG_RETRIES = 5
+"""After a reorg that is that much shorter, they are all wasted."""
 
 HeaderFetcher = Callable[[Sequence[BlockReference]], Awaitable[Sequence[BlockHeader]]]
 """Returns the headers that a node has sent for these blocks, whatever their numbers are."""
@@ -71,7 +73,7 @@ class _HeaderSearch:
         return headers
 
     async def retry_highest_blocks(self, numbers: Sequence[int]) -> None:
-        for _ in range(MAX_HOLE_RETRIES):
+        for _ in range(MAX_LAG_RETRIES):
             if missing := [number for number in numbers if number > self.highest_block]:
                 await self.load_headers(missing)
 
