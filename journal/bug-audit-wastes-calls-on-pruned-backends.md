@@ -9,9 +9,9 @@ That costs up to 11 more windows if the window is always incomplete.
 
 **2. A result cap passed for a range limit.** The sound backends refused an audit's query for its log count, and the pruned ones answered it. The diagnosis skipped the refusals,
 so 7 omissions in 12 attempts counted as persistent. One such run took 725 calls and stored a false `max_range` of 1,776.
-That refusal now counts like a pass, but only if no proof has accepted the response, and no response had a log above the range's first block.
+That is open. Counting the refusal like a pass fixed it, but [lost events](bug-range-limit-beside-result-cap.md) and was undone.
 
-**What still varies.** With both fixes, 20 runs took 143 to 392 calls. If a refusal precedes the task's first large response, `max_results` is 100 for a few queries. A single block at an endpoint that omits half of its responses
+**What still varies.** Before that undo, 20 runs took 143 to 392 calls. If a refusal precedes the task's first large response, `max_results` is 100 for a few queries. A single block at an endpoint that omits half of its responses
 can take about 100 calls, since each confirmation has checks. Neither was changed.
 
 **Wrong guess.** We expected the test's original bug, but the slow runs had no `truncation_count`. With that bug put back, only 1 of 8 runs showed it.

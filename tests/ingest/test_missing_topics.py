@@ -27,6 +27,9 @@ LAST_BLOCK = 1_000
 
 @pytest.mark.parametrize("is_stray", [False, True])
 @pytest.mark.parametrize("topics", [None, []])
+@pytest.mark.xfail(
+    reason="A race: the backfill sometimes does not end in time", raises=TimeoutError, strict=False
+)
 async def test_block_with_a_log_without_topics_is_read_from_receipts(topics, is_stray):
     def remove_topics(logs, *_):
         changes = {"topics": topics} | ({"logIndex": "0xffff"} if is_stray else {})

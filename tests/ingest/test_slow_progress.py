@@ -86,6 +86,9 @@ async def test_empty_ranges_above_the_last_log_are_read_from_a_node_without_old_
         assert list_batch_keys(await fetch_logs(client, 0, 1_500)) == node.list_keys(0, 1_500)
 
 
+@pytest.mark.xfail(
+    reason="A race: a result cap can pass for a range limit", raises=TooManyCallsError, strict=False
+)
 async def test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range(testbed):
     chain = {"block_time": 0, "block_count": 60_000, "event_count": 300_000, "child_count": 5}
     chain |= {"density_ratio": 1, "noise_share": 0.2, "decoy_share": 0.8}

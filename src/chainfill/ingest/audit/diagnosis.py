@@ -13,7 +13,6 @@ from chainfill.ingest.audit.verdicts import find_missing_logs
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import Omission, ReferenceLog, Workaround
-from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.other_log_hashes import is_log_of_header
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
@@ -96,8 +95,6 @@ class _Diagnosis:
         """Both are of the responses to the original query that lacked the log."""
         self._depends_on_query = False
         """A variant has passed significantly more often than the original query."""
-        self._exceeds_result_cap = False
-        """A backend has refused the original query for its log count."""
 
     async def find_omission(self, is_proven: bool, had_logs: bool, lag_deadline: float) -> Omission | None:
         """`had_logs` tells that the query has returned other logs."""
@@ -160,7 +157,6 @@ class _Diagnosis:
     async def _is_reproducible(self, is_proven: bool) -> bool:
         """A response with logs on both sides of the omitted one is neither empty by chance nor cut."""
         pass_count = omission_count = inner_omission_count = 0
-        has_served_logs = False
         for _ in range(CONFIRMATION_COUNT):
             if self._reader.client.limits.audit.workaround != self._reader.workaround:
                 return False  # Another audit has found the cause meanwhile.
@@ -178,9 +174,6 @@ class _Diagnosis:
             blocks = logs.block_number
             inner_omission_count += bool((blocks < self._block).any() and (blocks > self._block).any())
             self._has_later_log |= bool((blocks >= self._block).any())
-            has_served_logs |= bool((blocks > self._query.blocks.start).any())
-        if self._exceeds_result_cap and not (is_proven or has_served_logs):
-            return False  # Like a pass, the refusal shows that only some backends lack the range's logs.
         self._is_intermittent |= pass_count > 0
         self._has_inner_omission |= inner_omission_count > 0
         return bool(inner_omission_count) or (omission_count > CONFIRMATION_COUNT // 2 and not pass_count)
@@ -190,10 +183,7 @@ class _Diagnosis:
             cause = f"a response omits a log of block {self._block}, and the audit is searching for the cause"
             blocks = self._query.blocks
             stall.record_failure(self._reader.client.endpoint, blocks[0], blocks[-1], cause)
-        result = await self._reader.send_query(query)
-        if query is self._query and result.failure is not None:
-            self._exceeds_result_cap |= result.failure.outcome is Outcome.TOO_MANY_RESULTS
-        return result.logs
+        return (await self._reader.send_query(query)).logs
 
     async def _fetch_logs(self, query: Query) -> LogBatch | None:
         logs = await self._send_query(query)
