@@ -9,7 +9,7 @@ import pytest
 from chainfill.api.auth.access import AccessControl
 from chainfill.api.auth.keys import create_key
 from chainfill.metastore.connect import create_metadata_store, open_metadata_store
-from chainfill.metastore.election import LEADER_KEY, Leader, Leadership, acquire_leadership
+from chainfill.metastore.election import HEARTBEAT_KEY, LEADER_KEY, Leader, Leadership, acquire_leadership
 from chainfill.metastore.store import (
     FORMAT_VERSION_KEY,
     STORE_ID_KEY,
@@ -34,6 +34,23 @@ async def test_new_node_replaces_a_leader_that_cannot_read_the_store(tmp_path):
             await wait_for_compatible_leader(store, "secret")
             assert (await acquire_leadership(store, "new", "url")).term == 8
             await heartbeats
+
+
+async def test_heartbeat_after_each_read_does_not_keep_an_obsolete_leader(tmp_path, monkeypatch):
+    async def read_before_heartbeat(prefix):
+        items = await get_prefix(prefix)
+        await store.transact({}, {HEARTBEAT_KEY: dict(items).get(HEARTBEAT_KEY, b"7.") + b"1"})
+        return items
+
+    async with create_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
+        old_leader = Leader("old", 7, protocol_version=2)
+        await store.transact({}, {FORMAT_VERSION_KEY: b"3", LEADER_KEY: msgspec.json.encode(old_leader)})
+        get_prefix = store.get_prefix
+        monkeypatch.setattr(store, "get_prefix", read_before_heartbeat)
+
+        async with asyncio.timeout(10):
+            assert (await acquire_leadership(store, "new", "url")).term == 8
+        assert not await store.transact(Leadership(store, old_leader).conditions, {"key": b"value"})
 
 
 async def test_api_keeps_its_keys_when_an_upgraded_store_is_lost(testbed):

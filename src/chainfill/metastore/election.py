@@ -160,16 +160,19 @@ async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leade
             elif now - start_time > RECOVERY_SECONDS / 2:
                 takeover_time = max(takeover_time, now + RECOVERY_SECONDS)
             previous = _leader_decoder.decode(items[LEADER_KEY]) if LEADER_KEY in items else None
+            is_obsolete = previous is not None and await is_obsolete_leader(store, previous)
             if (
                 previous is None
                 or previous.has_resigned
                 or previous.node == node
                 or now >= takeover_time
-                or await is_obsolete_leader(store, previous)
+                or is_obsolete
             ):
                 term = previous.term + 1 if previous else 1
                 leadership = Leadership(store, Leader(node, term, url, PROTOCOL_VERSION))
-                conditions = {key: items.get(key) for key in (LEADER_KEY, HEARTBEAT_KEY)}
+                # An obsolete leader keeps sending heartbeats, which could defeat every attempt.
+                keys = [LEADER_KEY] if is_obsolete else [LEADER_KEY, HEARTBEAT_KEY]
+                conditions = {key: items.get(key) for key in keys}
                 if await store.transact(conditions, leadership.conditions):
                     return leadership
         except MetadataUnavailableError:
