@@ -201,3 +201,6 @@ No review has checked these two. Their limits are unchanged, but exceeding them 
 |---|---|
 | `test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range` | [Too many calls](bug-audit-wastes-calls-on-pruned-backends.md), its only check. `test_truncation_counts.py` still covers its original bug |
 | `test_block_with_a_log_without_topics_is_read_from_receipts` | [A timeout](bug-slow-backfill-with-damaged-logs.md) |
+
+Nor has a review checked these edits for races in the tests, which change no assertion. Two tests with exact counts of receipts calls use `disable_hedging`,
+since a pause of 0.1 s repeats pending requests by design. `list_holders` now takes a copy that is deleted during its read as absent.

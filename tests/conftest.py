@@ -63,3 +63,9 @@ def pytest_runtest_makereport(item):
 def pytest_xdist_auto_num_workers():
     """xdist ignores the CPU affinity and quota, and one test's cluster keeps several cores busy."""
     return max(2, get_default_worker_count() // 2)
+
+
+@pytest.fixture
+def disable_hedging(monkeypatch):
+    """For exact call counts: a pause of the test process for 0.1 s would repeat the pending requests."""
+    monkeypatch.setattr("chainfill.runtime.hedging.Hedger._get_delay", lambda _: 60.0)

@@ -251,6 +251,7 @@ async def test_gap_before_a_block_over_a_suffix_cap_takes_few_calls():
     assert provider.call_count - BLOOM_SAMPLE_CALLS - count_last_log_calls() < 300
 
 
+@pytest.mark.usefixtures("disable_hedging")
 async def test_head_range_over_the_result_cap_is_halved():
     def refuse_many(logs, *_):
         if len(logs) > 40:

@@ -40,6 +40,7 @@ async def fetch_keys(client, headers):
     return None
 
 
+@pytest.mark.usefixtures("disable_hedging")
 async def test_quiet_filter_takes_receipts_and_about_one_call_per_poll_although_every_bloom_matches():
     provider = CountingProvider(range(0, 700, 50), 700, other_blocks=range(700))
     async with open_client(provider) as (client, _):

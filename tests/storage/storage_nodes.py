@@ -123,10 +123,12 @@ class StorageCluster:
         return holders
 
     def list_holders(self, key):
-        paths = {name: self.directory / name / key for name in self._tasks}
-        return {
-            name for name, path in paths.items() if path.exists() and path.read_bytes() == self.contents[key]
-        }
+        holders = set()
+        for name in self._tasks:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                if (self.directory / name / key).read_bytes() == self.contents[key]:
+                    holders.add(name)
+        return holders
 
     async def get_health(self):
         """Return the unhealthy nodes and the number of under-replicated objects, as `/v1/cluster` does."""

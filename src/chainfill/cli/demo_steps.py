@@ -121,11 +121,13 @@ def _show_backfill(indexer: Indexer, chain: SimulatorClient) -> None:
 
     async def follow_progress() -> None:
         progress = asyncio.create_task(show_progress(indexer.api.url))
-        while timeline.finish_seconds is None:
-            await asyncio.sleep(0.2)
-            indexer.process.check_running()
-            await asyncio.to_thread(timeline.poll, start_time)
-        progress.cancel()
+        try:
+            while timeline.finish_seconds is None:
+                await asyncio.sleep(0.2)
+                indexer.process.check_running()
+                await asyncio.to_thread(timeline.poll, start_time)
+        finally:
+            progress.cancel()  # Also keeps asyncio from logging a `KeyboardInterrupt` that ended the task.
 
     asyncio.run(follow_progress())
     seconds = time.time() - start_time
