@@ -204,3 +204,4 @@ No review has checked these two. Their limits are unchanged, but exceeding them 
 
 Nor has a review checked these edits for races in the tests, which change no assertion. Two tests with exact counts of receipts calls use `disable_hedging`,
 since a pause of 0.1 s repeats pending requests by design. `list_holders` now takes a copy that is deleted during its read as absent.
+The harness pauses a process only outside an SQLite transaction: a paused coordinator's write lock had failed an `apply` in `test_operator_commands.py`.

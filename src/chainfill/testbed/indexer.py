@@ -1,12 +1,16 @@
 """`chainfill run` or `chainfill cluster` as a background command."""
 
+import contextlib
 import json
 import os
 import signal
+import sqlite3
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, Self
+
+import psutil
 
 from chainfill.testbed.api_client import ApiClient, Json
 from chainfill.testbed.ports import PortRange
@@ -106,8 +110,20 @@ class Indexer:
         descendant_ids = {process.pid for process in self.process.list_processes()}
         process_ids = [e["pid"] for e in self.list_processes(role, node) if e["pid"] in descendant_ids]
         for process_id in process_ids:
-            os.kill(process_id, signal_number)
+            if signal_number == signal.SIGSTOP:
+                self._pause_process(psutil.Process(process_id))
+            else:
+                os.kill(process_id, signal_number)
         return process_ids
+
+    def _pause_process(self, process: psutil.Process) -> None:
+        """Stop it outside an SQLite transaction, whose lock would block every other writer."""
+        with contextlib.ExitStack() as stack:
+            for path in self.data_directory.glob("metadata/metadata.sqlite"):
+                connection = stack.enter_context(contextlib.closing(sqlite3.connect(path, timeout=60)))
+                connection.execute("BEGIN IMMEDIATE")
+            process.suspend()
+            wait_until(lambda: process.status() == psutil.STATUS_STOPPED, f"process {process.pid} to stop")
 
     def wait_for_status(
         self,
