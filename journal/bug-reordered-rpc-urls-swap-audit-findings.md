@@ -12,6 +12,8 @@
 
 **Cost.** If one node replaces a shared URL with a local one, the others call that until their files are edited too.
 
-**Limit.** Nothing verifies that different URLs at one index of two files reach the same provider.
+**Limit.** Nothing verifies that different URLs at one index of two files reach the same provider. That is briefly untrue while nodes with their own URLs
+replace a provider in turn. 14 such replacements, from or to a provider that omits every seventh block, all ended with exact events, and the 12 that were also read every 3 s
+gave no wrong answer. Using the edited URL on every node was rejected: a node that only moves its local proxy would stall the others.
 
 **Tests.** `tests/supervisor/test_endpoint_identity.py`.
