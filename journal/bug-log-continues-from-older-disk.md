@@ -19,6 +19,6 @@ so the copy kept 8 abandoned rows. The change feed now reads the log first, and 
 
 **Still open.** An anchor has only an epoch and a block, which both logs use alike (`test_anchor_of_lost_commits_is_refused`). Telling them apart takes a new epoch for each leader, so every
 failover would raise `branch_epoch`. A prototype made each leader skip to an epoch from the clock and record its watermark, and refused an anchor in the gap or above that watermark.
-It is unfinished: it changed the `branch_epoch` that the three store fixtures expect, and the promise checker has not run on it. By reading, a node with only workers has no replica, so it keeps its children if no other node stayed up.
+It is unfinished: it changed the `branch_epoch` that the three store fixtures expect, and the promise checker has not run on it.
 
 **Tests.** `tests/metastore/test_lost_entries.py`, `tests/end_to_end/test_older_metadata.py`.

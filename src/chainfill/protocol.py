@@ -14,6 +14,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
+from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
 from chainfill.model.config.model import ChainDefinition
@@ -108,6 +109,8 @@ class Hello(Struct, frozen=True, tag=1):
     tasks: list[Task]
     """Still running under an earlier connection or leader."""
     loaded_children: dict[str, LoadedChildren]
+    last_entries: dict[str, EntryId] = msgspec.field(default_factory=dict)
+    """By chain, the `last_entry` of the last `ChainUpdate` or `AssignTask`."""
 
 
 class Heartbeat(Struct, frozen=True, tag=2):
@@ -176,10 +179,12 @@ class ChainUpdate(Struct, frozen=True, tag=9):
     object_namespace: str
     object_generation: int
     child_records: list[ManifestEntry]
+    last_entry: EntryId = INITIAL_ENTRY
 
 
 class AssignTask(Struct, frozen=True, tag=10):
     task: Task
+    last_entry: EntryId = INITIAL_ENTRY
 
 
 class CancelTask(Struct, frozen=True, tag=11):

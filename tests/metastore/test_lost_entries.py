@@ -7,7 +7,7 @@ import pytest
 from chainfill.coordinator.committer import Committer
 from chainfill.metastore import commit_log
 from chainfill.metastore.connect import open_metadata_store
-from chainfill.metastore.election import acquire_leadership
+from chainfill.metastore.election import LEADER_KEY, acquire_leadership, get_leader, wait_for_leader
 from chainfill.metastore.manifest import SetStallReason
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import StoreReplacedError, get_prefix_range
@@ -51,3 +51,35 @@ async def test_replica_detects_lost_entries(
         assert replica.state.sequence == 0
         with pytest.raises(StoreReplacedError):
             await asyncio.wait_for(surviving_store.monitor_store_id(), 30)
+
+
+@pytest.mark.parametrize("lost_term_count", [1, 2])
+async def test_worker_detects_lost_elections(location, store, lost_term_count):
+    async with await open_metadata_store(location) as surviving_store:
+        await (await acquire_leadership(store, "node0", "")).resign()
+        old_record = await store.get(LEADER_KEY)
+        for _ in range(lost_term_count):
+            await acquire_leadership(store, "node0", "")
+        lost_leader = await get_leader(store)
+        await store.transact({}, {LEADER_KEY: old_record})
+        await acquire_leadership(store, "node1", "")
+
+        waiting = asyncio.create_task(
+            wait_for_leader(surviving_store, lost_leader, lambda: asyncio.sleep(0.01))
+        )
+        try:
+            with pytest.raises(StoreReplacedError):
+                await asyncio.wait_for(surviving_store.monitor_store_id(), 30)
+        finally:
+            waiting.cancel()
+            await asyncio.wait([waiting])
+
+
+async def test_replaced_leader_cannot_replace_the_store_id(location, store):
+    async with await open_metadata_store(location) as leader_store:
+        leadership = await acquire_leadership(store, "node0", "")
+        await acquire_leadership(store, "node0", "")
+
+        await leader_store.replace_store_id(leadership.conditions)
+
+        await leader_store.check_store_id()

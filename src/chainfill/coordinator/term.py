@@ -17,6 +17,7 @@ from chainfill.coordinator.maintenance.pruning import Pruner
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
+from chainfill.coordinator.scheduling.sessions import UnknownEntryError
 from chainfill.metastore.checksum_migration import add_missing_checksums
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import raise_format_version
@@ -131,13 +132,22 @@ class Term:
             )
             async with asyncio.TaskGroup() as group:
                 group.create_task(leader.run())
-                group.create_task(self.dispatcher.serve_chain(leader))
+                group.create_task(self._serve_workers(leader))
                 group.create_task(pruner.run())
                 is_loaded.set()
                 while True:
                     await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
                     with contextlib.suppress(MetadataUnavailableError):
                         await self._update_repairs(leader)
+
+    async def _serve_workers(self, leader: ChainLeader) -> None:
+        """Workers have no replica, so the leader detects that the log has lost entries which they cache."""
+        try:
+            await self.dispatcher.serve_chain(leader)
+        except UnknownEntryError:
+            # The fence fails if the entry is that of a later leader.
+            await self._store.replace_store_id(self._leadership.conditions)
+            raise
 
     async def _update_repairs(self, leader: ChainLeader) -> None:
         """The requests of a removed chain stay, since it may be added again."""

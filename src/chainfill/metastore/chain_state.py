@@ -206,6 +206,13 @@ class ChainState:
     def tip(self) -> BlockId | None:
         return self.blocks[-1] if self.blocks else None
 
+    @property
+    def last_entry(self) -> EntryId:
+        return EntryId(self.history.writer_id, self.sequence)
+
+    def has_entry(self, entry: EntryId) -> bool:
+        return entry.sequence <= self.sequence and self.history.may_contain(entry)
+
     def find_definition(self, version: str) -> ChainDefinition | None:
         """Return the active, the pending or a retained previous definition."""
         current = (definition for definition in self.query_definitions if definition.version == version)
@@ -242,8 +249,7 @@ class ChainState:
             position.epoch < item.restored_epoch for item in self.feed.lost_epochs
         ):
             return False
-        is_above_end = is_current and position.entry.sequence > self.sequence
-        return is_above_end or not self.history.may_contain(position.entry)
+        return not (self.has_entry if is_current else self.history.may_contain)(position.entry)
 
     def get_last_checked_block(self, fingerprint: str) -> int:
         """Return the block before the source's first unchecked one, or `MAX_BLOCK`."""
@@ -346,7 +352,7 @@ class ChainState:
             if not isinstance(mutation, ReportHead | LinkEntry):
                 self._snapshots.clear()
         if self.feed is not previous_feed or any(isinstance(item, AddRecord) for item in mutations):
-            self.last_data_entry = EntryId(self.history.writer_id, sequence)
+            self.last_data_entry = self.last_entry
 
     def _apply_mutation(self, mutation: Mutation) -> None:
         match mutation:

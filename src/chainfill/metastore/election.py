@@ -110,9 +110,10 @@ def _parse_leader(record: bytes | None) -> Leader | None:
 
 
 async def wait_for_leader(
-    store: MetadataStore, after_term: int, wait_before_read: Callable[[], Awaitable[None]]
+    store: MetadataStore, previous: Leader | None, wait_before_read: Callable[[], Awaitable[None]]
 ) -> Leader:
     """Return the first leader of a later term. It is also polled for, since a watch can be silently stale."""
+    after_term = previous.term if previous else 0
     successor: asyncio.Future[Leader] = asyncio.get_running_loop().create_future()
 
     def accept_leader(leader: Leader | None) -> bool:
@@ -126,7 +127,10 @@ async def wait_for_leader(
         while True:
             await wait_before_read()
             try:
-                accept_leader(await get_leader(store))
+                leader = await get_leader(store)
+                if not accept_leader(leader) and leader not in (None, previous):
+                    logger.error("The metadata store has lost the election of term %d", after_term)
+                    await store.replace_store_id()
                 backoff = 1
             except MetadataUnavailableError:
                 backoff = min(2 * backoff, MAX_POLL_BACKOFF_SECONDS)

@@ -16,8 +16,12 @@ class EntryId(NamedTuple):
     sequence: int
 
 
+INITIAL_ENTRY = EntryId(0, 0)
+"""Stands for the empty log."""
+
+
 class LogHistory(Struct, frozen=True):
-    first_entries: tuple[EntryId, ...] = (EntryId(0, 0),)
+    first_entries: tuple[EntryId, ...] = (INITIAL_ENTRY,)
     """Of the last writers, in ascending order."""
 
     @property

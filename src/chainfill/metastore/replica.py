@@ -15,7 +15,6 @@ import msgspec
 from chainfill.metastore.accepted_reorgs import read_accepted_hash
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import CommitLog, LogTail
-from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.manifest import LinkEntry, Mutation, ReportHead
 from chainfill.metastore.repair_requests import report_corrupt_object
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, StoreReplacedError
@@ -90,7 +89,7 @@ class ChainReplica:
         """Return False if `tail` does not continue the entries that were applied."""
         if tail.checkpoint is not None and tail.checkpoint_sequence > self.state.sequence:
             state = ChainState.decode_checkpoint(tail.checkpoint_sequence, tail.checkpoint)
-            if not state.history.may_contain(EntryId(self.state.history.writer_id, self.state.sequence)):
+            if not state.history.may_contain(self.state.last_entry):
                 return False
             self.state = state
         for sequence, payload in tail.entries:

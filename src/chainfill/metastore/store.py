@@ -119,9 +119,10 @@ class MetadataStore(ABC):
                 raise MetadataUnavailableError("The metadata store is empty")
             raise StoreReplacedError("The metadata store was restored or replaced while this process ran")
 
-    async def replace_store_id(self) -> None:
+    async def replace_store_id(self, fence: Mapping[str, bytes] | None = None) -> None:
         """End every process that has the current id, since the store has lost writes that they may cache."""
-        await self.transact({STORE_ID_KEY: self.store_id or None}, {STORE_ID_KEY: create_store_id()})
+        conditions = {**(fence or {}), STORE_ID_KEY: self.store_id or None}
+        await self.transact(conditions, {STORE_ID_KEY: create_store_id()})
 
     async def monitor_store_id(self) -> None:
         """Raise `StoreReplacedError`, which must end the process, since all of its caches are outdated."""

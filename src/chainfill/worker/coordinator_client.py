@@ -160,14 +160,14 @@ class LeaderLink:
                 STORE_ID_HEADER: (self._store.store_id or b"").decode(),
             },
         ) as session:
-            leader = await wait_for_leader(self._store, 0, self._wait_for_silence)
+            leader = await wait_for_leader(self._store, None, self._wait_for_silence)
             while True:
                 async with asyncio.TaskGroup() as group:
                     connecting = group.create_task(self._maintain_connection(session, leader))
                     standbys = group.create_task(
                         maintain_standby_connections(session, self._store, leader.tls_url)
                     )
-                    leader = await wait_for_leader(self._store, leader.term, self._wait_for_silence)
+                    leader = await wait_for_leader(self._store, leader, self._wait_for_silence)
                     connecting.cancel()
                     standbys.cancel()
 

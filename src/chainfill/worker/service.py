@@ -10,6 +10,7 @@ from functools import partial
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.repair_requests import is_object_repaired, report_corrupt_object
 from chainfill.metastore.store import MetadataStore
 from chainfill.model.config.model import Config, Endpoint
@@ -89,6 +90,7 @@ class Worker:
             MergeBudget(spill_directory=settings.scratch_directory),
         )
         self._views: dict[str, ChainView] = {}
+        self._last_entries: dict[str, EntryId] = {}
         self._child_loaders: dict[str, asyncio.Task[None]] = {}
         self._boundaries: dict[str, FaultBoundary] = {}
         self._reported_keys: set[str] = set()
@@ -207,7 +209,8 @@ class Worker:
         runners = [runner for runner, _ in self._runners.values()]
         self._discarded_chains.clear()
         loaded = {name: view.start_session() for name, view in self._views.items()}
-        hello = Hello(self._settings.name, self._settings.node, [runner.task for runner in runners], loaded)
+        tasks = [runner.task for runner in runners]
+        hello = Hello(self._settings.name, self._settings.node, tasks, loaded, dict(self._last_entries))
         self._sent_heartbeat = self._build_heartbeat()
         return [hello, self._sent_heartbeat, *(runner.get_status() for runner in runners)]
 
@@ -220,9 +223,11 @@ class Worker:
                 for runner, _ in self._runners.values():
                     runner.report_scan()
             case ChainUpdate(chain_key) if chain_key not in self._discarded_chains:
+                self._last_entries[chain_key] = message.last_entry
                 with self._guard_view(chain_key):
                     self._get_view(chain_key).apply_update(message)
             case AssignTask(task) if task.chain not in self._discarded_chains:
+                self._last_entries[task.chain] = message.last_entry
                 with self._guard_view(task.chain):
                     self._start_task(task)
             case CancelTask(task_id) if task_id in self._runners:

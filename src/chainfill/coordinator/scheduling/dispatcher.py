@@ -12,7 +12,7 @@ from functools import partial
 import msgspec
 
 from chainfill.coordinator.chain_leader import ChainLeader
-from chainfill.coordinator.scheduling.sessions import WorkerSession
+from chainfill.coordinator.scheduling.sessions import UnknownEntryError, WorkerSession
 from chainfill.coordinator.scheduling.task_assigner import (
     GROWTH_INTERVAL_SECONDS,
     SAVE_TIMEOUT_SECONDS,
@@ -64,12 +64,16 @@ class _ChainGuard:
         self.first_error: asyncio.Future[Exception] = asyncio.get_running_loop().create_future()
         self.worker_boundary = FaultBoundary("A worker")
 
+    def record_error(self, error: Exception) -> None:
+        if not self.first_error.done():
+            self.first_error.set_result(error)
+
     def __enter__(self) -> None:
         pass
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> bool:
-        if isinstance(error, Exception) and not self.first_error.done():
-            self.first_error.set_result(error)
+        if isinstance(error, Exception):
+            self.record_error(error)
         return isinstance(error, Exception)
 
 
@@ -95,6 +99,8 @@ class Dispatcher:
 
     async def serve_chain(self, chain: ChainLeader) -> None:
         """Assign the tasks of `chain` until cancelled, or raise the first exception of its scheduling."""
+        for session in self._sessions.values():
+            session.check_last_entry(chain.key, chain.state)
         self._chains[chain.name] = chain
         self._assigners[chain.key] = TaskAssigner(chain, self._permits, self._sessions.values())
         self._guards[chain.key] = _ChainGuard()
@@ -219,7 +225,14 @@ class Dispatcher:
     def _open_session(self, hello: Hello, channel: Channel[WorkerMessage]) -> WorkerSession:
         if hello.name in self._sessions:
             self._close_session(self._sessions[hello.name])
-        session = self._sessions[hello.name] = WorkerSession(hello, channel, self._permits)
+        session = WorkerSession(hello, channel, self._permits)
+        for chain in self._chains.values():
+            try:
+                session.check_last_entry(chain.key, chain.state)
+            except UnknownEntryError as error:
+                self._guards[chain.key].record_error(error)
+                raise ConnectionError from error
+        self._sessions[hello.name] = session
         session.send_heartbeat(LeaderHeartbeat({}, len(self._sessions)))
         for task in hello.tasks:
             self._adoption_time = time.monotonic()

@@ -28,6 +28,10 @@ from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 WORKER_COUNT_TOLERANCE = 0.1
 
 
+class UnknownEntryError(Exception):
+    """A worker has state from a log entry that is lost, or that a later leader has written."""
+
+
 @dataclass
 class _KnownState:
     """What the worker has been sent about one chain."""
@@ -57,9 +61,16 @@ class WorkerSession:
         self.fetching_tasks: defaultdict[str, set[str]] = defaultdict(set)
         """By chain. A task that only waits for a frontier or a commit takes no slot."""
         self._known_worker_count = 0
+        self._last_entries = hello.last_entries
         self._known: defaultdict[str, _KnownState] = defaultdict(_KnownState)
         for chain, loaded in hello.loaded_children.items():
             self._known[chain] = _KnownState(loaded.branch_epoch, frontiers=loaded.frontiers)
+
+    def check_last_entry(self, chain: str, state: ChainState) -> None:
+        """Raise unless `state` has the entry from which the worker has brought its tasks and children."""
+        entry = self._last_entries.get(chain)
+        if entry is not None and not state.has_entry(entry):
+            raise UnknownEntryError(f"Worker {self.name} has state from the unknown entry {entry.sequence}")
 
     def set_error(self, error: str | None) -> None:
         if self.error is None:
@@ -130,6 +141,7 @@ class WorkerSession:
                     state.objects.namespace,
                     state.object_generation,
                     records,
+                    state.last_entry,
                 )
             )
             known.object_namespace = state.objects.namespace

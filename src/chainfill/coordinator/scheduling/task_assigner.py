@@ -260,7 +260,7 @@ class TaskAssigner:
     def _assign_task(self, session: WorkerSession, task: Task) -> int:
         """Return the number of child records sent with `task`."""
         child_record_count = self._bind_task(session, task)
-        session.channel.send(AssignTask(task))
+        session.channel.send(AssignTask(task, self.chain.state.last_entry))
         return child_record_count
 
     def _bind_task(self, session: WorkerSession, task: Task) -> int:
