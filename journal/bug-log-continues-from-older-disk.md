@@ -17,8 +17,11 @@ of a leader that it has not seen.
 **A gap in the fix.** A second tester started the API before the coordinator. Until the new leader's first entry, the sink's cursor looked merely ahead and was replaced by an older one,
 so the copy kept 8 abandoned rows. The change feed now reads the log first, and takes an entry above its end as lost (`test_feed_cursor_above_the_end_of_the_log_reloads_all_tables`).
 
-**Still open.** An anchor has only an epoch and a block, which both logs use alike (`test_anchor_of_lost_commits_is_refused`). Telling them apart takes a new epoch for each leader, so every
-failover would raise `branch_epoch`. A prototype made each leader skip to an epoch from the clock and record its watermark, and refused an anchor in the gap or above that watermark.
-It is unfinished: it changed the `branch_epoch` that the three store fixtures expect, and the promise checker has not run on it.
+**Anchors** have only an epoch and a block, which both logs used alike, so an export could mix two branches (`test_anchor_of_lost_commits_is_refused`). A leader cannot tell an older disk
+from a restart. So every term skips to an epoch from the clock, and records the higher of the watermark and the finalized block. An epoch inside that gap is refused, and so is the epoch before it
+with a higher block: only lost entries can have reported them. The cost: `branch_epoch` jumps without a change of events, a node that is cut off from etcd refuses the anchors of a leader that it has not seen,
+and a restore rolls a cursor from a later term back to the backup's finalized block instead of its watermark. Like writers, the last 1,024 gaps are kept.
+
+[Workers](bug-worker-keeps-lost-children.md) have no replica, and needed a fix of their own.
 
 **Tests.** `tests/metastore/test_lost_entries.py`, `tests/end_to_end/test_older_metadata.py`.

@@ -1,6 +1,7 @@
 """Consumers of a deployment that continues from an older copy of its metadata, without `restore`."""
 
-import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -13,21 +14,33 @@ TOKEN = build_address("token")
 SOURCE = f'[sources.Token]\nevents = ["Ping()"]\nchains.main.addresses = ["{TOKEN}"]\n'
 
 
-def lose_abandoned_block(testbed, read_positions):
-    """Return the indexer, and the result of `read_positions` from when it had an event in block 105."""
+def start_indexer(testbed):
     chain = testbed.start_scripted_chain(head_block=100, finality_depth=20)
     chain.add_log(5, build_log(TOKEN, "Ping()"))
     indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + SOURCE))
     indexer.wait_for_watermark(100)
-    indexer.stop()
-    old_directory = shutil.copytree(indexer.data_directory, testbed.directory / "old")
+    return chain, indexer
+
+
+def copy_database(source_path, target_path):
+    with closing(sqlite3.connect(source_path)) as source, closing(sqlite3.connect(target_path)) as target:
+        source.backup(target)
+
+
+def lose_abandoned_block(testbed, read_positions, is_within_term=False):
+    """Return the indexer, and the result of `read_positions` from when it had an event in block 105."""
+    chain, indexer = start_indexer(testbed)
+    database_path = indexer.data_directory / "metadata" / "metadata.sqlite"
+    copy_database(database_path, old_path := testbed.directory / "old.sqlite")
+    if not is_within_term:
+        indexer.stop()
+        indexer.start()
     chain.add_log(105, build_log(TOKEN, "Ping()"))
     chain.head_block = 110
-    indexer.start().wait_for_watermark(110)
+    indexer.wait_for_watermark(110)
     positions = read_positions(indexer)
     indexer.stop()
-    shutil.rmtree(indexer.data_directory)
-    old_directory.rename(indexer.data_directory)
+    copy_database(old_path, database_path)
     chain.remove_logs(105)
     indexer.start().wait_for_watermark(110)
     return indexer, positions
@@ -48,11 +61,25 @@ def test_cursors_of_lost_commits_are_rolled_back(testbed):
     assert fetch_update(indexer, update.cursor).tables[0].changed_blocks == [ChangedBlocks(0, None)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An anchor has only an epoch")
-def test_anchor_of_lost_commits_is_refused(testbed):
-    indexer, status = lose_abandoned_block(testbed, lambda indexer: indexer.api.get_status())
+@pytest.mark.parametrize("is_within_term", [False, True])
+def test_anchor_of_lost_commits_is_refused(testbed, is_within_term):
+    indexer, status = lose_abandoned_block(testbed, lambda indexer: indexer.api.get_status(), is_within_term)
 
-    with pytest.raises(HttpError):
+    with pytest.raises(HttpError) as error:
         indexer.api.get(
             "events", to_block=110, branch_epoch=status["branch_epoch"], anchor_block=110, timeout=30
         )
+    assert error.value.code == "reorg"
+
+
+def test_restart_keeps_anchors_and_cursors(testbed):
+    chain, indexer = start_indexer(testbed)
+    epoch, page = indexer.api.get_status()["branch_epoch"], indexer.api.get("events", timeout=30)
+    indexer.stop()
+    chain.head_block = 110
+    indexer.start().wait_for_watermark(110)
+
+    anchored = indexer.api.get("events", to_block=110, branch_epoch=epoch, anchor_block=100, timeout=30)
+    assert len(anchored["events"]) == 1
+    assert indexer.api.get("events", cursor=page["poll_cursor"], timeout=30)["events"] == []
+    assert indexer.api.count_rollbacks() == 0

@@ -31,9 +31,19 @@ def list_child_fields(children):
     )
 
 
+async def read_log(directory):
+    async with await open_metadata_store(get_embedded_locations(directory / "data").metadata) as store:
+        [chain_key] = await list_log_names(store)
+        replica = ChainReplica(store, chain_key)
+        await replica.synchronize()
+        return await replica.log.read(0), replica.state
+
+
 def test_run_serves_the_fixture_without_a_provider(testbed, format_version):
     copy_fixture(format_version, testbed.directory)
     expected = json.loads(gzip.decompress((testbed.directory / "expected.json.gz").read_bytes()))
+    stored_feed = asyncio.run(read_log(testbed.directory))[1].feed
+    assert stored_feed.epoch == expected["status"].pop("branch_epoch")
     config = (testbed.directory / "chainfill.toml").read_text()
     with socket.socket() as refusing_socket:
         refusing_socket.bind(("127.0.0.1", 0))
@@ -43,6 +53,11 @@ def test_run_serves_the_fixture_without_a_provider(testbed, format_version):
         events = indexer.api.list_events(to_block="finalized", timeout=30)
         children = indexer.api.list_children(to_block="finalized", timeout=30)
         status = indexer.wait_for_status(lambda status: status["child_count"] is not None, "child_count")
+        # A new term raises the epoch, which must count as no change.
+        indexer.wait_for_status(lambda status: status["branch_epoch"] > stored_feed.epoch, "the new term")
+        anchor = {"branch_epoch": stored_feed.epoch, "anchor_block": status["watermark"]}
+        assert indexer.api.list_events(to_block="finalized", timeout=30, **anchor) == events
+        assert indexer.api.count_rollbacks() == stored_feed.change_count
         assert indexer.stop() == 0
 
     assert list(map(strip_finalized_label, events)) == expected["events"]
@@ -51,15 +66,8 @@ def test_run_serves_the_fixture_without_a_provider(testbed, format_version):
 
 
 def test_fixture_has_each_stored_structure(tmp_path, format_version):
-    async def read_log():
-        async with await open_metadata_store(get_embedded_locations(tmp_path / "data").metadata) as store:
-            [chain_key] = await list_log_names(store)
-            replica = ChainReplica(store, chain_key)
-            await replica.synchronize()
-            return await replica.log.read(0), replica.state
-
     copy_fixture(format_version, tmp_path)
-    tail, state = asyncio.run(read_log())
+    tail, state = asyncio.run(read_log(tmp_path))
 
     assert tail.checkpoint and tail.entries and state.rollbacks
     assert state.query_definition.divided and state.match_rules

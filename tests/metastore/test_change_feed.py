@@ -85,3 +85,24 @@ def test_rollbacks_of_format_1_keep_their_epochs():
     assert feed.epoch == 902
     assert [find_ancestor(feed, FeedPosition(epoch), 80) for epoch in (5, 900, 901, 902)] == [3, 40, 70, None]
     assert find_ancestor(feed, FeedPosition(5, finalized_block=30), 30) is None
+
+
+def test_epoch_gaps_void_only_the_positions_of_lost_entries():
+    change = Change(ChangeReason.REORG, 150)
+    feed = ChangeFeed(5).skip_epochs(1000, 100).append_changes([change], 0).skip_epochs(2000, 200)
+
+    assert (feed.epoch, feed.change_count) == (2000, 6)
+    for epoch, block_number, expected in [
+        (4, 120, [150]),
+        (5, 100, [150]),
+        (5, 101, [150, 100]),
+        (6, 0, [150, -1]),
+        (999, 0, [150, -1]),
+        (1000, 300, [150]),
+        (1001, 200, []),
+        (1001, 201, [200]),
+        (1002, 0, [-1]),
+        (2000, 300, []),
+    ]:
+        changes = [*feed.list_changes(FeedPosition(epoch)), *feed.list_anchor_losses(epoch, block_number)]
+        assert [item.ancestor_block for item in changes] == expected

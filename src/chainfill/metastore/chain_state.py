@@ -71,6 +71,7 @@ from chainfill.metastore.manifest import (
     SetStallReason,
     SetSuspectRanges,
     SetUncheckedBlocks,
+    SkipEpochs,
     StartLog,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
@@ -409,6 +410,9 @@ class ChainState:
                 self.feed = self.feed.append_changes(changes, self.finalized_block)
             case StartLog(log_id, min_epoch, reason):
                 self.feed = self.feed.start_log(log_id, min_epoch, reason)
+            case SkipEpochs(next_epoch):
+                watermark = self.get_watermark(self.query_definition) if self.query_definition else None
+                self.feed = self.feed.skip_epochs(next_epoch, max(watermark or 0, self.finalized_block or 0))
             case MarkRestored(min_epoch, min_gap):
                 min_epoch = max(min_epoch, self.feed.epoch + min_gap)
                 self.objects.mark_restored()

@@ -30,6 +30,8 @@ MAX_STORED_VALUES = 16
 """A stored change with more addresses or topics applies to all of them."""
 MIN_EPOCH_GAP = 1 << 20
 """More changes than a log has between a backup and its restore."""
+MAX_EPOCH_GAPS = 1024
+"""An anchor from before this many terms is assumed not to come from lost entries."""
 MAX_REWRITES = 3
 """Each cursor carries them."""
 
@@ -57,6 +59,15 @@ class LostEpochs(Struct, frozen=True, array_like=True):
     restored_epoch: int
     finalized_block: int
     reason: ChangeReason = ChangeReason.RESTORE
+
+
+class EpochGap(Struct, frozen=True, array_like=True):
+    """The start of a term, whose leader cannot know whether the log has lost entries before it."""
+
+    previous_epoch: int
+    next_epoch: int
+    last_block: int
+    """Only a lost entry can have had a higher watermark or finalized block in `previous_epoch`."""
 
 
 class FeedPosition(NamedTuple):
@@ -108,11 +119,36 @@ class ChangeFeed(Struct, frozen=True):
     """Random, and kept by a restore. Empty in a log that began in format 1 or 2."""
     dropped_ancestors: bytes = b""
     """The epochs and ancestors behind `dropped_entry` that no later one undercuts, in ascending order."""
+    epoch_gaps: tuple[EpochGap, ...] = ()
+    skipped_epoch_count: int = 0
+    """The sum over all gaps, including those that `epoch_gaps` no longer has."""
 
     @property
     def change_count(self) -> int:
-        """How often the epoch has risen."""
-        return self.epoch - sum(item.restored_epoch - item.backup_epoch - 1 for item in self.lost_epochs)
+        """How often the epoch has risen, other than at the start of a term."""
+        lost_count = sum(item.restored_epoch - item.backup_epoch - 1 for item in self.lost_epochs)
+        return self.epoch - lost_count - self.skipped_epoch_count
+
+    def skip_epochs(self, next_epoch: int, last_block: int) -> "ChangeFeed":
+        """Return the feed with another `EpochGap`."""
+        gap = EpochGap(self.epoch, next_epoch, last_block)
+        return replace(
+            self,
+            epoch=next_epoch,
+            epoch_gaps=(*self.epoch_gaps, gap)[-MAX_EPOCH_GAPS:],
+            skipped_epoch_count=self.skipped_epoch_count + next_epoch - self.epoch,
+        )
+
+    def list_anchor_losses(self, epoch: int, block_number: int) -> Iterator[Change]:
+        """Yield a change if only a lost entry can have reported `block_number` in `epoch`."""
+        gap = self._find_gap(epoch)
+        if gap and gap.previous_epoch == epoch and block_number > gap.last_block:
+            yield Change(ChangeReason.RESTORE, gap.last_block)
+
+    def _find_gap(self, epoch: int) -> EpochGap | None:
+        """Return the last one whose `previous_epoch` is at most `epoch`."""
+        index = bisect_right(self.epoch_gaps, epoch, key=attrgetter("previous_epoch"))
+        return self.epoch_gaps[index - 1] if index else None
 
     def append_changes(self, changes: Sequence[Change], finalized_block: int | None) -> "ChangeFeed":
         """Return the feed with `changes` as its next epoch. `finalized_block` is the one before them."""
@@ -185,6 +221,8 @@ class ChangeFeed(Struct, frozen=True):
                 rewrites = (Rewrite(position.epoch, -1),) if position.rewrites is None else position.rewrites
                 undone = (item.ancestor_block for item in rewrites if item.epoch > lost.backup_epoch)
                 yield Change(lost.reason, min([lost.finalized_block, *undone]))
+        if (gap := self._find_gap(position.epoch)) and gap.previous_epoch < position.epoch < gap.next_epoch:
+            yield Change(ChangeReason.RESTORE, -1)
 
 
 def find_deepest_change(changes: Iterable[Change], scope: Scope) -> Change | None:

@@ -1,7 +1,8 @@
 """Keeps the epochs of a chain's log apart from those that other logs have had under the chain's name.
 
 Cursors carry the log's id. Anchors and older cursors have only an epoch, so the log that answers for a
-name skips every epoch that its predecessors may have used.
+name skips every epoch that its predecessors may have used. Each term skips epochs too, since its leader
+cannot know whether the log continues from an older disk.
 """
 
 import secrets
@@ -10,7 +11,7 @@ import time
 from chainfill.metastore.change_feed import MIN_EPOCH_GAP
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import RESTORED_KEY
-from chainfill.metastore.manifest import ChangeReason, StartLog
+from chainfill.metastore.manifest import ChangeReason, SkipEpochs, StartLog
 from chainfill.metastore.replica import ChainReplica
 
 FIRST_EPOCH_UNIT_NANOSECONDS = 10_000_000
@@ -23,8 +24,17 @@ def draw_epoch_gap() -> int:
     return MIN_EPOCH_GAP + secrets.randbelow(MIN_EPOCH_GAP)
 
 
-async def decide_log_start(replica: ChainReplica, chain_name: str) -> list[StartLog]:
-    """Return the operation that precedes the first proposal of a term. `replica` is synchronized."""
+def _choose_next_epoch(epoch: int) -> int:
+    """Return the time in the unit that `epoch` has, which exceeds the epochs of lost entries.
+
+    If the clock is behind `epoch`, a random gap avoids them.
+    """
+    times = (time.time_ns() // unit for unit in (FIRST_EPOCH_UNIT_NANOSECONDS, 1_000_000))
+    return next((value for value in times if value > epoch), epoch + draw_epoch_gap())
+
+
+async def decide_log_start(replica: ChainReplica, chain_name: str) -> list[StartLog | SkipEpochs]:
+    """Return the operations that precede the first proposal of a term. `replica` is synchronized."""
     store, state = replica.store, replica.state
     other_epoch = -1
     for chain_key in await list_log_names(store):
@@ -35,9 +45,9 @@ async def decide_log_start(replica: ChainReplica, chain_name: str) -> list[Start
     # No change feed gains an epoch per millisecond, so the time exceeds those of logs that were lost.
     min_epoch = max(time.time_ns() // 1_000_000, other_epoch + draw_epoch_gap())
     if other_epoch >= state.feed.epoch:
-        return [StartLog(log_id, min_epoch, ChangeReason.CONFIG)]
+        return [SkipEpochs(state.feed.epoch), StartLog(log_id, min_epoch, ChangeReason.CONFIG)]
     if not log_id:
-        return []
+        return [SkipEpochs(_choose_next_epoch(state.feed.epoch))]
     if not await store.get(RESTORED_KEY):
         min_epoch = time.time_ns() // FIRST_EPOCH_UNIT_NANOSECONDS
     return [StartLog(log_id, min_epoch, ChangeReason.RESTORE)]

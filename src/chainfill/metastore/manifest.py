@@ -292,6 +292,12 @@ class LinkEntry(Struct, frozen=True, array_like=True, tag=74):
     writer_id: int
 
 
+class SkipEpochs(Struct, frozen=True, array_like=True, tag=79):
+    """Starts a term in a feed epoch that no lost entry has used. It changes no row. See `EpochGap`."""
+
+    next_epoch: int
+
+
 class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
     """Objects two or more generations old can no longer be committed, so orphans can be deleted."""
 
@@ -478,6 +484,7 @@ Mutation = (
     | PublishChanges
     | MarkRestored
     | StartLog
+    | SkipEpochs
     | LinkEntry
     | TimestampMutation
 )

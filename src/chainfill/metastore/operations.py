@@ -53,6 +53,7 @@ from chainfill.metastore.manifest import (
     SetStallReason,
     SetSuspectRanges,
     SetUncheckedBlocks,
+    SkipEpochs,
     StartLog,
     TimestampPage,
 )
@@ -256,6 +257,7 @@ Bookkeeping = (
     | SetReplication
     | SetPlacements
     | StartLog
+    | SkipEpochs
 )
 """Mutations that add, remove and relabel no row. Each is its own operation."""
 

@@ -38,7 +38,10 @@ def find_anchor_change(
     state: ChainState, epoch: int, last_block: int, selection: Selection[FilterT], definition: ChainDefinition
 ) -> Change | None:
     """An anchor names no definition, and any previous one may have been active in its epoch."""
-    changes = list(state.feed.list_changes(FeedPosition(epoch)))
+    changes = [
+        *state.feed.list_changes(FeedPosition(epoch)),
+        *state.feed.list_anchor_losses(epoch, last_block),
+    ]
     switches = [item for item in changes if item.reason is ChangeReason.CONFIG and item.versions is None]
     if len(state.previous_definitions) >= RETAINED_DEFINITIONS:
         switches = [replace(item, sources=None) for item in switches]

@@ -388,9 +388,9 @@ class ChainReader:
         return self.replica.state.lacks_position(position, is_current=True)
 
     async def _refuse_lost_anchor(self, anchor: Anchor) -> None:
-        """After a restore on a machine whose clock was behind, the lost epochs lie above the log's."""
+        """Lost epochs lie above the log's until the next term, and longer if a clock was behind."""
         feed = self.replica.state.feed
-        if feed.lost_epochs and anchor.branch_epoch > feed.epoch:
+        if (feed.lost_epochs or feed.epoch_gaps) and anchor.branch_epoch > feed.epoch:
             await self._synchronize()
             if anchor.branch_epoch > self.replica.state.feed.epoch:
                 raise ReorgError(Change(ChangeReason.RESTORE, -1))
