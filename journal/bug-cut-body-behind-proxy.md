@@ -11,7 +11,7 @@ it once the kernel has the last byte; an ordinary drain is not enough, since it 
 `verify` also require Arrow's end marker (`ExactReader`), which covers a TCP relay that turns a reset into FIN.
 
 Spooling the export to give it a `Content-Length` was rejected: its size has no bound. Behind both an HTTP/1.0 proxy and such
-a relay, CSV and NDJSON have no marker to check.
+a relay, CSV and NDJSON have no marker of their own, so [`export` asks for one](bug-short-export-behind-two-proxies.md).
 
 **Cost.** Two system calls for each export.
 

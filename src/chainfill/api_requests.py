@@ -7,7 +7,7 @@ import socket
 import ssl
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
@@ -22,6 +22,10 @@ MAX_RETRY_SECONDS = 120
 """For an exhausted quota, and for timestamps that are not fetched yet."""
 KEEPALIVE_INTERVAL_SECONDS = 4
 """Linux closes the connection after 9 unanswered probes."""
+END_MARKER_HEADER = "Chainfill-End-Marker"
+"""A server that repeats this header of a request appends its value to a complete export.
+
+Unlike the final chunk, no proxy can add that to a body that was cut."""
 
 
 class ApiRequestError(ChainfillError):
@@ -87,11 +91,13 @@ def open_response(
     path: str,
     body: object = None,
     timeout: float = SILENCE_TIMEOUT_SECONDS,
+    *,
+    extra_headers: Mapping[str, str] | None = None,
 ) -> Iterator[HTTPResponse]:
     """Send a GET, or a POST of `body`. A refusal or a lost connection raises `ApiRequestError`."""
     _check_url(api_url)
     method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
-    headers = {"Content-Type": "application/json"}
+    headers = {"Content-Type": "application/json", **(extra_headers or {})}
     if api_key:
         if not re.fullmatch(r"[!-~]*", api_key.strip()):
             raise ApiRequestError("--api-key has a character that no key has. Copy the key again.")

@@ -1,13 +1,17 @@
 """A body that the end of the server cuts is an error, also without chunked encoding."""
 
+import contextlib
 import json
 import signal
 import socket
+import subprocess
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from threading import Thread
 
 import psutil
 import pytest
 
-from chainfill.testbed.processes import is_running
+from chainfill.testbed.processes import CHAINFILL_COMMAND, is_running
 from chainfill.testbed.waiting import wait_until
 
 SQL_BODY = json.dumps({"query": "FROM events", "format": "csv", "to_block": "finalized"})
@@ -52,3 +56,57 @@ def test_complete_export_to_an_http_1_0_proxy_ends_without_a_reset(indexer, rout
         body = file.read().partition(b"\r\n\r\n")[2]
     assert len(body.splitlines()) > 150_000
     assert body.endswith(b"\n")
+
+
+@contextlib.contextmanager
+def serve_proxy(upstream_port, max_response_bytes):
+    """Yield the URL of an HTTP/1.0 proxy that ends each response without a reset, even a cut one."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            headers = "".join(f"{name}: {value}\r\n" for name, value in self.headers.items())
+            with socket.create_connection(("127.0.0.1", upstream_port), timeout=60) as connection:
+                connection.sendall(f"{self.command} {self.path} HTTP/1.0\r\n{headers}\r\n".encode() + body)
+                with connection.makefile("rb") as file:
+                    self.wfile.write(file.read(max_response_bytes))
+
+        def do_POST(self):
+            self.do_GET()
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def run_export(indexer, path, options, max_response_bytes=None):
+    indexer.wait_for_head()
+    with serve_proxy(indexer.port, max_response_bytes) as url:
+        command = [*CHAINFILL_COMMAND, "export", path, "--url", url, "--to-block", "5000", *options]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+
+
+@pytest.mark.xdist_group("cut_responses")
+@pytest.mark.parametrize("options", [[], ["--sql", "FROM events ORDER BY ALL"]], ids=list(REQUESTS))
+def test_export_command_detects_a_cut_that_a_proxy_hides(indexer, tmp_path, options):
+    path = tmp_path / "events.ndjson"
+
+    result = run_export(indexer, path, options, 100_000)
+    assert result.returncode == 1 and "ended its response early" in result.stderr
+    assert not path.exists()
+    assert run_export(indexer, path, options).returncode == 0
+    rows = list(map(json.loads, path.read_bytes().splitlines()))
+    assert len(rows) == len(indexer.api.list_events(to_block=5000))
+
+
+@pytest.mark.xdist_group("cut_responses")
+def test_export_command_gets_a_late_error_through_a_proxy(indexer, tmp_path):
+    query = "SELECT if(range < 5000000, range, error('late failure')) FROM range(6000000)"
+
+    result = run_export(indexer, path := tmp_path / "result.csv", ["--sql", query])
+
+    assert result.returncode == 1 and "late failure" in result.stderr
+    assert not path.exists()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import re
 import socket
 import struct
 from collections.abc import Callable, Sequence
@@ -10,6 +11,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 from aiohttp import HttpVersion11, web
 
+from chainfill.api_requests import END_MARKER_HEADER
 from chainfill.query.errors import QueryError
 from chainfill.runtime.fairness.accounts import charge_bytes
 
@@ -112,6 +114,12 @@ def _set_reset_on_close(request: web.Request, is_enabled: bool) -> None:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_enabled, 0))
 
 
+def _get_end_marker(request: web.Request) -> str:
+    """Return an empty string if the request has no valid one."""
+    marker = request.headers.get(END_MARKER_HEADER, "")
+    return marker if re.fullmatch(r"[0-9a-f]{32}", marker) else ""
+
+
 async def begin_body(request: web.Request, response: web.StreamResponse) -> None:
     """Send the headers of a response of unknown length, which is complete only after `end_body`.
 
@@ -121,14 +129,30 @@ async def begin_body(request: web.Request, response: web.StreamResponse) -> None
     if request.version < HttpVersion11:
         _set_reset_on_close(request, True)
         response.force_close()
+    if marker := _get_end_marker(request):
+        response.headers[END_MARKER_HEADER] = marker
     await response.prepare(request)
 
 
 async def end_body(request: web.Request) -> None:
+    if marker := _get_end_marker(request):
+        write_chunk(request, marker.encode())
     if request.version < HttpVersion11 and request.transport is not None:
         request.transport.set_write_buffer_limits(0)  # The drain then lasts until the kernel has all bytes.
     await drain_connection(request)
     _set_reset_on_close(request, False)
+
+
+def abort_body(request: web.Request, last_chunk: bytes) -> None:
+    """Send `last_chunk` and close, or reset the connection if nothing else would show the abort."""
+    transport = request.transport
+    needs_reset = request.version < HttpVersion11 and not _get_end_marker(request)
+    if transport is None or transport.is_closing() or needs_reset:
+        reset_connection(request)
+    else:
+        write_chunk(request, last_chunk)
+        _set_reset_on_close(request, False)
+        transport.close()
 
 
 def reset_connection(request: web.Request) -> None:

@@ -5,9 +5,16 @@ import logging
 from collections.abc import Iterator
 
 import msgspec
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 
-from chainfill.api.responses import begin_body, drain_connection, end_body, reset_connection, write_chunk
+from chainfill.api.responses import (
+    abort_body,
+    begin_body,
+    drain_connection,
+    end_body,
+    reset_connection,
+    write_chunk,
+)
 from chainfill.api.sql_session import SqlSession
 from chainfill.query.errors import QueryError
 
@@ -46,17 +53,9 @@ class SqlExport:
         except BaseException as error:
             if not self.response.prepared:
                 raise
-            transport = self._request.transport
-            is_open = transport is not None and not transport.is_closing()
-            if (
-                transport
-                and is_open
-                and isinstance(error, QueryError)
-                and self._request.version >= HttpVersion11
-            ):
+            if isinstance(error, QueryError):
                 body = {"error": {"code": error.code, "message": str(error), **error.details}}
-                write_chunk(self._request, b"\n%b\n" % msgspec.json.encode(body))
-                transport.close()
+                abort_body(self._request, b"\n%b\n" % msgspec.json.encode(body))
             else:
                 reset_connection(self._request)
             if not isinstance(error, QueryError | TimeoutError | ConnectionError):

@@ -1,6 +1,7 @@
 """`chainfill export`."""
 
 import json
+import secrets
 import signal
 import sys
 import threading
@@ -8,13 +9,19 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from enum import StrEnum
-from http.client import HTTPException, HTTPResponse
+from http.client import HTTPException, HTTPResponse, IncompleteRead
 from pathlib import Path
 from typing import Annotated, Any, BinaryIO
 
 import typer
 
-from chainfill.api_requests import MAX_RETRY_SECONDS, ApiRequestError, open_response, request_json
+from chainfill.api_requests import (
+    END_MARKER_HEADER,
+    MAX_RETRY_SECONDS,
+    ApiRequestError,
+    open_response,
+    request_json,
+)
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
 from chainfill.cli.sql import ToBlockOption, create_query_body
 from chainfill.runtime.errors import ChainfillError
@@ -98,10 +105,15 @@ def _create_atomically(output: Path, overwrite: bool) -> Iterator[BinaryIO]:
         raise ChainfillError(f"Cannot write {output}: {error.strerror or error}") from None
 
 
-def _copy_body(response: HTTPResponse, file: BinaryIO) -> None:
-    """Raises unless the final chunk arrives, which states that the content is complete."""
+def _copy_body(response: HTTPResponse, file: BinaryIO, end_marker: str) -> None:
+    """Raises unless the content is complete. Earlier releases state that only by the final chunk."""
     while content := response.read1(COPY_BYTES):
         file.write(content)
+    marker_offset = file.seek(max(file.tell() - len(end_marker), 0))
+    if file.read() == end_marker.encode():
+        file.truncate(marker_offset)
+    elif END_MARKER_HEADER in response.headers or _read_trailing_error(file):
+        raise IncompleteRead(b"")
 
 
 def _download_events(
@@ -110,13 +122,14 @@ def _download_events(
     from urllib.parse import quote, urlencode
 
     target = f"/v1/chains/{quote(chain, safe='')}/events?{urlencode(parameters, doseq=True)}"
-    with open_response(url, api_key, target) as response:
+    end_marker = secrets.token_hex(16)
+    with open_response(url, api_key, target, extra_headers={END_MARKER_HEADER: end_marker}) as response:
         from_block, last_block = parameters["from_block"], int(response.headers["Chainfill-To-Block"])
         if from_block > last_block:
             raise ChainfillError(
                 f"--from-block {from_block} is above {parameters['to_block']} block {last_block}."
             )
-        _copy_body(response, file)
+        _copy_body(response, file, end_marker)
     config_version = response.headers["Chainfill-Config-Version"]
     return f"{chain} through block {last_block} under config version {config_version}"
 
@@ -126,9 +139,10 @@ def _download_result(url: str, api_key: str | None, body: dict[str, Any], file: 
     reorg_count, deadline = 0, time.monotonic() + MAX_RETRY_SECONDS
     while True:
         file.truncate(file.seek(0))
-        with open_response(url, api_key, "/v1/sql", body) as response:
+        headers = {END_MARKER_HEADER: (end_marker := secrets.token_hex(16))}
+        with open_response(url, api_key, "/v1/sql", body, extra_headers=headers) as response:
             try:
-                _copy_body(response, file)
+                _copy_body(response, file, end_marker)
                 ranges = response.headers["Chainfill-To-Blocks"].replace("=", " through block ")
                 return f"the result over {ranges}" if ranges else "the result"
             except HTTPException:
