@@ -259,6 +259,7 @@ async def test_worker_with_a_wrong_secret_keeps_the_applied_urls(testbed):
         ("b", "a/1 c"),
         ("a/2", "a/1 c"),
         ("b", "a/1 b"),
+        ("b", "a/2 b"),
         ("b", "c"),
         ("a/2", "a/3"),
         ("b/1", "b/2"),
@@ -290,6 +291,26 @@ async def test_restart_removes_an_endpoint_that_was_applied_from_its_file(
 
     expected = [f"https://{host}" for host in f"{edited_hosts} {other_host}".split()]
     assert sorted((await read_sources_and_urls(store))[1]) == sorted(expected)
+
+
+@pytest.mark.parametrize("applied_url", [OLD_URL, NEW_URL])
+async def test_restart_removes_an_option_that_was_applied_from_its_file(store, applied_url):
+    def build_config(entries):
+        return parse_config(FILE_CONFIG.replace(f'"{OLD_URL}"', entries), Path())
+
+    await start_node(store, "a", FILE_CONFIG)
+    applied = build_config(f'{{ url = "{applied_url}", max_requests_per_second = 2 }}, "https://other"')
+    await apply_config(store, KEY, applied)
+    revision = decode_config(KEY, await store.get(CONFIG_KEY)).providers.revision
+    observation = FileObservation(revision, b"digest", {"main": applied.chains["main"].definition.version})
+    await store.transact({}, {OBSERVATION_PREFIX + "a": encrypt_value(KEY, observation)})
+
+    edited = build_config(f'"{applied_url}", "https://other"')
+    observed_file = ObservedFile(b"digest", {"main": applied.chains["main"].endpoints})
+    await publish_file(store, SECRET, "a", edited.chains, observed_file=observed_file)
+
+    stored = decode_config(KEY, await store.get(CONFIG_KEY))
+    assert stored.chains["main"].endpoints == edited.chains["main"].endpoints
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-wrong-secret-drops-applied-urls.md")

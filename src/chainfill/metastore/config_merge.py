@@ -42,23 +42,32 @@ class ObservedState:
         endpoint_values = list_endpoint_values(chain.endpoints, previous.endpoints if previous else ())
         return value in (chain.version, chain.endpoints, *endpoint_values)
 
-    def add_removed_endpoints(
+    def build_merge_base(
         self, chain_name: str, previous: FileChain, current: FileChain, stored: Sequence[Endpoint]
     ) -> FileChain:
-        """Extend `previous` by those of `stored` that the file has gained and lost between two starts.
+        """Update `previous` with the edits between two starts that `stored` has taken over from the file.
 
-        Leave out those that it has lost and regained, so that they count as additions if `stored` lacks them.
+        The observed file is read with the current variables, so it counts only where `stored` agrees.
         """
-        candidates = set(map(get_identity, stored)) - set(
-            map(get_identity, previous.endpoints + current.endpoints)
+        observed = self.chains.get(chain_name, previous).endpoints
+        stored_identities, pairs = (
+            set(map(get_identity, stored)),
+            pair_endpoints(previous.endpoints, observed),
         )
-        observed = self.chains.get(chain_name, previous)
-        removed = [item for item in observed.endpoints if get_identity(item) in candidates]
-        regained = set(map(get_identity, current.endpoints)) - set(
-            map(get_identity, (*observed.endpoints, *stored))
-        )
-        kept = [item for item in previous.endpoints if get_identity(item) not in regained]
-        return FileChain(previous.version, (*removed, *kept))
+        regained = set(map(get_identity, current.endpoints)) - set(map(get_identity, (*observed, *stored)))
+        # The observed file lacks the entries whose variable is unset by now.
+        unobserved_hosts = {get_host(item) for item in stored if item not in pair_endpoints(stored, observed)}
+        kept = []
+        for item in previous.endpoints:
+            if item in pairs and get_identity(pairs[item]) in stored_identities:
+                kept.append(pairs[item])
+            elif get_identity(item) in stored_identities or (
+                (item in pairs or get_host(item) in unobserved_hosts) and get_identity(item) not in regained
+            ):
+                kept.append(item)
+        candidates = stored_identities - set(map(get_identity, kept))
+        gained = [item for item in observed if get_identity(item) in candidates]
+        return FileChain(previous.version, (*gained, *kept))
 
 
 def summarize_file(chains: Mapping[str, ChainConfig]) -> dict[str, FileChain]:
@@ -117,7 +126,7 @@ def merge_file(
         else:
             known_chains = [chain for chain in known if chain is not None]
             if previous is not None and observed is not None and name in providers.applied_chains:
-                previous = observed.add_removed_endpoints(name, previous, current, old_endpoints)
+                previous = observed.build_merge_base(name, previous, current, old_endpoints)
             if _merge_chain(stored, chains[name], previous, known_chains, is_superseded, may_be_outdated):
                 skipped_chains.add(name)
         if replaced_values := [value for value in old_values if value not in stored.list_values(name)]:
