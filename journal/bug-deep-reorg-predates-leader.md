@@ -14,8 +14,23 @@ The replaced blocks, labeled finalized, were readable until that node saw the re
 **Cost.** Beside a URL with a recent fork, each new leader refuses the blocks above the fork until the first block after 30 s. Without the `finalized` tag, an older fork does so to all blocks.
 After that URL is removed, a refusal lasts another 10 s.
 
-**Open.** A lag of over 30 s, [which no rule gets right](bug-lagging-node-outvotes-shorter-reorg.md), and an idle new branch that ends at or below the finalized block, unless [the leader saw a single node move there](bug-disputes-exempt-three-kinds-of-head.md).
-Every node that has stopped on a fork comes to look like the second. Disputing it would refuse finalized blocks at each start beside such a node, and on an idle chain for good.
+**Open.** A lag of over 30 s, [which no rule gets right](bug-lagging-node-outvotes-shorter-reorg.md).
+
+## An idle branch that ends at or below the finalized block
+
+Every node that has stopped on a fork comes to look like that. So it disputed blocks only if [the leader saw a single node move there](bug-disputes-exempt-three-kinds-of-head.md).
+
+**Failed attempt: dispute it always.** The expected failure then passes. But each leader beside a stopped node refuses finalized blocks, on an idle chain for good.
+5 of 6 runs of `provider_faults.py --head` with a stopped endpoint failed, such as seed 145572113. All 6 pass without it. Both histories give the same responses if timestamps follow from the block numbers.
+
+**Fixed where timestamps are real.** The head of a reorg is newer than blocks that it replaces, and a stopped node's head is older than each higher block.
+A head that is newer than a higher, polled head of the stored branch now disputes the blocks above its fork, also behind a shared URL
+(`test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip`). A slow minority fork costs each leader one refusal of 30 s.
+
+| Chains that served abandoned blocks, beside a node 19.5 s late | Before | After |
+|---|---|---|
+| Two URLs, reorg during a restart | 4 of 4 | 0 of 4 |
+| One URL with two backends | 2 of 9 | 0 of 9 |
 
 ## Refusals that were not narrowed
 

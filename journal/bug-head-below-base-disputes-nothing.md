@@ -1,10 +1,20 @@
-# A reorg to a head below the backfill's base disputes nothing (open)
+# A reorg to a head below the backfill's base disputed nothing
 
 **Found by** an independent tester (a model). Soon after a backfill (base 280, tip 302), 30 blocks are replaced by 5. The second of two honest URLs is 7.5 or 19.5 s late.
 `latest` was served with the abandoned blocks up to 23 s after the reorg, on 16 of 16 chains with blocks of 6 or 12 s. With the new head above the base, 12 of 12 were right.
 
-**Cause.** Below the base, only the last block of a record has a stored hash. `HeadFollower._check_branch` returns before it records a conflict, so the head passes for that of a lagging node.
+**Cause.** Below the base, only the last block of a record has a stored hash. `HeadFollower._check_branch` returned before it recorded a conflict, so the head passed for that of a lagging node.
 
-**Not attempted.** A node that syncs again from an old block shows a similar head. The block hashes of the stored rows, or another endpoint's header at that height, could tell the two apart.
+**Fix.** Such a head is a conflict like any other (`head/low_heads.py`) if its timestamp is later than that of a higher stored block, if an endpoint with the stored blocks has another hash at its height,
+or if its parent was such a head. In the tester's cases, 8 of 8 chains were wrong before and 0 of 8 after.
 
-**Test.** `test_tip_is_not_confirmed_once_an_endpoint_leaves_it_for_a_head_below_the_base`, an expected failure.
+**The same effect elsewhere.** A head below finality disputes blocks after 1.5 s. If the late endpoint showed a block within that time, the head counted as outgrown and never did.
+A fork that began below finality is now outgrown only by a block 30 s later.
+
+**Rejected.** Disputing each head that falls below the base would refuse finalized blocks while a node syncs again. Storing the 512 hashes below the base costs as many calls in each backfill, and only moves the limit.
+
+**Cost.** Two headers from another endpoint for each comparison, at intervals that grow to 60 s while an endpoint stays below the stored hashes.
+
+**Open.** If every endpoint moves at once and timestamps follow from the block numbers, none of that evidence exists. `latest` is refused, but the replaced finalized blocks stay readable until the head reaches a stored hash.
+
+**Tests.** `test_heads_below_finality.py`, `test_head_among_the_backfilled_blocks_disputes_them_only_if_it_is_on_another_branch`.

@@ -10,6 +10,6 @@ Another ancestor, an agreement or a rollback restarts the 30 s.
 
 **Rejected.** Keeping the overruled conflict for as long as the endpoint disagrees. The fork's first block would still cause a refusal, and a move from the fork to a real reorg would dispute nothing.
 
-**Cost.** No calls. If the chain later moves to that same fork, a late endpoint confirms the abandoned blocks until it follows or the fork passes the finalized block.
+**Cost.** No calls. If the chain later moves to that same fork, a late endpoint confirms the abandoned blocks until it follows, the fork passes the finalized block, or [only the fork grows](bug-overruled-fork-hides-next-reorg.md).
 
 **Test.** `test_slow_fork_below_finality_disputes_blocks_only_if_its_ancestor_changes`.

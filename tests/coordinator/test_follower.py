@@ -661,16 +661,6 @@ def test_slow_fork_below_finality_disputes_blocks_only_if_its_ancestor_changes(p
     assert poller.state.first_disputed_block == len(shared) - 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No hash is stored at the height of that head")
-def test_tip_is_not_confirmed_once_an_endpoint_leaves_it_for_a_head_below_the_base(poller):
-    old = poller.world.chain.blocks
-    head_block = max(number for number in range(len(old)) if poller.state.get_block_hash(number) is None)
-    new = poller.fork(old[: head_block + 1], 2, 2)
-    for _ in range(8):
-        poller.poll(0, new, seconds=2)
-    assert not poller.poll(1, old) or poller.state.first_disputed_block < head_block
-
-
 def test_endpoint_disputes_the_tip_right_after_its_reorg_below_finality(poller):
     shared = poller.fork(poller.world.chain.blocks, 30, 31)
     for _ in range(8):

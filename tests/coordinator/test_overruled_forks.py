@@ -3,14 +3,10 @@
 import pytest
 
 from chainfill.model.config.model import MAX_BLOCK
-from tests.coordinator.test_follower import Poller
-
-REUSES_CONFLICT = pytest.mark.xfail(
-    reason="A conflict is kept by endpoint", raises=AssertionError, strict=True
-)
+from tests.coordinator.test_follower import Poller, add_backends
 
 
-@pytest.mark.parametrize("has_earlier_fork", [False, pytest.param(True, marks=REUSES_CONFLICT)])
+@pytest.mark.parametrize("has_earlier_fork", [False, True])
 def test_reorg_with_another_ancestor_disputes_its_blocks(has_earlier_fork):
     poller = Poller()
     blocks = forked = poller.world.chain.blocks
@@ -24,3 +20,37 @@ def test_reorg_with_another_ancestor_disputes_its_blocks(has_earlier_fork):
     for _ in range(8):
         poller.poll(1, replaced, seconds=1)
     assert poller.state.first_disputed_block <= blocks[-18].header.number
+
+
+def overrule_fork(poller, blocks_per_fork_block):
+    """Return the stored branch and the fork of the second endpoint, after both have grown for 120 s."""
+    blocks = forked = poller.world.chain.blocks
+    for index in range(60):
+        blocks = poller.fork(blocks, 0, 1)
+        forked = poller.fork(forked, 0, int(index % blocks_per_fork_block == 0))
+        poller.poll(0, blocks, seconds=2)
+        poller.poll(1, forked, seconds=0)
+    assert poller.is_on(blocks) and poller.state.first_disputed_block == MAX_BLOCK
+    return blocks, forked
+
+
+@pytest.mark.parametrize("blocks_per_fork_block", [1, 10], ids=["above_finality", "below_finality"])
+def test_overruled_fork_disputes_blocks_while_only_it_grows(blocks_per_fork_block):
+    poller = Poller()
+    first_block = len(poller.world.chain.blocks)
+    blocks, forked = overrule_fork(poller, blocks_per_fork_block)
+    for expected_block in (MAX_BLOCK, first_block, first_block):
+        poller.poll(1, forked := poller.fork(forked, 0, 1), seconds=2)
+        poller.poll(0, blocks)
+        assert poller.state.first_disputed_block == expected_block
+    poller.poll(0, poller.fork(blocks, 0, 1))
+    assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+def test_search_that_reaches_two_backends_does_not_renew_an_overruled_fork():
+    poller = Poller()
+    blocks, forked = overrule_fork(poller, 1)
+    forked = poller.fork(forked, 0, 1)
+    add_backends(poller, blocks, forked)
+    poller.poll(1, [*blocks[:-20], *forked[len(blocks) - 20 :]])
+    assert poller.state.first_disputed_block == MAX_BLOCK

@@ -103,6 +103,26 @@ def test_stopped_node_keeps_no_replaced_finalized_block_readable(testbed):
     assert is_readable(indexer, "tag", 2_000)
 
 
+def test_head_among_the_backfilled_blocks_disputes_them_only_if_it_is_on_another_branch(testbed):
+    chains = {name: [IrregularChain(), IrregularChain()] for name in ("reorg", "resync")}
+    indexer = start_irregular_indexer(testbed, chains)
+    balancers = {}
+    for name, (chain, _) in chains.items():
+        assert_follows_chain(indexer, name, chain)
+        balancers[name] = LoadBalancer(chain, chain, lambda _: True)
+    for balancer in balancers.values():
+        wait_for_further_polls(balancer, 2)
+
+    chains["resync"][0].head_block = 2_971
+    chains["reorg"][0].replace_branch(2_960, 2_971)
+
+    wait_until(lambda: not is_readable(indexer, "reorg", 2_961), "the refusal", 20)
+    wait_for_further_polls(balancers["resync"], 6)
+    assert not is_readable(indexer, "reorg", 2_961)
+    assert is_readable(indexer, "reorg", 2_000)
+    assert is_readable(indexer, "resync", 2_975)
+
+
 def test_idle_chain_stays_readable_beside_an_endpoint_with_another_genesis_block(testbed):
     chain, other = (IrregularChain(finalized_answer=UNSUPPORTED_TAG) for _ in range(2))
     indexer = start_irregular_indexer(testbed, {"main": [chain, other]})

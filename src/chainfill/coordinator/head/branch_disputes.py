@@ -67,6 +67,16 @@ class BranchDisputes:
         if head.number > self._highest_block or self._highest_block == math.inf:
             self._highest_block = head.number
 
+    def is_newer_than_higher_block(self, head: BlockHeader) -> bool:
+        """Compare `head` with the polled heads of the stored branch, along which no timestamp decreases."""
+        return any(
+            entry.head.number > head.number
+            and entry.head.timestamp < head.timestamp
+            and entry.head.hash == self._state.header_chain.get_hash(entry.head.number)
+            for history in self.histories
+            for entry in history.entries.values()
+        )
+
     def record_deep_fork(self, endpoint_index: int, now: float) -> None:
         """Leave the endpoint's heads to `DeepConflicts`, since they may be those of another network."""
         self._deep_fork_times[endpoint_index] = now

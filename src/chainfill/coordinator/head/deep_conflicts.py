@@ -9,9 +9,10 @@ import math
 from dataclasses import dataclass
 
 from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS, BranchDisputes
-from chainfill.coordinator.head.commands import Commit, Observation, Steps, fetch_headers
-from chainfill.coordinator.head.endpoint_views import AGREEMENT_SECONDS, EndpointView
+from chainfill.coordinator.head.commands import Commit, Observation, ProbeBlock, Steps, fetch_headers
+from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.coordinator.head.head_history import GATEWAY_EVIDENCE_SECONDS
+from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId, DisputeBlocks, FinalityMode
@@ -24,6 +25,9 @@ class _DeepConflict:
     min_growth_time: float
     """A block of the stored branch after this time ends the dispute."""
     last_time: float
+    head: BlockId
+    ancestor: BlockId | None
+    """Both as of the last search."""
     has_other_genesis: bool | None = None
 
 
@@ -68,9 +72,7 @@ class DeepConflicts:
             return
         if now - self._other_id_times[index] < GATEWAY_EVIDENCE_SECONDS and not is_unopposed:
             return
-        if (conflict := self._get_recent_conflict(index, now)) is None:
-            conflict = _DeepConflict(now + MAX_LAG_SECONDS, now)
-        self._conflicts[index], conflict.last_time = conflict, now
+        conflict = yield from self._record_conflict(observation, ancestor)
         if ancestor is None and conflict.has_other_genesis is None:
             conflict.has_other_genesis = yield from self._compare_genesis(observation)
         if ancestor is None and conflict.has_other_genesis:
@@ -78,6 +80,31 @@ class DeepConflicts:
         first_block = 1 if ancestor is None else ancestor.number + 1
         if (is_unopposed or not self._is_overruled(conflict)) and first_block < state.first_disputed_block:
             yield Commit([DisputeBlocks(first_block)])
+
+    def _record_conflict(self, observation: Observation, ancestor: BlockId | None) -> Steps[_DeepConflict]:
+        """Continue the endpoint's conflict if it still shows the same fork, or start another one."""
+        index, now = observation.endpoint_index, observation.monotonic_time
+        assert observation.head is not None
+        head = BlockId(observation.head.number, observation.head.hash)
+        conflict, is_outpacing = self._conflicts.get(index), self.is_outpacing(index)
+        if not (is_outpacing and conflict and self._views[index].agreement_time < conflict.last_time):
+            conflict = self._get_recent_conflict(index, now)
+        if conflict is not None and conflict.ancestor != ancestor:
+            # A search that reaches several backends, or fewer stored hashes, finds another ancestor too.
+            is_same_fork = yield ProbeBlock(conflict.head, is_thorough=True)
+            conflict = conflict if is_same_fork else None
+        if conflict is None:
+            conflict = self._conflicts[index] = _DeepConflict(now + MAX_LAG_SECONDS, now, head, ancestor)
+        elif is_outpacing:
+            conflict.min_growth_time = max(conflict.min_growth_time, now)
+        conflict.last_time, conflict.head, conflict.ancestor = now, head, ancestor
+        return conflict
+
+    def is_outpacing(self, endpoint_index: int) -> bool:
+        """Tell whether the endpoint has shown two new heads while polls found the stored branch unchanged."""
+        first_time = self._views[endpoint_index].new_head_times[0]
+        poll_time = max(view.agreement_time for view in self._views)
+        return self._disputes.growth_time + MAX_LIVE_POLL_SECONDS < first_time < poll_time
 
     def resolve_dispute(self, observation: Observation) -> Steps[None]:
         """End a dispute, unless the node that has just shown the finalized block may have stopped."""
@@ -118,8 +145,7 @@ class DeepConflicts:
     def _compare_genesis(self, observation: Observation) -> Steps[bool | None]:
         """Tell whether block 0 differs from that of the stored branch, or return None if that is unknown."""
         for index, other in enumerate(self._views):
-            is_recent = observation.monotonic_time - other.agreement_time < AGREEMENT_SECONDS
-            if is_recent and other.conflict_time is None:
+            if other.has_stored_blocks(observation.monotonic_time):
                 with contextlib.suppress(RpcError):
                     headers = (yield from fetch_headers([0])) + (yield from fetch_headers([0], index))
                     if not any(header.is_skipped for header in headers):

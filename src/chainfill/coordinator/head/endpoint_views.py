@@ -65,6 +65,9 @@ class EndpointView:
     def has_agreed(self) -> bool:
         return self.agreement_time > float("-inf")
 
+    def has_stored_blocks(self, now: float) -> bool:
+        return self.conflict_time is None and now - self.agreement_time <= AGREEMENT_SECONDS
+
     def has_later_block(self, other: "EndpointView", first_tip: int) -> bool:
         """Whether it has advanced, or has begun to answer after `other` with a head above `first_tip`."""
         is_late = self.first_head_time > other.first_head_time + ADVANCE_TOLERANCE_SECONDS
@@ -81,7 +84,7 @@ class EndpointView:
     def contradicts(self, forked: "EndpointView", now: float) -> bool:
         """Whether this endpoint is healthy and has stored blocks that `forked` has replaced."""
         assert forked.conflict_time is not None
-        if self.conflict_time is not None or now - self.agreement_time > AGREEMENT_SECONDS:
+        if not self.has_stored_blocks(now):
             return False
         return now - forked.conflict_time < STOPPED_SECONDS or not self.has_stopped(forked)
 

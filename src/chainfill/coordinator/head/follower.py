@@ -44,6 +44,7 @@ from chainfill.coordinator.head.descendant_verifier import DescendantVerifier
 from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.coordinator.head.finality import Finality, FinalityCheck, FinalityResolver
 from chainfill.coordinator.head.link_verifier import LinkVerifier, PendingLinkError
+from chainfill.coordinator.head.low_heads import LowHeads
 from chainfill.coordinator.head.reorg_planner import ReorgPlanner
 from chainfill.coordinator.head.rival_heads import RivalHeads
 from chainfill.coordinator.scheduling.gaps import Gap, find_gap, list_timelines
@@ -106,6 +107,7 @@ class HeadFollower:
         """Of appended blocks whose logs are not fetched yet."""
         self._links = LinkVerifier(state)
         self._rivals = RivalHeads(state)
+        self._low_heads = LowHeads(state, self.views, self.disputes)
         self._descendants = DescendantVerifier(state, self._links, self._rivals)
         self._reorgs = ReorgPlanner(state, self.views, self._rivals, self.disputes)
 
@@ -317,7 +319,8 @@ class HeadFollower:
         state, head, view = self._state, observation.head, self.views[observation.endpoint_index]
         assert head is not None
         height = min(head.number, state.blocks[-1].number)
-        if (stored_hash := state.get_block_hash(height)) is None:
+        stored_hash = state.get_block_hash(height) or b""
+        if not (stored_hash or (yield from self._low_heads.is_on_other_branch(observation))):
             return False
         child = headers[0] if headers else head
         # The search for an ancestor reads the tip by number anyway, so a new conflict can skip that here.

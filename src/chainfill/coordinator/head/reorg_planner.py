@@ -64,6 +64,13 @@ class _Search(NamedTuple):
     time: float
 
 
+class _ForkPoint(NamedTuple):
+    head_hash: bytes
+    ancestor: BlockId | None
+    time: float
+    """Of the first search of this fork."""
+
+
 @dataclass
 class _ConflictingHead:
     head: BlockHeader
@@ -71,6 +78,9 @@ class _ConflictingHead:
     """Of the stored tip when `head` was first seen."""
     has_grown: bool
     """`head` descends from an earlier head that conflicted with the same tip."""
+    first_time: float
+    finalized_block: int
+    """Both as of the first poll with `head`."""
     poll_time: float = 0.0
     label: str = ""
     """Of the endpoint whose poll has last shown `head`."""
@@ -102,8 +112,8 @@ class ReorgPlanner:
         """By endpoint."""
         self._stale_checks: dict[int, tuple[bytes, float]] = {}
         """By endpoint, the hash of the last head in `check_stale_fork`, and when to retry a failed check."""
-        self._fork_points: dict[int, tuple[BlockId | None, float]] = {}
-        """By endpoint, the ancestor of its last search, and since when its searches have found that one."""
+        self._fork_points: dict[int, _ForkPoint] = {}
+        """By endpoint, as of its last search."""
         self._probed_hashes: dict[int, bytes] = {}
         """By endpoint, of the last head beside which no probe has found the finalized block."""
         self._conflicting_heads: dict[bytes, _ConflictingHead] = {}
@@ -220,9 +230,10 @@ class ReorgPlanner:
             search = _Search(conflict, (yield from find_ancestor(state, head, conflict.number)), now)
         if search.ancestor is None or is_deep_reorg(state, search.ancestor.number):
             self._rejected_searches[observation.endpoint_index] = search
-        fork_point = self._fork_points.get(observation.endpoint_index)
-        if fork_point is None or fork_point[0] != search.ancestor:
-            self._fork_points[observation.endpoint_index] = search.ancestor, now
+        last, first_time = self._fork_points.get(observation.endpoint_index), now
+        if last and (last.ancestor == search.ancestor or last.head_hash in (head.hash, head.parent_hash)):
+            first_time = last.time
+        self._fork_points[observation.endpoint_index] = _ForkPoint(head.hash, search.ancestor, first_time)
         return search.ancestor
 
     def _record_deep_conflict(
@@ -232,13 +243,15 @@ class ReorgPlanner:
         index, head, now = observation.endpoint_index, observation.head, observation.monotonic_time
         assert head is not None
         self.deep_conflicts.renew_conflict(index, now)
-        entry, tip = self._conflicting_heads.get(head.hash), self._state.blocks[-1]
-        is_outgrown = entry is not None and entry.tip_hash != tip.hash
+        is_outgrown, tip = self._is_outgrown(head, ancestor), self._state.blocks[-1]
         if self.is_abandoned(head) or (is_outgrown and not self.deep_conflicts.is_unresolved(index, now)):
             return
         has_left_tip = tip.hash in self._views[index].seen_hashes
         if head.number > (self._state.finalized_block or 0):
             self._disputes.record_deep_fork(index, now)
+        elif self._is_unwitnessed_reorg(observation):
+            if self._is_fork_overruled(index, -math.inf):
+                return
         elif self._disputes.histories[index].is_gateway(now) or not (
             (has_grown and has_left_tip) or (yield from self._has_lost_finalized_block(observation))
         ):
@@ -246,23 +259,38 @@ class ReorgPlanner:
         yield CheckChainId()
         yield from self.deep_conflicts.dispute_blocks(observation, ancestor)
 
+    def _is_outgrown(self, head: BlockHeader, ancestor: BlockId | None) -> bool:
+        """A lagging node moves the tip too, so a fork that began below finality needs later growth."""
+        entry = self._conflicting_heads.get(head.hash)
+        if entry is None or entry.tip_hash == self._state.blocks[-1].hash:
+            return False
+        was_deep = ancestor is None or ancestor.number < entry.finalized_block
+        return not was_deep or self._disputes.growth_time > entry.first_time + MAX_LAG_SECONDS
+
     def _has_left_branch(self, observation: Observation) -> bool:
         view, now = self._views[observation.endpoint_index], observation.monotonic_time
         assert view.conflict_time is not None
         return view.has_agreed and now - view.conflict_time >= CONFLICT_SECONDS
 
-    def _is_fork_overruled(self, endpoint_index: int) -> bool:
+    def _is_unwitnessed_reorg(self, observation: Observation) -> bool:
+        """Where polls cannot show that a node left the stored branch, a later timestamp suggests it."""
+        index, head, now = observation.endpoint_index, observation.head, observation.monotonic_time
+        assert head is not None
+        is_unordered = self._disputes.histories[index].is_gateway(now) or not self._views[index].has_agreed
+        return is_unordered and self._disputes.is_newer_than_higher_block(head)
+
+    def _is_fork_overruled(self, endpoint_index: int, conflict_time: float) -> bool:
         """Tell whether the stored branch grew over `MAX_LAG_SECONDS` after the endpoint moved to its fork."""
-        conflict_time = self._views[endpoint_index].conflict_time
-        assert conflict_time is not None
-        _, search_time = self._fork_points[endpoint_index]
-        return self._disputes.growth_time > max(conflict_time, search_time) + MAX_LAG_SECONDS
+        search_time = self._fork_points[endpoint_index].time
+        has_grown = self._disputes.growth_time > max(conflict_time, search_time) + MAX_LAG_SECONDS
+        return has_grown and not self.deep_conflicts.is_outpacing(endpoint_index)
 
     def _has_lost_finalized_block(self, observation: Observation) -> Steps[bool]:
         """Tell a node that has left the stored branch from the first answers of a backend far behind."""
         index, head = observation.endpoint_index, observation.head
-        assert head is not None
-        if not self._has_left_branch(observation) or self._is_fork_overruled(index):
+        conflict_time = self._views[index].conflict_time
+        assert head is not None and conflict_time is not None
+        if not self._has_left_branch(observation) or self._is_fork_overruled(index, conflict_time):
             return False
         number = self._state.finalized_block or 0
         if self._probed_hashes.get(index) != head.hash and (block_hash := self._state.get_block_hash(number)):
@@ -280,7 +308,9 @@ class ReorgPlanner:
         checked_hash, retry_time = self._stale_checks.get(index, (b"", now))
         is_known = (checked_hash == head.hash and now < retry_time) or self.is_abandoned(head)
         is_unfinalized = conflict.number > (state.finalized_block or 0)
-        if not is_known and (is_unfinalized or self._has_left_branch(observation)):
+        if not is_known and (
+            is_unfinalized or self._has_left_branch(observation) or self._is_unwitnessed_reorg(observation)
+        ):
             self._stale_checks[index] = head.hash, now + SEARCH_INTERVAL_SECONDS
             ancestor = yield from self._find_ancestor(observation, conflict)
             if ancestor is None or is_deep_reorg(state, ancestor.number):
@@ -327,7 +357,7 @@ class ReorgPlanner:
                     or (yield from fetch_block_hash(last.head.number)) == last.head.hash
                 )
             )
-            entry = _ConflictingHead(head, tip.hash, has_grown)
+            entry = _ConflictingHead(head, tip.hash, has_grown, now, self._state.finalized_block or 0)
         elif entry.is_superseded:
             entry.delayed_view, entry.has_recurred = None, True
         entries[head.hash], entry.poll_time, entry.label = entry, now, label

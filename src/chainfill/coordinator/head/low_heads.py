@@ -1,0 +1,60 @@
+"""Tells whether a head is on another branch, if no hash is stored at its height. No I/O and no clock.
+
+A node that lags or syncs again shows such a head too, so only evidence makes it a conflict.
+See journal/bug-head-below-base-disputes-nothing.md.
+"""
+
+import contextlib
+import math
+
+from chainfill.coordinator.head.branch_disputes import BranchDisputes
+from chainfill.coordinator.head.commands import Observation, Steps, fetch_headers
+from chainfill.coordinator.head.endpoint_views import EndpointView
+from chainfill.metastore.chain_state import ChainState
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
+
+BACKOFF_SHARE = 0.25
+"""The interval between comparisons, as a share of the time since the endpoint last had the stored blocks."""
+MAX_BACKOFF_SECONDS = 60.0
+
+
+class LowHeads:
+    def __init__(self, state: ChainState, views: list[EndpointView], disputes: BranchDisputes) -> None:
+        self._state = state
+        self._views = views
+        self._disputes = disputes
+        self._comparison_times = [-math.inf] * len(views)
+        self._forks: dict[int, tuple[int, bytes]] = {}
+        """By endpoint index, the branch epoch and the hash of its last head on another branch."""
+
+    def is_on_other_branch(self, observation: Observation) -> Steps[bool]:
+        index, head, epoch = observation.endpoint_index, observation.head, observation.branch_epoch
+        assert head is not None
+        if (
+            self._forks.get(index) in ((epoch, head.hash), (epoch, head.parent_hash))
+            or self._disputes.is_newer_than_higher_block(head)
+            or (yield from self._compare_with_other_endpoint(index, head, observation.monotonic_time))
+        ):
+            self._forks[index] = epoch, head.hash
+            return True
+        return False
+
+    def _compare_with_other_endpoint(self, endpoint_index: int, head: BlockHeader, now: float) -> Steps[bool]:
+        """Tell whether an endpoint with the stored blocks has another hash at the height of `head`."""
+        if self._disputes.histories[endpoint_index].is_gateway(now):
+            return False  # Only a later timestamp lets one of several backends dispute finalized blocks.
+        view, anchor = self._views[endpoint_index], self._state.blocks[0]
+        lag_seconds = now - max(view.agreement_time, view.first_head_time)
+        backoff_seconds = min(BACKOFF_SHARE * lag_seconds, MAX_BACKOFF_SECONDS)
+        if now < self._comparison_times[endpoint_index] + backoff_seconds:
+            return False
+        for other_index, other in enumerate(self._views):
+            is_high_enough = other.head is not None and other.head.number >= anchor.number
+            if is_high_enough and other.has_stored_blocks(now):
+                self._comparison_times[endpoint_index] = now
+                with contextlib.suppress(RpcError):
+                    header, served = yield from fetch_headers([head.number, anchor.number], other_index)
+                    if served.hash == anchor.hash:
+                        return header.hash != head.hash
+        return False

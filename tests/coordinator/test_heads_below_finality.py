@@ -1,0 +1,108 @@
+"""A reorg to a head below the finalized block, at whose height no hash may be stored."""
+
+import pytest
+from msgspec.structs import replace
+
+from chainfill.coordinator.head.commands import FetchHeaders
+from chainfill.coordinator.head.follower import HeadFollower
+from chainfill.model.config.model import MAX_BLOCK
+from tests.coordinator.model import Block
+from tests.coordinator.test_follower import Poller, add_backends
+
+
+class RoutingPoller(Poller):
+    """A read that names an endpoint gets the blocks of that endpoint's last poll."""
+
+    def __init__(self):
+        self.served_blocks, self.routed_read_count = {}, 0
+        super().__init__()
+        self._execute, self.world.execute = self.world.execute, self._route_command
+        self.poll(0, self.world.chain.blocks)  # The first poll of a term compares no hash.
+
+    def poll(self, endpoint_index, blocks, seconds=0.3):
+        self.served_blocks[endpoint_index] = blocks
+        return super().poll(endpoint_index, blocks, seconds)
+
+    def _route_command(self, command):
+        if not isinstance(command, FetchHeaders) or command.endpoint_index is None:
+            return self._execute(command)
+        self.routed_read_count += 1
+        blocks = self.served_blocks[command.endpoint_index]
+        return [blocks[number].header if number < len(blocks) else None for number in command.blocks]
+
+    def list_blocks_without_hash(self):
+        return [number for number in range(self.state.tip.number) if not self.state.get_block_hash(number)]
+
+
+def set_head_timestamp(blocks, timestamp):
+    return [*blocks[:-1], Block(replace(blocks[-1].header, timestamp=timestamp), blocks[-1].logs)]
+
+
+@pytest.fixture
+def poller():
+    return RoutingPoller()
+
+
+def test_tip_is_not_confirmed_once_an_endpoint_leaves_it_for_a_head_below_the_base(poller):
+    old, head_block = poller.world.chain.blocks, poller.list_blocks_without_hash()[-1]
+    new = poller.fork(old[: head_block + 1], 2, 2)
+    poller.poll(0, new)
+    for _ in range(8):
+        poller.poll(0, new, seconds=2)
+        poller.poll(1, old := poller.fork(old, 0, 1))
+        assert poller.state.first_disputed_block < head_block
+
+
+def test_later_timestamp_disputes_blocks_that_no_endpoint_has_any_more(poller):
+    old, head_block = poller.world.chain.blocks, poller.list_blocks_without_hash()[-1]
+    new = set_head_timestamp(poller.fork(old[: head_block + 1], 2, 2), old[-1].header.timestamp + 1)
+    poller.served_blocks[1] = new
+    for endpoint_index in (0, 1, 0):
+        poller.poll(endpoint_index, new, seconds=1)
+    assert poller.state.first_disputed_block < head_block
+
+
+def test_endpoint_that_syncs_again_disputes_nothing_and_costs_few_reads(poller):
+    blocks, numbers = poller.world.chain.blocks, poller.list_blocks_without_hash()
+    for number in numbers:
+        for _ in range(4):
+            poller.poll(0, blocks[: number + 1])
+            assert poller.poll(1, blocks)
+            assert poller.state.first_disputed_block == MAX_BLOCK
+    assert poller.routed_read_count < 30 < len(numbers)
+
+
+def test_block_of_a_late_endpoint_right_after_the_reorg_prevents_no_dispute(poller):
+    old = poller.world.chain.blocks
+    for _ in range(30):
+        poller.poll(0, old := poller.fork(old, 0, 1))
+    new, first_block = poller.fork(old, 20, 5), len(old) - 20
+    poller.poll(0, new)
+    poller.poll(1, poller.fork(old, 0, 1))
+    poller.poll(0, new, seconds=2)
+    assert poller.state.first_disputed_block <= first_block
+
+
+@pytest.mark.parametrize("late_index", [0, 1], ids=["backend", "new_leader"])
+@pytest.mark.parametrize("is_newer", [False, True], ids=["stopped_node", "reorg"])
+def test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip(
+    poller, late_index, is_newer
+):
+    old = poller.world.chain.blocks
+    for _ in range(30):
+        poller.poll(0, old := poller.fork(old, 0, 1))
+        poller.poll(late_index, old[:-1])
+    if late_index:
+        poller.follower = HeadFollower(poller.state, ["first", "second"])
+        poller.poll(1, old)
+    new, first_block = poller.fork(old, 20, 4), len(old) - 20
+    for is_disputed in (is_newer, False):
+        new = poller.fork(new, 0, 1)
+        if is_newer:
+            new = set_head_timestamp(new, old[-1].header.timestamp + 1)
+        add_backends(poller, new, *[old] * (late_index == 0))
+        for index in range(20):
+            poller.poll(0, new, seconds=0)
+            poller.poll(late_index, old := poller.fork(old, 0, 1), seconds=4)
+            expected_block = first_block if is_disputed and index < 7 else MAX_BLOCK
+            assert poller.state.first_disputed_block == expected_block
