@@ -54,8 +54,8 @@ def apply_sources(testbed, chain):
     """Starts the indexer with the first sources, applies later ones, and returns the indexer."""
     indexers = []
 
-    def apply_sources(sources):
-        config = chain.format_config("main") + format_source("Oracle", [ORACLE]) + sources
+    def apply_sources(sources, chain_settings=""):
+        config = chain.format_config("main") + chain_settings + format_source("Oracle", [ORACLE]) + sources
         if indexers:
             apply_config(testbed, indexers[0], config, "--wait")
         else:
@@ -227,6 +227,30 @@ def test_rows_that_are_fetched_again_without_their_timestamps(chain, apply_sourc
     copy.assert_exact()
     assert copy.rows[0]["block_timestamp"] == chain.get_timestamp(50)
     assert copy.rollbacks == [49] * error_seconds
+
+
+@pytest.mark.parametrize(("command", "is_removed"), [("repair", True), ("repair", False), ("apply", True)])
+def test_null_timestamp_differs_from_a_value(chain, apply_sources, command, is_removed):
+    def set_timestamp(has_timestamp):
+        log["blockTimestamp"] = hex(chain.get_timestamp(50))
+        if not has_timestamp:
+            del log["blockTimestamp"]
+
+    chain.add_log(10, build_creation(FACTORY, CHILD))
+    log, chain_settings = chain.add_log(50, build_ping(CHILD)), "block_timestamps = false\n"
+    set_timestamp(is_removed)
+    indexer = apply_sources(format_factories([OTHER_FACTORY, TOKENS[0]]), chain_settings)
+    copy = PollingCopy(indexer.api, source="Child")
+    set_timestamp(not is_removed)
+
+    if command == "repair":
+        repair_block(indexer, 50)
+    else:
+        apply_sources(format_factories([OTHER_FACTORY]), chain_settings)
+
+    copy.assert_exact()
+    assert (copy.rows[0]["block_timestamp"] is None) == is_removed
+    assert copy.rollbacks == [49]
 
 
 def test_added_address_voids_a_table_only_from_its_first_event(chain, apply_sources):

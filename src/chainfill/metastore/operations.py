@@ -4,7 +4,7 @@ An operation states an intent and carries the evidence that `preconditions` chec
 that it expands to are stored.
 """
 
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass, field
 
 from msgspec import Struct
@@ -353,15 +353,31 @@ def _list_lost_prefixes(state: ChainState, reorg: Reorg) -> list[Change]:
     ]
 
 
+def _list_null_timestamp_changes(state: ChainState, repair: Repair) -> list[Change]:
+    """Return the rows whose timestamp becomes or ceases to be null. That needs no second fetch as proof."""
+    difference, record = repair.difference, repair.record
+    blocks = [block for block, _ in difference.removed_timestamps | difference.added_timestamps]
+    if not blocks or all(item.block_timestamps for item in state.definitions):
+        return []
+    return [build_block_change(record, blocks)]
+
+
+def build_block_change(record: ManifestEntry, blocks: Sequence[int]) -> Change:
+    """Return a repair of the rows of `record` from the lowest to the highest of `blocks`."""
+    sources = frozenset(filter(None, record.sources))
+    return Change(ChangeReason.REPAIR, min(blocks) - 1, max(blocks), sources, kind=record.kind)
+
+
 def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]:
-    added = AddRecord(repair.record, () if repair.difference.changes else None)
+    changes = [*repair.difference.changes, *_list_null_timestamp_changes(state, repair)]
+    added = AddRecord(repair.record, () if changes else None)
     mutations: list[Mutation] = [RemoveRecords((repair.replaced_id,)), added]
     if (remainder := state.records[repair.replaced_id].remove_sources(repair.record.sources)).sources:
         mutations.append(AddRecord(remainder))
     if repair.difference.is_presumed:
         blocks = repair.record.first_block, repair.record.last_block
         mutations += _mark_unchecked_blocks(find_unused_fingerprints(state), *blocks)
-    mutations += _publish_changes(repair.difference.changes)
+    mutations += _publish_changes(changes)
     return mutations + _require_timestamps(state, repair.record, repair.context)
 
 

@@ -61,11 +61,13 @@ async def narrow_change(
         unread_blocks = [page.resume.block_number for page in pages if page.resume is not None]
         read_block = min([saved_block + 1, *unread_blocks]) - 1
         if keeps_names:
-            batches = [
+            old_logs, new_logs = [
                 await scanner.add_timestamps(snapshot, page.logs.slice_blocks(0, read_block))
                 for snapshot, page in zip(snapshots, pages, strict=True)
             ]
-            changed_blocks = [block for block in [find_first_changed_block(*batches)] if block is not None]
+            serves_nulls = not all(snapshot.definition.block_timestamps for snapshot in snapshots)
+            changed_block = find_first_changed_block(old_logs, new_logs, serves_nulls)
+            changed_blocks = [] if changed_block is None else [changed_block]
         else:
             changed_blocks = [block for page in pages for block in page.logs.block_number[:1].tolist()]
         ancestor_block = max(ancestor_block, min([read_block + 1, *changed_blocks]) - 1)

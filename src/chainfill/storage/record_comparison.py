@@ -92,10 +92,13 @@ def _list_own_timestamps(logs: LogBatch, other: LogBatch) -> Iterator[tuple[int,
         yield from zip(logs.block_number[rows].tolist(), logs.block_timestamp[rows].tolist(), strict=True)
 
 
-def find_first_changed_block(old: LogBatch, new: LogBatch) -> int | None:
+def find_first_changed_block(old: LogBatch, new: LogBatch, serves_null_timestamps: bool) -> int | None:
     """Return the first block whose logs differ in more than their sources."""
     old, new = (dataclasses.replace(logs, source_mask=np.zeros(len(logs), np.uint64)) for logs in (old, new))
-    return next((row.block_number for row in _list_changed_rows(old, new)), None)
+    blocks = [row.block_number for row in _list_changed_rows(old, new)]
+    if serves_null_timestamps:
+        blocks += (block for block, _ in (*_list_own_timestamps(old, new), *_list_own_timestamps(new, old)))
+    return min(blocks, default=None)
 
 
 def _extend_change(change: Change, rows: list[_Row]) -> Change:

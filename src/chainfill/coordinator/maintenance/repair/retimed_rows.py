@@ -6,8 +6,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from chainfill.metastore.manifest import Change, ChangeReason
-from chainfill.metastore.operations import Repair
+from chainfill.metastore.operations import Repair, build_block_change
 from chainfill.metastore.timestamps import TimestampTimeline
 from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps
 from chainfill.rpc.client import BlockHeader
@@ -43,8 +42,7 @@ async def add_retimed_rows(
     blocks += removed.blocks[replacements != removed.timestamps].tolist()
     if not blocks:
         return repair
-    sources = frozenset(filter(None, record.sources))
-    change = Change(ChangeReason.REPAIR, min(blocks) - 1, max(blocks), sources, kind=record.kind)
+    change = build_block_change(record, blocks)
     return replace(
         repair, difference=msgspec.structs.replace(difference, changes=(*difference.changes, change))
     )
