@@ -110,6 +110,7 @@ class _Export:
     async def send_events(self, pinned: PinnedRange) -> None:
         """Send the range. After a reorg above the last sent event, continue on the new branch."""
         config_version = pinned.snapshot.definition.version
+        self._selection.prefers_cursor_definition = True
         while pinned.snapshot.definition.version == config_version:
             try:
                 if await self._send_range(pinned):

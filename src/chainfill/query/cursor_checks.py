@@ -112,6 +112,8 @@ def choose_cursor_definition(
         return definition
     if (state.get_watermark(previous) or -1) < (cursor.last_block if to_block is None else to_block):
         return definition
+    if selection.prefers_cursor_definition:
+        return previous
     scope = selection.get_scope(previous, definition)
     scope = scope._replace(first_block=cursor.first_block, last_block=cursor.last_block)
     has_changes = find_deepest_change(find_row_changes(state, previous, definition), scope) is not None

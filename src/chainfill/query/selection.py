@@ -43,6 +43,8 @@ class Selection(Generic[FilterT]):
         """By old version and new `cache_key`, the changes that were narrowed to the rows of a cursor."""
         self.lost_epoch: int | None = None
         """A cursor's epoch that the log had not reached after a synchronization."""
+        self.prefers_cursor_definition = False
+        """Even if a newer one has the same rows, since the response has named its config version."""
         self._addresses = addresses
         self._build_filter = build_filter
         self._filters: dict[tuple[str, str], FilterT] = {}
