@@ -16,6 +16,7 @@ from pathlib import Path
 
 import psutil
 
+from chainfill.supervisor.data_directory import read_store_locations
 from tests.promises.configs import create_config
 
 METADATA_NODE_COUNT = 3
@@ -132,9 +133,19 @@ class Node:
         with contextlib.suppress(FileNotFoundError):
             shutil.rmtree(self._data_directory / name)
 
+    def read_metadata_location(self):
+        return read_store_locations(self._data_directory).metadata
+
+    def _read_log(self):
+        return (self._state_directory / "node.log").read_text(errors="replace")
+
     def count_deleted_objects(self):
-        log = (self._state_directory / "node.log").read_text(errors="replace")
-        return sum(map(int, re.findall(r"Deleted (\d+) unreferenced objects", log)))
+        return sum(map(int, re.findall(r"Deleted (\d+) unreferenced objects", self._read_log())))
+
+    def has_open_term(self):
+        """Whether the coordinator has logged the start of its last term, but not its end."""
+        messages = re.findall(r"leads term|Term \d+ has ended", self._read_log())
+        return messages[-1:] == ["leads term"]
 
     def _read_roles(self):
         with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):

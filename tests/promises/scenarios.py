@@ -8,6 +8,9 @@ import time
 
 import aiohttp
 
+from chainfill.metastore.commit_log import CommitLog, list_log_names
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.store import MetadataUnavailableError
 from tests.promises.client import get_headers
 from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.deployment import START_TIMEOUT_SECONDS, Deployment
@@ -119,6 +122,9 @@ class Scenario:
     def get_finalized_block(self):
         return max(status["finalized_block"] or 0 for status in self.recorder.client.statuses.values())
 
+    def get_branch_epoch(self):
+        return max(status["branch_epoch"] for status in self.recorder.client.statuses.values())
+
     async def wait_for_head(self):
         """Wait until every server has a block that does not exist yet."""
         await self.chain.take_sample()
@@ -196,17 +202,42 @@ async def pause_all_coordinators(scenario):
             node.resume("coordinator")
 
 
+async def read_log_entries(store):
+    """Return (sequence, payload) of each entry that a starting reader of the only chain applies."""
+    while True:
+        with contextlib.suppress(MetadataUnavailableError):
+            (log_name,) = await list_log_names(store)
+            if entries := (await CommitLog(store, log_name).read(0)).entries:
+                return entries
+        await asyncio.sleep(0.1)
+
+
 async def resume_deposed_leader(scenario):
-    """The leader sleeps through two reorgs. Restarted API servers then read the log that it left."""
+    """The leader is paused during two rollbacks. Restarted API servers then read the log that it left.
+
+    It needs at most one rollback itself, so the branch epoch falls if it overwrites those two.
+    """
     await scenario.wait_for_head()
     leader = await scenario.find_leader(is_required=True)
-    with scenario.record_fault("pause coordinator", [leader]):
-        assert scenario.deployment.nodes[leader].pause("coordinator")
-        for kind in ("longer", "longer"):
-            await scenario.chain.apply_action(kind)
-            await scenario.wait_for_head()
-        scenario.deployment.nodes[leader].resume("coordinator")
-    await asyncio.sleep(2)
+    node = scenario.deployment.nodes[leader]
+    async with (
+        create_metadata_store(node.read_metadata_location()) as store,
+        asyncio.timeout(START_TIMEOUT_SECONDS),
+    ):
+        with scenario.record_fault("pause coordinator", [leader]):
+            assert node.pause("coordinator")
+            first_epoch, reorg_count = scenario.get_branch_epoch(), 0
+            # A reorg causes no rollback if none of its blocks was stored yet.
+            while reorg_count < 2 or scenario.get_branch_epoch() < first_epoch + 2:
+                await scenario.chain.apply_action("longer")
+                await scenario.wait_for_head()
+                reorg_count += 1
+            last_entry = (await read_log_entries(store))[-1]
+            node.resume("coordinator")
+        await asyncio.sleep(2)
+        # Without fencing, the term continues, and overwrites the successor's entries one by one.
+        while node.has_open_term() and last_entry in await read_log_entries(store):
+            await asyncio.sleep(0.2)
     await scenario.inject_fault("kill", "api", scenario.deployment.indexes)
     await scenario.wait_for_head()
 

@@ -4,6 +4,7 @@ import pytest
 
 from tests.promises import scenarios
 from tests.promises.checks import check_history
+from tests.promises.deployment import START_TIMEOUT_SECONDS
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 
@@ -70,6 +71,11 @@ async def test_promises_hold_while_sources_are_added(directory):
 async def test_checker_catches_planted_bug(directory, planted_bug, settings, run_step, expected_promises):
     workload = Workload(seed=1, pause_seconds=0.15, action_interval=None, recovery_timeout=20)
     async with scenarios.start_scenario(directory, workload, settings, planted_bug=planted_bug) as scenario:
+        if run_step in (scenarios.resume_deposed_leader, scenarios.pause_all_coordinators):
+            # They need blocks at the head, and under load the backfill outlasts `recovery_timeout`.
+            assert await scenario.recorder.wait_for_status(
+                lambda status: status["state"] == "live", START_TIMEOUT_SECONDS
+            )
         await run_step(scenario)
     report = check_history(directory)
     print(report.format(example_count=1))
