@@ -5,6 +5,7 @@ import subprocess
 
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from tests.end_to_end.test_apply import apply_config
+from tests.harness.files import count_segment_bytes
 from tests.harness.scripted_chain import build_address, build_log
 
 HEAD_BLOCK = 300
@@ -22,7 +23,7 @@ def run_prune(indexer, *options):
 
 
 def measure_objects(indexer):
-    return sum(path.stat().st_size for path in (indexer.data_directory / "objects").rglob("*.parquet"))
+    return count_segment_bytes(indexer.data_directory / "objects")
 
 
 def test_prune_frees_a_removed_source_and_a_removed_chain(testbed):

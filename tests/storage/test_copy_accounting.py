@@ -20,6 +20,7 @@ from chainfill.runtime.errors import ChainfillError
 from chainfill.storage import MissingObjectError, ObjectStore, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store.replicated import reader
+from tests.harness.files import count_segment_bytes
 from tests.harness.waiting import wait_until_async
 from tests.storage.storage_nodes import StorageCluster
 from tests.storage.test_direct_replication import flip_bit
@@ -133,7 +134,7 @@ async def test_read_only_disk_fails_a_deletion_until_it_is_drained(cluster, monk
 
 async def test_segments_move_off_full_disks_to_make_space_for_missing_copies(cluster, monkeypatch):
     def get_disk_usage(path):
-        used_bytes = sum(item.stat().st_size for item in path.rglob("*.parquet"))
+        used_bytes = count_segment_bytes(path)
         return usage._replace(total=0, free=300_000 - used_bytes) if path.name in "abc" else usage
 
     await cluster.commit_objects(6)
