@@ -31,6 +31,25 @@ async def test_blocks_whose_hash_filter_omits_logs_become_suspect_and_are_then_r
         assert await fetch_keys(client, 10, 12) == provider.list_keys(10, 12)
 
 
+async def test_receipts_complete_the_first_blocks_whose_hash_filter_omits_logs():
+    provider = FakeProvider([*range(1, 100)] * 2, head_block=100)
+    provider.corrupt_block = lambda logs: logs[:1]
+    async with open_client(provider) as (client, _), asyncio.timeout(30):
+        for blocks in [*((number, number) for number in range(10, 19)), (10, 12)]:
+            assert await fetch_keys(client, *blocks) == provider.list_keys(*blocks)
+
+
+async def test_receipts_complete_the_first_blocks_whose_topic_filter_omits_logs():
+    node = FaultyNode(0.25, head_block=300)
+    node.omits = lambda log, query: "topics" in (query or {}) and get_index(log) % 2
+    async with open_nodes(node) as (client, permits):
+        for number in range(290, 294):
+            assert await fetch_keys(client, number, number) == node.list_keys(number, number)
+        await run_backfill(client, permits, 200)
+        for blocks in [*((number, number) for number in range(294, 298)), (294, 297), (250, 297)]:
+            assert await fetch_keys(client, *blocks) == node.list_keys(*blocks)
+
+
 async def test_cap_that_cuts_one_response_of_a_fast_and_dense_chain_makes_its_blocks_suspect():
     provider = FakeProvider([*[*range(400)] * 6, *[303] * 40], head_block=400)
     async with open_client(provider) as (client, permits), asyncio.timeout(30):
