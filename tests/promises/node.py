@@ -142,6 +142,9 @@ class Node:
     def count_deleted_objects(self):
         return sum(map(int, re.findall(r"Deleted (\d+) unreferenced objects", self._read_log())))
 
+    def count_rollbacks(self):
+        return self._read_log().count(" rolled back to block ")
+
     def has_open_term(self):
         """Whether the coordinator has logged the start of its last term, but not its end."""
         messages = re.findall(r"leads term|Term \d+ has ended", self._read_log())

@@ -122,8 +122,8 @@ class Scenario:
     def get_finalized_block(self):
         return max(status["finalized_block"] or 0 for status in self.recorder.client.statuses.values())
 
-    def get_branch_epoch(self):
-        return max(status["branch_epoch"] for status in self.recorder.client.statuses.values())
+    def count_rollbacks(self):
+        return sum(node.count_rollbacks() for node in self.deployment.nodes)
 
     async def wait_for_head(self):
         """Wait until every server has a block that does not exist yet."""
@@ -226,9 +226,9 @@ async def resume_deposed_leader(scenario):
     ):
         with scenario.record_fault("pause coordinator", [leader]):
             assert node.pause("coordinator")
-            first_epoch, reorg_count = scenario.get_branch_epoch(), 0
+            first_rollback_count, reorg_count = scenario.count_rollbacks(), 0
             # A reorg causes no rollback if none of its blocks was stored yet.
-            while reorg_count < 2 or scenario.get_branch_epoch() < first_epoch + 2:
+            while reorg_count < 2 or scenario.count_rollbacks() < first_rollback_count + 2:
                 await scenario.chain.apply_action("longer")
                 await scenario.wait_for_head()
                 reorg_count += 1
