@@ -28,7 +28,8 @@ def test_return_to_an_abandoned_branch_after_a_restart_is_followed_within_5_seco
 def test_status_names_the_endpoint_that_contests_the_tip(testbed):
     healthy, forked = chains = [IrregularChain(log_interval=1, head_block=100) for _ in range(2)]
     indexer = start_irregular_indexer(testbed, {"main": chains})
-    branch_epoch = assert_follows_chain(indexer, "main", healthy)["branch_epoch"]
+    assert_follows_chain(indexer, "main", healthy)
+    rollback_count = indexer.api.count_rollbacks()
     indexer.stop()
     forked.replace_branch(97, 99)
 
@@ -37,5 +38,6 @@ def test_status_names_the_endpoint_that_contests_the_tip(testbed):
     assert f"{forked.url.removeprefix('http://')} is on another branch" in status["stall_reason"]
     assert indexer.api.get_if_available("events", from_block=98, timeout=0) is None
     mine_until_confirmed(indexer, {"main": healthy})
-    assert assert_follows_chain(indexer, "main", healthy)["branch_epoch"] == branch_epoch
+    assert_follows_chain(indexer, "main", healthy)
+    assert indexer.api.count_rollbacks() == rollback_count
     indexer.wait_for_status(lambda status: status["state"] == "live", "the end of the stall", 20)

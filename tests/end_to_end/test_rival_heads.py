@@ -46,7 +46,8 @@ def test_abandoned_branch_does_not_return_through_a_backend_that_has_more_of_it(
     stopped = copy_chain(chain)
     stopped.mine_through(103)
     chain.replace_branch(97, 101)
-    branch_epoch = assert_follows_chain(indexer, "main", chain)["branch_epoch"]
+    assert_follows_chain(indexer, "main", chain)
+    rollback_count = indexer.api.count_rollbacks()
     counter = itertools.count()
 
     def is_routed(request):
@@ -59,7 +60,8 @@ def test_abandoned_branch_does_not_return_through_a_backend_that_has_more_of_it(
     assert_serves_no_abandoned_event(indexer, {"main": chain}, [balancer])
     balancer.remove_stopped_backend()
     chain.mine_through(102)
-    assert assert_follows_chain(indexer, "main", chain)["branch_epoch"] == branch_epoch
+    assert_follows_chain(indexer, "main", chain)
+    assert indexer.api.count_rollbacks() == rollback_count
 
 
 def test_stopped_backend_does_not_confirm_the_old_tip_after_a_downtime(testbed):

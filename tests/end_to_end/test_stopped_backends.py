@@ -76,14 +76,15 @@ def test_backend_on_an_abandoned_branch_causes_no_rollback_in_this_term_or_the_n
     heads = {"unfinalized": 3_005, "finalized": 3_060}
     chains = {name: IrregularChain() for name in [*heads, "unseen"]}
     indexer = start_irregular_indexer(testbed, chains)
-    stopped, epochs = {}, {}
+    stopped, rollback_counts = {}, {}
     for name, chain in chains.items():
         assert_follows_chain(indexer, name, chain)
         stopped[name] = copy_chain(chain)
         chain.replace_branch(2_995, 3_001)
         assert_follows_chain(indexer, name, chain)
         chain.mine_through(heads.get(name, 3_060))
-        epochs[name] = assert_follows_chain(indexer, name, chain)["branch_epoch"]
+        assert_follows_chain(indexer, name, chain)
+        rollback_counts[name] = indexer.get_clients(name)[0].count_rollbacks()
     indexer.wait_for_status(lambda status: status["finalized_block"] == 3_040, "finality", 30, "unseen")
     stopped["unseen"].replace_branch(2_990, 3_000)
 
@@ -102,7 +103,8 @@ def test_backend_on_an_abandoned_branch_causes_no_rollback_in_this_term_or_the_n
             balancer.remove_stopped_backend()
         for name, chain in chains.items():
             chain.mine_through(chain.head_block + 1)
-            assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == epochs[name]
+            assert_follows_chain(indexer, name, chain)
+            assert indexer.get_clients(name)[0].count_rollbacks() == rollback_counts[name]
 
 
 def test_new_leader_does_not_follow_an_endpoint_that_has_never_advanced(testbed):

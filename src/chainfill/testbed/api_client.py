@@ -48,7 +48,7 @@ class ApiClient:
         return status
 
     def count_rollbacks(self) -> int:
-        """How often the chain's `branch_epoch` has risen since its first value."""
+        """How often the chain's `branch_epoch` has risen, other than at the start of a term."""
         with open_response(f"{self.url}/metrics", headers=self.headers) as response:
             families = text_string_to_metric_families(response.read().decode())
         (count,) = (
