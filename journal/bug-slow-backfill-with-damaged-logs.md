@@ -4,4 +4,4 @@
 
 **Cause.** Not traced. One guess is that the audit meets a damaged block, and then has the whole history read block by block. Earlier builds were not compared.
 
-**Test.** That test counts only a timeout as an expected failure. Its comparison of the events still applies.
+**Test.** That test counts only a timeout with damaged real logs as an expected failure, not one with stray logs. Its comparison of the events still applies.

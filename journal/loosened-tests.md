@@ -195,13 +195,53 @@ The fencing scenario now waits until a server names the leader, and requires tha
 
 ## Marks for open races
 
-No review has checked these two. Their limits are unchanged, but exceeding them no longer fails the suite.
+The eighth check reviews this section. The limits of these two tests are unchanged, but exceeding them no longer fails the suite.
 
 | Test | Expected failure |
 |---|---|
 | `test_logs_that_a_pruned_backend_adds_do_not_limit_the_size_of_a_range` | [Too many calls](bug-audit-wastes-calls-on-pruned-backends.md), its only check. `test_truncation_counts.py` still covers its original bug |
 | `test_block_with_a_log_without_topics_is_read_from_receipts` | [A timeout](bug-slow-backfill-with-damaged-logs.md) |
 
-Nor has a review checked these edits for races in the tests, which change no assertion. Two tests with exact counts of receipts calls use `disable_hedging`,
+Three edits for races in the tests change no assertion. Two tests with exact counts of receipts calls use `disable_hedging`,
 since a pause of 0.1 s repeats pending requests by design. `list_holders` now takes a copy that is deleted during its read as absent.
 The harness pauses a process only outside an SQLite transaction: a paused coordinator's write lock had failed an `apply` in `test_operator_commands.py`.
+
+## Eighth check
+
+A review (a model) that wrote none of these changes read the edits of existing tests from f1caf36 to 13fc442, and those of b33e8f9, 55899da, e9bd073 and 13fc442.
+Edits that are listed neither here nor above only add cases or assertions, or follow a moved module or a changed signature. No second review has checked this review's own edits.
+
+| Change | Verdict |
+|---|---|
+| `count_rollbacks` for `branch_epoch` in `test_wrong_network.py`, `test_irregular_headers.py`, `test_irregular_blocks.py`, `test_reorg_at_switch.py` and `test_anvil.py` | As strict: the same counts, read no earlier |
+| `test_confinement.py`, `test_selection.py`, `test_commit_log.py` | As strict: two functions return a pair, and the parts' sizes are compared without their checksums |
+| `test_hash_links.py` (54594ff, 283cab2) | Stricter: it requires two verifications that the earlier form forbade |
+| `test_joining.py`: a lost secret keeps the applied sources (275cc11) | Justified: the earlier assertion required [the bug](bug-restore-drops-applied-config.md). The fourth check has the file's other edit |
+| `test_audit.py` exempts the bloom sample | A recorded cost. Only the sample's actual calls are exempt, up to 256 |
+| `test_wrong_answers.py` exempts 2,304 calls, and `test_hidden_blocks.py` 256 or 2,304 | A recorded cost. The sample took all 256 in each case, and the former took 159 other calls of its 300 |
+| `test_wrong_answers.py` and `test_head_logs.py` exempt receipts at the head (39415e3) | [A recorded cost](bug-partial-head-block.md). Both require exactly one call a block |
+| Two providers of `test_head_audit.py` lost their receipts (39415e3, 9c23262) | Justified, since the earlier forms required incomplete first blocks, and fail. But **loosened**: their providers were dropped. Both run again, and must give exact logs from the first block |
+| The whole response of `test_cut_start.py` is padded (35c7015) | [A recorded cost](bug-late-cut-start.md) |
+| `disable_hedging`, `list_holders` (e9bd073) | As strict. `test_hedging.py` covers hedges |
+| Pauses only outside an SQLite transaction (13fc442) | Justified: SQLite has one writer. But **loosened**: these tests no longer met a held lock. `test_sqlite_lock.py` holds it through a reorg, and requires a refusal, the finalized events and a recovery |
+| The real leader is paused (b33e8f9) | Stricter, but the test was still flaky. See below |
+| The mark for a timeout with logs without topics (55899da) | **Looser than needed**: the cases with stray logs had no recorded failure, and passed 46 of 46 runs. They are strict again |
+| The mark for calls beside pruned backends (55899da) | **Loosened**, and left so: the test's only assertion cannot fail the suite. It is a known issue, with a strict expected failure in `test_refused_diagnosis.py` |
+| `test_store_fixture.py` lets a start raise the epoch (b4d34a1) | Justified: it requires that the old anchor holds and that no rollback is counted |
+| Not edited with b4d34a1: `test_returning_branch.py`, `test_stopped_backends.py`, `test_rival_heads.py` | They took an equal epoch for "no rollback", the first two across a restart. They compare `count_rollbacks` now |
+| Nor was the checker's rule that the watermark falls only when the epoch rises | **Weaker** by b4d34a1, and left so: any new term now permits a fall. The rule for the finalized block is unaffected |
+
+### The planted fencing bug
+
+Under load, the checker missed it in 3 of 6 runs. The scenario had three races, and its assertion is unchanged.
+
+| Race | Now |
+|---|---|
+| A shallow reorg replaced no stored block, so the successor made only one rollback | Reorgs continue until it has made two |
+| The API servers restarted after 2 s, but overwriting the successor's entries took 8 to 17 s | They also wait until the deposed leader's term has ended, or the successor's last entry is overwritten |
+| The backfill outlasted the wait of 20 s, so the leader was paused before it followed the head. That was the one failure of 12 after the other two fixes | This test and that of the freshness check wait for the state `live` |
+
+It then passed 8 of 8 runs under load. The scenario had counted rollbacks by the epoch, which each term now raises. Counting them in the logs, it passed 5 of 5.
+
+Two more helpers listed segments and then read their sizes while a process could delete them, like `list_holders`. Both use `count_segment_bytes` now.
+The 618 tests of `rpc/`, `runtime/` and `worker/` ran once with the test process paused for 0.12 to 0.45 s about once a second, and none failed.

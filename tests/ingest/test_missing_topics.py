@@ -25,11 +25,13 @@ AFFECTED_BLOCK = 505
 LAST_BLOCK = 1_000
 
 
-@pytest.mark.parametrize("is_stray", [False, True])
-@pytest.mark.parametrize("topics", [None, []])
-@pytest.mark.xfail(
+SLOW_BACKFILL_MARK = pytest.mark.xfail(
     reason="A race: the backfill sometimes does not end in time", raises=TimeoutError, strict=False
 )
+
+
+@pytest.mark.parametrize("is_stray", [pytest.param(False, marks=SLOW_BACKFILL_MARK), True])
+@pytest.mark.parametrize("topics", [None, []])
 async def test_block_with_a_log_without_topics_is_read_from_receipts(topics, is_stray):
     def remove_topics(logs, *_):
         changes = {"topics": topics} | ({"logIndex": "0xffff"} if is_stray else {})
