@@ -8,23 +8,60 @@ from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.rpc.client import ANCHOR_ATTEMPTS
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_stopped_backend_limits import check_latest_events
-from tests.harness.balanced_chain import LoadBalancer, copy_chain
+from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 
+MAX_TAKEOVER_SECONDS = 17
+"""Less than the two timeouts of a call, which take 21 s."""
 
-def block_chain_id_calls(testbed, chain):
-    """Return an event that is set at the first `eth_chainId`. None is answered before the test ends."""
+
+def block_calls(testbed, chain, is_blocked):
+    """Return an event that is set at the first call that `is_blocked`. Those hang until the test ends."""
     has_call, has_finished, answer = threading.Event(), threading.Event(), chain.answer
     testbed.call_on_exit(has_finished.set)
 
     def answer_or_hang(request):
-        if request["method"] == "eth_chainId":
+        if is_blocked(request):
             has_call.set()
             has_finished.wait(120)
         return answer(request)
 
     chain.answer = answer_or_hang
     return has_call
+
+
+def block_chain_id_calls(testbed, chain):
+    return block_calls(testbed, chain, lambda request: request["method"] == "eth_chainId")
+
+
+def test_endpoint_that_hangs_during_a_catch_up_leaves_it_to_the_other(testbed):
+    hanging, healthy = chains = [IrregularChain(head_block=100, finality_depth=1_000) for _ in range(2)]
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", healthy)
+    has_call = block_calls(testbed, hanging, lambda request: get_header_number(request) == 105)
+
+    hanging.mine_through(800)
+    assert has_call.wait(40)
+    block_calls(testbed, hanging, lambda _: True)
+    healthy.mine_through(800)
+
+    indexer.wait_for_watermark(800, timeout=MAX_TAKEOVER_SECONDS)
+    assert_follows_chain(indexer, "main", healthy)
+
+
+def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed):
+    hanging, healthy = chains = [IrregularChain(head_block=100) for _ in range(2)]
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", healthy)
+    indexer.stop()
+    has_call = block_calls(testbed, hanging, lambda _: True)
+    healthy.mine_through(105)
+
+    indexer.start(wait=False)
+
+    assert has_call.wait(40)
+    indexer.wait_for_watermark(105, timeout=MAX_TAKEOVER_SECONDS)
+    assert_follows_chain(indexer, "main", healthy)
 
 
 def test_stopped_endpoint_confirms_nothing_while_the_poll_of_a_longer_reorg_hangs(testbed):

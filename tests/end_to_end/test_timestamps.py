@@ -129,10 +129,12 @@ def start_listed_chain(testbed, head_block, chain_id, has_genesis):
     return chain
 
 
-def start_untimed_chain(testbed, get_timestamp, chain_id=424242, has_genesis=True, has_rules=False):
+def start_untimed_chain(
+    testbed, get_timestamp, chain_id=424242, has_genesis=True, has_rules=False, log_interval=10
+):
     chain = start_listed_chain(testbed, 3000, chain_id, has_genesis)
     chain.get_timestamp = get_timestamp
-    for block_number in range(10, 3000, 10):
+    for block_number in range(10, 3000, log_interval):
         del add_ping(chain, block_number)["blockTimestamp"]
     config_path = testbed.write_config(chain.format_config("main") + format_source())
     indexer = testbed.start_indexer(enable_timestamp_rules(config_path) if has_rules else config_path)
@@ -160,6 +162,36 @@ def test_repair_replaces_wrong_derived_timestamps_and_tells_consumers(testbed, h
 
     assert {reason for reason, _ in consumer.poll_events()} == {"repair"}
     assert_exact_timestamps(indexer, chain)
+
+
+def test_repair_finds_each_wrong_timestamp_of_a_wide_range(testbed):
+    changed_blocks = set()
+    chain, indexer = start_untimed_chain(
+        testbed, lambda number: START_TIME + 2 * number + (number in changed_blocks), log_interval=2
+    )
+    for block_number in (600, 1500, 2400):
+        changed_blocks.add(block_number)
+        assert run_repair(indexer, "main", 0, 2900).returncode == 0
+        assert_exact_timestamps(indexer, chain)
+
+
+def test_expired_request_of_a_query_keeps_the_headers_that_have_arrived(testbed):
+    """No batch with block 120 finishes, as none does under a low rate limit."""
+    chain = testbed.start_scripted_chain(head_block=3_000, finality_depth=10)
+    for block_number in (100, 110, 120):
+        del add_ping(chain, block_number)["blockTimestamp"]
+
+    def get_timestamp(number):
+        if number == 120:
+            raise RpcError("temporarily unavailable")
+        return START_TIME + number
+
+    chain.get_timestamp = get_timestamp
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + format_source()))
+    indexer.wait_for_watermark(3_000)
+
+    page = wait_until(lambda: indexer.api.get_if_available("events", to_block=200, timeout=1), "a page", 25)
+    assert [event["block_timestamp"] - START_TIME for event in page["events"]] == [100, 110]
 
 
 def test_decreasing_timestamps_and_a_reorg_below_finality(testbed):

@@ -105,6 +105,9 @@ class ChainClient:
     ) -> list[BlockHeader | None]:
         return await self._head_clients[endpoint_index].get_headers_by_hash(hashes)
 
+    def get_head_client(self, endpoint_index: int) -> EndpointClient:
+        return self._head_clients[endpoint_index]
+
     def get_head_latency(self, endpoint_index: int) -> float:
         return self._head_clients[endpoint_index].latency
 
@@ -190,10 +193,16 @@ class ChainClient:
         return (await self.get_finalized_headers([number]))[0]
 
     async def get_finalized_headers(
-        self, numbers: Sequence[int], priority: int | None = None
+        self,
+        numbers: Sequence[int],
+        priority: int | None = None,
+        headers: dict[int, BlockHeader] | None = None,
     ) -> list[BlockHeader]:
-        """`numbers` must be ascending. The default `priority` is the first of them."""
-        headers: dict[int, BlockHeader] = {}
+        """`numbers` must be ascending. The default `priority` is the first of them.
+
+        `headers` gets each one on arrival, so that a cancelled caller can keep it.
+        """
+        headers = {} if headers is None else headers
         pending = list(numbers)
         avoided_endpoints = 0
         with StallTracker(self.report) as stall:

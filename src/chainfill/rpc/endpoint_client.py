@@ -81,6 +81,8 @@ class EndpointClient:
         """Some were not sent because the endpoint was paused, so an audit has proved nothing."""
         self.latency = 0.0
         """Of the last response, without the wait for its permit."""
+        self.response_time = -math.inf
+        """Of the last request that did not time out."""
         self.supports_block_hash: bool | None = None
         """Whether `blockHash` filters work. None until `block_query` has checked."""
         self.has_omitted_block_logs = False
@@ -214,6 +216,8 @@ class EndpointClient:
             results = await exchange.send(calls, timeout)
             self.call_count += len(calls)
             self.latency = exchange.report.latency
+            if exchange.report.outcome is not Outcome.TIMEOUT:
+                self.response_time = time.monotonic()
             if all(result.failure is None or is_final(result) for result in results):
                 exchange.report.outcome = Outcome.SUCCESS
             elif exchange.report.outcome is Outcome.UNKNOWN_ERROR and calls[0].method in _LOG_METHODS:

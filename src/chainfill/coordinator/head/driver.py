@@ -27,6 +27,11 @@ from chainfill.coordinator.head.commands import (
 )
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import MAX_LIVE_BLOCKS_PER_STEP, HeadFollower
+from chainfill.coordinator.head.hang_detection import (
+    CHECK_INTERVAL_SECONDS,
+    HANG_SECONDS,
+    wait_unless_hanging,
+)
 from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.inline_budget import InlineBudget
 from chainfill.coordinator.head.network_guard import NetworkGuard
@@ -167,10 +172,22 @@ class HeadDriver:
             async with asyncio.TaskGroup() as group:
                 for endpoint_index in range(len(self._chain.endpoints)):
                     group.create_task(self._start_polls(group, endpoint_index))
+                group.create_task(self._expire_first_polls())
                 group.create_task(self.network_guard.run())
                 group.create_task(self.record_verifier.run())
                 group.create_task(self._preload_children())
                 group.create_task(AncestorFetcher(self._replica, self._committer, self._client).run())
+
+    async def _expire_first_polls(self) -> None:
+        """The follower waits for each endpoint's first poll. One that hangs counts as one that has failed."""
+        await asyncio.sleep(HANG_SECONDS)
+        views, histories = self._follower.views, self._follower.disputes.histories
+        # An empty store waits for every vote on its history.
+        while self._state.tip is not None and not all(view.has_been_polled for view in views):
+            if time.monotonic() - min(view.first_head_time for view in views) > HANG_SECONDS:
+                for view, history in zip(views, histories, strict=True):
+                    view.has_been_polled |= not history.entries
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     def _has_backlog(self) -> bool:
         """Nobody can read the head while lower blocks are missing, so it gets only unused calls."""
@@ -383,19 +400,22 @@ class HeadDriver:
             await asyncio.sleep(POLL_ORDER_CHECK_SECONDS)
         return has_waited
 
+    def _has_alternative(self, endpoint_index: int) -> bool:
+        own = self._follower.views[endpoint_index]
+        return any(
+            view is not own and not schedule.failure_count and view.can_replace(own)
+            for schedule, view in zip(self._schedules, self._follower.views, strict=True)
+        )
+
     async def _may_suspend_endpoint(self, head: BlockHeader, endpoint_index: int) -> bool:
         """Tell whether the blocks of an endpoint whose steps fail are left to another one for now.
 
         Each of its steps would hold the others up. Its head is still polled, so its reorgs are seen.
         """
-        views, tip = self._follower.views, self._state.tip
-        has_alternative = any(
-            not schedule.failure_count and view.can_replace(views[endpoint_index])
-            for schedule, view in zip(self._schedules, views, strict=True)
-        )
+        tip = self._state.tip
         if (
             tip is None
-            or not has_alternative
+            or not self._has_alternative(endpoint_index)
             or self._schedules[endpoint_index].is_step_due(time.monotonic())
         ):
             return False
@@ -556,7 +576,7 @@ class HeadDriver:
             command = next(steps)
             while True:
                 try:
-                    result = await self._execute(command, observation, branch)
+                    result = await self._execute_unless_hanging(command, observation, branch)
                 except RpcError as error:
                     command = steps.throw(error)
                 else:
@@ -593,6 +613,22 @@ class HeadDriver:
         if warning and not self._has_finality_warning:
             logger.warning("Chain %s: %s", self._chain.definition.name, warning)
         self._has_finality_warning = warning is not None
+
+    async def _execute_unless_hanging(
+        self, command: Command, observation: Observation, branch: list[BlockHeader]
+    ) -> Any:
+        execution, endpoint_index = self._execute(command, observation, branch), observation.endpoint_index
+        # These two write, and the reads of logs are hedged on the other endpoints.
+        if len(self._schedules) == 1 or isinstance(command, Commit | IndexBlocks):
+            return await execution
+        if isinstance(command, FetchHeaders) and command.endpoint_index is not None:
+            endpoint_index = command.endpoint_index
+        return await wait_unless_hanging(
+            self._prefetcher.start_task(execution),
+            self._client.get_head_client(endpoint_index),
+            self._schedules[endpoint_index].latency,
+            lambda: self._state.tip is not None and self._has_alternative(endpoint_index),
+        )
 
     async def _execute(self, command: Command, observation: Observation, branch: list[BlockHeader]) -> Any:
         endpoint_index = observation.endpoint_index

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import random
 from collections.abc import AsyncIterator, Callable, Iterator
 from itertools import count, islice
 
@@ -43,7 +42,8 @@ MAX_INLINE_PAGE_BYTES = 4 << 10
 MIN_DENSE_ROWS_PER_BLOCK = 0.125
 """From this density on, deriving all blocks of a page costs less than reading which ones have rows."""
 MAX_RECENT_COUNT = 2 * PAGE_BLOCK_COUNT
-REPAIR_SAMPLE_COUNT = 256
+REPAIR_STEP_HEADER_COUNT = 256
+CONCURRENT_REPAIR_READS = 4
 
 
 class TimestampDriver:
@@ -319,27 +319,30 @@ class TimestampDriver:
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _repair_timestamps(self, request: RepairRequest) -> None:
-        """For an operator's repair, compare a sample of the range with its headers."""
-        last_block = min(request.last_block, self._state.backfill_end_block or 0)
-        while request.command_id and request.first_block <= last_block:
-            async with self._guard_reads():
-                await self._compare_sample(request.first_block, last_block)
-                return
-
-    async def _compare_sample(self, first_block: int, last_block: int) -> None:
-        timeline = self._state.timestamps
-        pages = timeline.get_pages(first_block, last_block)
-        contents = [
-            await self._reader.read_page(page)
-            for page in pages[:: len(pages) // CONCURRENT_DERIVED_PAGES + 1]
-        ]
-        stored = timeline.recent.merge(*contents).slice_blocks(first_block, last_block)
-        blocks = sorted(random.sample(stored.blocks.tolist(), min(len(stored.blocks), REPAIR_SAMPLE_COUNT)))
-        if not blocks:
-            return
-        fetched = [header.timestamp for header in await self._client.get_finalized_headers(blocks)]
-        if fetched != stored.get_timestamps(np.array(blocks, np.int64)).tolist():
+        """For an operator's repair, compare the stored timestamps of the range with their headers."""
+        first_block, last_block = (
+            request.first_block,
+            min(request.last_block, self._state.backfill_end_block or 0),
+        )
+        if request.command_id and await self._has_wrong_timestamp(first_block, last_block):
             await self._committer.commit_operation(
                 InvalidateTimestamps(first_block, last_block, are_wrong=True)
             )
             await self._fetcher.drop_rule(f"blocks {first_block} to {last_block} had wrong timestamps")
+
+    async def _has_wrong_timestamp(self, first_block: int, last_block: int) -> bool:
+        while first_block <= last_block:
+            end_block = min(last_block, first_block - first_block % PAGE_BLOCK_COUNT + PAGE_BLOCK_COUNT - 1)
+            async with self._guard_reads():
+                stored = await self._reader.read_range(self._state.timestamps, first_block, end_block)
+                for start in range(0, len(stored.blocks), REPAIR_STEP_HEADER_COUNT):
+                    blocks = stored.blocks[start : start + REPAIR_STEP_HEADER_COUNT]
+                    batches = await gather_or_cancel(
+                        self._client.get_finalized_headers(part.tolist())
+                        for part in np.array_split(blocks, min(len(blocks), CONCURRENT_REPAIR_READS))
+                    )
+                    fetched = [header.timestamp for headers in batches for header in headers]
+                    if fetched != stored.get_timestamps(blocks).tolist():
+                        return True
+                first_block = end_block + 1
+        return False

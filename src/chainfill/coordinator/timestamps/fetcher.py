@@ -138,9 +138,14 @@ class TimestampFetcher:
             async with slots:
                 epochs = state.branch_epoch, state.fetch_epoch
                 numbers = sorted(blocks[start : start + batch_size])
-                headers = await self._fetch_row_headers(numbers, priority, queue_slots)
-            timestamps = BlockTimestamps.from_pairs((header.number, header.timestamp) for header in headers)
-            self._submit_append(AppendTimestamps(timestamps, *epochs), is_urgent)
+                fetched: dict[int, int] = {}
+                try:
+                    await self._fetch_row_timestamps(numbers, priority, queue_slots, fetched)
+                finally:
+                    # Under a low rate limit, each request of a query expires before its first batch ends.
+                    timestamps = BlockTimestamps.from_pairs(sorted(fetched.items()))
+                    if fetched:
+                        self._submit_append(AppendTimestamps(timestamps, *epochs), is_urgent)
             return timestamps
 
         return BlockTimestamps().merge(
@@ -153,20 +158,25 @@ class TimestampFetcher:
         watermark = None if state.definition is None else state.get_saved_block(state.definition)
         return watermark is not None and state.blocks[-1].number - watermark <= MAX_UNFINALIZED_BLOCKS
 
-    async def _fetch_row_headers(
-        self, numbers: list[int], priority: int, queue_slots: asyncio.Semaphore
-    ) -> list[BlockHeader]:
-        """Ask again for each header that lacks the hash of its block's rows, which may be rolled back."""
-        headers: dict[int, BlockHeader] = {}
+    async def _fetch_row_timestamps(
+        self, numbers: list[int], priority: int, queue_slots: asyncio.Semaphore, timestamps: dict[int, int]
+    ) -> None:
+        """Fill `timestamps` from headers with the hash of their block's rows, which may be rolled back."""
         pending, failure_count = numbers, 0
         while pending:
             async with queue_slots, self._read_slots:
                 logs = await self._read_block_logs(pending)
-            for header in await self._client.get_finalized_headers(pending, priority):
-                log = logs.get(header.number)
-                if log is None or await self._is_header_of_log(header, log, priority):
-                    headers[header.number] = header
-            if pending := [number for number in pending if number not in headers]:
+            headers: dict[int, BlockHeader] = {}
+            try:
+                for header in await self._client.get_finalized_headers(pending, priority, headers):
+                    if (log := logs.get(header.number)) and log.block_hash != header.hash:
+                        await self._detect_other_log_hashes(header, log, priority)
+            finally:
+                for number, header in headers.items():
+                    log = logs.get(number)
+                    if log is None or log.block_hash == header.hash or self._has_other_log_hashes:
+                        timestamps[number] = header.timestamp
+            if pending := [number for number in pending if number not in timestamps]:
                 if (failure_count := failure_count + 1) == MISMATCH_WARNING_COUNT:
                     logger.warning(
                         "Chain %s has no timestamp for block %d: its header and its events have two hashes",
@@ -174,7 +184,6 @@ class TimestampFetcher:
                         pending[0],
                     )
                 await wait_before_retry(failure_count)
-        return [headers[number] for number in numbers]
 
     async def _read_block_logs(self, numbers: list[int]) -> dict[int, ReferenceLog]:
         """Return by block number one stored log, for those of the ascending `numbers` that have any."""
@@ -183,16 +192,13 @@ class TimestampFetcher:
         logs = (build_reference_log(rows, 0) for batches in results for rows in batches)
         return {log.block_number: log for log in logs}
 
-    async def _is_header_of_log(self, header: BlockHeader, log: ReferenceLog, priority: int) -> bool:
-        if header.hash == log.block_hash:
-            return True
+    async def _detect_other_log_hashes(self, header: BlockHeader, log: ReferenceLog, priority: int) -> None:
         for endpoint_index in range(len(self._client.chain.endpoints)):
             if not self._has_other_log_hashes:
                 with contextlib.suppress(RpcError):
                     client = self._client.select_endpoint(endpoint_index, priority)
                     if await is_log_of_block(client, log, header.hash):
                         self._has_other_log_hashes = True
-        return self._has_other_log_hashes
 
     async def resolve_blocks(self, blocks: Integers, is_urgent: bool) -> None:
         """Submit the timestamps of the unique `blocks` for commit, which a rollback may still prevent."""
