@@ -1,7 +1,6 @@
 """The diagnosis of a query that pruned backends answer, and that the others refuse for its log count."""
 
 import asyncio
-import contextlib
 import itertools
 import random
 
@@ -33,9 +32,6 @@ async def test_result_cap_beside_a_pruned_backend_is_not_diagnosed_as_a_range_li
     assert node.call_count <= 2 * CONFIRMATION_COUNT
 
 
-@pytest.mark.xfail(
-    reason="A race: the audit can miss one backend's range limit", raises=AssertionError, strict=False
-)
 async def test_silent_range_limit_beside_a_backend_with_a_result_cap_loses_no_log():
     node, generator = FaultyNode(10, head_block=100_000), random.Random(1)
     node.blocks = [block for block in node.blocks if block % 50_000 < 500 or block > 99_500]
@@ -46,6 +42,6 @@ async def test_silent_range_limit_beside_a_backend_with_a_result_cap_loses_no_lo
         return refuse("query returned more than 100 results") if len(logs) > 100 else logs
 
     node.corrupt = select_response
-    with contextlib.suppress(TimeoutError):  # A stall loses nothing.
-        async with open_nodes(node) as (client, permits), asyncio.timeout(10):
-            assert list_batch_keys(await run_backfill(client, permits)) == node.list_keys(0, node.head_block)
+    async with open_nodes(node) as (client, permits), asyncio.timeout(120):
+        logs = await run_backfill(client, permits, node.head_block)
+    assert list_batch_keys(logs) == node.list_keys(0, node.head_block)

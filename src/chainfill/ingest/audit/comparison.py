@@ -6,7 +6,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT, diagnose_omission
+from chainfill.ingest.audit.diagnosis import (
+    TRIAL_ATTEMPT_COUNT,
+    diagnose_intermittent_omission,
+    diagnose_omission,
+)
 from chainfill.ingest.audit.reader import AuditReader, SampledHeader, Window, unite_logs
 from chainfill.ingest.audit.sampling import (
     EPOCH_MULTIPLE,
@@ -114,11 +118,17 @@ async def read_sample(
 
 
 async def check_query_shape(
-    reader: AuditReader, query: Query, shape: FilterShape, reference: LogBatch, prefers_own: bool = False
+    reader: AuditReader,
+    query: Query,
+    shape: FilterShape,
+    reference: LogBatch,
+    prefers_own: bool = False,
+    response_count: int = 1,
 ) -> Omission | bool:
     """Send `query` with the counts of `shape`, changed so that it must return logs of `reference`.
 
-    Return whether it has done so, or why it never does.
+    Return whether it has done so, or why it does not. `response_count` responses or refusals are compared,
+    since each may come from another backend.
     """
     reference = drop_unrequested_logs(reference, UNFILTERED, query.blocks[0], query.blocks[-1])
     candidates = _drop_stored_events(reader, query.log_filter, reference)
@@ -142,18 +152,28 @@ async def check_query_shape(
     log_filter = build_filter_for_logs(query.log_filter, logs, shape.address_count, shape.topic_count)
     query = Query(log_filter, query.blocks)
     reference = query.select_logs(reference)
-    served, empty_count = await fetch_nonempty_logs(reader, query)
-    if served is None:
-        return False
-    if not (missing := reader.drop_malformed_logs(find_missing_logs(reference, served))):
-        reader.client.report(reference_log_count=int(not empty_count))
-        return True
+    has_passed = False
+    for _ in range(response_count):
+        served, empty_count = await fetch_nonempty_logs(reader, query)
+        if served is not None:
+            if missing := reader.drop_malformed_logs(find_missing_logs(reference, served)):
+                return await _diagnose_response(reader, query, reference, served, missing) or has_passed
+            reader.client.report(reference_log_count=int(not empty_count))
+            has_passed = True
+        if empty_count and reference:
+            return await diagnose_intermittent_omission(reader, query, reference) or has_passed
+    return has_passed
+
+
+async def _diagnose_response(
+    reader: AuditReader, query: Query, reference: LogBatch, served: LogBatch, missing: LogBatch
+) -> Omission | None:
     if inner := drop_unrequested_logs(served, query.log_filter, query.blocks[0] + 1, query.blocks[-1] - 1):
         blocks = inner.block_number.item(0) + 1, inner.block_number.item(-1) - 1
         if skipped := drop_unrequested_logs(missing, UNFILTERED, *blocks):
             reader.has_inner_omission |= not reader.may_be_capped(query, served, skipped.block_number.item(0))
             missing = skipped
-    return await diagnose_omission(reader, query, reference, missing, is_proven=False) or False
+    return await diagnose_omission(reader, query, reference, missing, is_proven=False)
 
 
 def _drop_stored_events(reader: AuditReader, log_filter: LogFilter, logs: LogBatch) -> LogBatch:

@@ -4,8 +4,9 @@ import asyncio
 import logging
 import random
 import time
+from functools import partial
 
-from chainfill.ingest.audit import index_lag
+from chainfill.ingest.audit import index_lag, omission_rates
 from chainfill.ingest.audit.bisection import bisect_boundary
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import Query, build_filter_for_logs, is_beyond_logs
@@ -16,7 +17,7 @@ from chainfill.rpc.endpoints.audit_findings import Omission, ReferenceLog, Worka
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.other_log_hashes import is_log_of_header
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
-from chainfill.rpc.validation import is_suspicious_count
+from chainfill.rpc.validation import MIN_HIDDEN_CAP, is_suspicious_count
 
 logger = logging.getLogger(__name__)
 
@@ -42,12 +43,8 @@ async def diagnose_omission(
     `is_proven` tells that a completeness proof has accepted the response, so no hidden cap explains it.
     With `awaits_index`, an omission that a trailing log index explains must outlast `MAX_LAG_SECONDS`.
     """
-    row = len(missing) // 2
-    log = missing.slice(row, row + 1)
+    log, expected = _select_omitted_log(reference, missing)
     block = int(log.block_number[0])
-    expected = Query(
-        build_reference_filter(build_reference_log(log, 0)), range(block, block + 1)
-    ).select_logs(reference)
     async with reader.diagnosis_lock:
         if reader.has_found_omission:
             return None
@@ -59,8 +56,34 @@ async def diagnose_omission(
             omission = await _diagnose_range(reader, query.blocks, log, expected)
         diagnosis = _Diagnosis(reader, query, log, expected)
         omission = omission or await diagnosis.find_omission(is_proven, had_logs, lag_deadline)
-        reader.has_found_omission = omission is not None
+        if omission is None or (diagnosis.has_varying_responses and not diagnosis.has_inner_omission):
+            omission = await _RateDiagnosis(reader, query, log, expected).find_backend_fault() or omission
+        return _record_omission(reader, omission)
+
+
+async def diagnose_intermittent_omission(
+    reader: AuditReader, query: Query, reference: LogBatch
+) -> Omission | None:
+    """Explain why some responses to `query` are empty, although it matches the logs of `reference`."""
+    async with reader.diagnosis_lock:
+        if reader.has_found_omission:
+            return None
+        diagnosis = _RateDiagnosis(reader, query, *_select_omitted_log(reference, reference))
+        return _record_omission(reader, await diagnosis.find_backend_fault())
+
+
+def _select_omitted_log(reference: LogBatch, missing: LogBatch) -> tuple[LogBatch, LogBatch]:
+    """Return one of `missing`, and the logs of `reference` with its block and event."""
+    row = len(missing) // 2
+    log = missing.slice(row, row + 1)
+    block = int(log.block_number[0])
+    query = Query(build_reference_filter(build_reference_log(log, 0)), range(block, block + 1))
+    return log, query.select_logs(reference)
+
+
+def _record_omission(reader: AuditReader, omission: Omission | None) -> Omission | None:
     if omission is not None:
+        reader.has_found_omission = True
         label = reader.client.endpoint.label
         logger.warning("%s: %s. Workaround: %s", label, omission.reason, omission.workaround or "none")
     return omission
@@ -91,10 +114,16 @@ class _Diagnosis:
         """Both are of the largest response, since backends may omit the same log for different reasons."""
         self._faulty_log_count = 0
         """The most that the original query has returned without the omitted log."""
-        self._has_inner_omission = self._has_later_log = False
+        self._has_refusal = False
+        """A call for the original query has failed."""
+        self.has_inner_omission = self._has_later_log = False
         """Both are of the responses to the original query that lacked the log."""
         self._depends_on_query = False
         """A variant has passed significantly more often than the original query."""
+
+    @property
+    def has_varying_responses(self) -> bool:
+        return self._is_intermittent or self._has_refusal
 
     async def find_omission(self, is_proven: bool, had_logs: bool, lag_deadline: float) -> Omission | None:
         """`had_logs` tells that the query has returned other logs."""
@@ -119,7 +148,7 @@ class _Diagnosis:
         elif not is_proven and self._may_be_capped:
             return None
         elif (workaround := await self._change_filter(narrow)) is None:
-            if not samples or (self._is_intermittent and not self._has_inner_omission):
+            if not samples or (self._is_intermittent and not self.has_inner_omission):
                 return None
             workaround = await self._read_block(samples[0])
         # Without the header, only a variant that passes shows that the log is of the backend's own branch.
@@ -130,11 +159,7 @@ class _Diagnosis:
         may_be_outage = had_logs and (workaround is None or workaround.reads_blocks)
         if not await self._is_reproducible(is_proven) or (may_be_outage and not self._log_count):
             return None
-        reason = (
-            f"eth_getLogs with {query.log_filter.address_count} addresses and"
-            f" {len(query.log_filter.topics or ())} topics for blocks {query.blocks[0]}-{query.blocks[-1]}"
-            f" omits a log of 0x{bytes(self._log.address[0]).hex()} in block {block}"
-        )
+        reason = self._describe_omission()
         log = build_reference_log(self._log, 0, len(self._expected))
         if workaround is not None and workaround.first_block > 1:
             return Omission(workaround.first_block - 1, reason, log)  # Those blocks exist, but are pruned.
@@ -142,6 +167,14 @@ class _Diagnosis:
         if workaround is None and lowest is not None and lowest.block_number < block:
             block = MAX_BLOCK - 1  # It is not pruned there, so it may lack logs of any block.
         return Omission(block, reason, log, workaround)
+
+    def _describe_omission(self) -> str:
+        log_filter, blocks = self._query
+        return (
+            f"eth_getLogs with {log_filter.address_count} addresses and"
+            f" {len(log_filter.topics or ())} topics for blocks {blocks[0]}-{blocks[-1]}"
+            f" omits a log of 0x{bytes(self._log.address[0]).hex()} in block {self._block}"
+        )
 
     async def _read_block(self, sampled: SampledHeader) -> Workaround | None:
         """Return a workaround if the receipts or the hash of the block show the omitted log."""
@@ -175,7 +208,7 @@ class _Diagnosis:
             inner_omission_count += bool((blocks < self._block).any() and (blocks > self._block).any())
             self._has_later_log |= bool((blocks >= self._block).any())
         self._is_intermittent |= pass_count > 0
-        self._has_inner_omission |= inner_omission_count > 0
+        self.has_inner_omission |= inner_omission_count > 0
         return bool(inner_omission_count) or (omission_count > CONFIRMATION_COUNT // 2 and not pass_count)
 
     async def _send_query(self, query: Query) -> LogBatch | None:
@@ -183,7 +216,9 @@ class _Diagnosis:
             cause = f"a response omits a log of block {self._block}, and the audit is searching for the cause"
             blocks = self._query.blocks
             stall.record_failure(self._reader.client.endpoint, blocks[0], blocks[-1], cause)
-        return (await self._reader.send_query(query)).logs
+        logs = (await self._reader.send_query(query)).logs
+        self._has_refusal |= logs is None and query is self._query
+        return logs
 
     async def _fetch_logs(self, query: Query) -> LogBatch | None:
         logs = await self._send_query(query)
@@ -337,6 +372,9 @@ class _Diagnosis:
             logs = (await self._reader.read_window(self._query.log_filter, earlier, keeps_end=True)).logs
             if logs and logs.block_number[0] < self._block:
                 return True
+        return await self._serves_lowest_log(last_block)
+
+    async def _serves_lowest_log(self, last_block: int) -> bool:
         known = self._reader.client.limits.lowest_reference_log
         return (
             known is not None
@@ -363,3 +401,64 @@ class _Diagnosis:
             if logs is not None and (number in logs.block_number or self._is_cut_by_cap(logs, number)):
                 return True
         return False
+
+
+class _RateDiagnosis(_Diagnosis):
+    """Judges each variant by its share of omissions, since any single response may be a sound backend's."""
+
+    async def find_backend_fault(self) -> Omission | None:
+        reader, block, (log_filter, blocks) = self._reader, self._block, self._query
+        if reader.client.limits.audit.workaround != reader.workaround:
+            return None  # Another audit has found the cause meanwhile.
+        if not reader.drop_malformed_logs(self._log):
+            return None
+        log = build_reference_log(self._log, 0, len(self._expected))
+        controls = omission_rates.list_proof_controls(reader, log, blocks[-1])
+        has_passed = await omission_rates.compare_with_controls(
+            self._send_original_query, controls, omission_rates.FAULT_SCORE
+        )
+        if has_passed is not False:
+            return None
+        narrow = range(max(blocks.start, block - 1), min(blocks.stop, block + 2))
+        workaround: Workaround | None
+        if not await self._is_served(Query(log_filter, narrow), accepts_cap=True):
+            workaround = await self._change_filter(narrow)
+        elif narrow == blocks:
+            workaround = None
+        elif (workaround := await self._restrict_range()).first_block:
+            # Other backends may have lower logs.
+            workaround = Workaround(boundaries=(workaround.first_block,))
+        if workaround is None or reader.workaround.combine(workaround) == reader.workaround:
+            reader.client.report(omission_count=1)
+            reader.has_inner_omission = True
+            return None
+        return Omission(block, f"{self._describe_omission()} in some responses", log, workaround)
+
+    async def _send_original_query(self) -> bool | None:
+        """A response with more logs may be capped, and no proof takes it for a confirmation of a gap."""
+        if (logs := await self._send_query(self._query)) is None:
+            return None
+        return len(logs) >= MIN_HIDDEN_CAP or self._block in logs.block_number
+
+    async def _send_variant(self, query: Query, block: int, accepts_cap: bool) -> bool | None:
+        if (logs := await self._send_query(query)) is None:
+            return None
+        return block in logs.block_number or (accepts_cap and self._is_cut_by_cap(logs, block))
+
+    async def _compare_variant(self, query: Query, log: ReferenceLog, accepts_cap: bool) -> bool:
+        trial = partial(self._send_variant, query, log.block_number, accepts_cap)
+        controls = [omission_rates.build_log_control(self._reader, log)]
+        return bool(await omission_rates.compare_with_controls(trial, controls, omission_rates.VARIANT_SCORE))
+
+    async def _is_served(self, query: Query, accepts_cap: bool = False) -> bool:
+        return await self._compare_variant(query, build_reference_log(self._log, 0), accepts_cap)
+
+    async def _is_confirmed_variant(self, variant: Query) -> bool:
+        return await self._is_served(variant)
+
+    async def _has_log(self, known: ReferenceLog, blocks: range) -> bool:
+        query = Query(build_reference_filter(known).apply_workaround(self._reader.workaround), blocks)
+        return await self._compare_variant(query, known, accepts_cap=True)
+
+    async def _serves_earlier_logs(self, last_block: int) -> bool:
+        return await self._serves_lowest_log(last_block)

@@ -31,6 +31,7 @@ from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport, FilterShape, Omission, ReferenceLog
 from chainfill.rpc.endpoints.audit_ledger import SAMPLE_CALL_COUNT
+from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 from chainfill.rpc.stall_tracker import StallTracker
@@ -42,6 +43,10 @@ MAX_EDGE_HEADER_COUNT = 32
 CATCH_UP_BLOCK_COUNT = 16
 """Of the `tail_blocks` of a range, this many are compared with their receipts."""
 NARROW_WINDOW_LOG_COUNT = 12
+GAP_RESPONSE_COUNT = 5
+"""At any share of a faulty backend, 5 confirmations reach it and 5 audit queries miss it in 1 of 1,000."""
+MAX_SHORT_GAP_LENGTH = 128
+"""A backfill has so many ranges of this width that their proofs show such a backend's omissions."""
 
 
 class ServedQuery(NamedTuple):
@@ -107,7 +112,15 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, header_count)]
     if served.unindexed_logs:
         edge_blocks = gap = range(0)
-    elif not (sample_count or new_shapes or edge_blocks or gap or served.tail_blocks or served.needs_windows):
+    elif not (
+        sample_count
+        or new_shapes
+        or edge_blocks
+        or gap
+        or served.tail_blocks
+        or served.needs_windows
+        or _list_omitted_reference_logs(served, client.limits[target.endpoint_index])
+    ):
         return True
 
     audit = _RangeAudit(client, served, target)
@@ -123,6 +136,20 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
         report.call_count = sum(reader.client.call_count for reader in {audit.reader, audit.reference_reader})
         client.report(target.endpoint_index, audit=report)
     return report.omission is None and not audit.has_missing_logs
+
+
+def _list_omitted_reference_logs(served: ServedRange, limits: EndpointLimits) -> list[ReferenceLog]:
+    """Return the targets of the endpoint's checks that `served` should have, and whose blocks it lacks."""
+    topics, addresses = served.log_filter.topics, served.log_filter.addresses
+    return [
+        log
+        for log in (limits.lowest_reference_log, limits.highest_reference_log)
+        if log is not None
+        and log.block_number in served.blocks
+        and (topics is None or log.topic in topics)
+        and log.block_number not in served.logs.block_number
+        and (addresses is None or log.address in map(bytes, addresses))
+    ]
 
 
 def _get_min_gap_length(history_length: int, credit: int) -> int:
@@ -191,6 +218,14 @@ class _RangeAudit:
         )
         if served.unindexed_logs:
             sample.logs = unite_logs(sample.logs, served.unindexed_logs)
+        for log in _list_omitted_reference_logs(served, reader.client.limits):
+            window = await reader.read_window(
+                build_reference_filter(log), range(log.block_number, log.block_number + 1)
+            )
+            sample.logs = unite_logs(sample.logs, window.logs or LogBatch.empty())
+        # The earlier audit of the shape may have reached only sound backends.
+        has_omitted_logs = reader.client.limits.has_omitted_logs
+        is_new_shape |= is_sampled and has_omitted_logs
         shape_audit = ShapeAudit(reader, self.reference_reader, self._query, served.logs)
         if is_new_shape:
             sample.logs = unite_logs(sample.logs, await shape_audit.read_windows(self._blocks))
@@ -227,7 +262,10 @@ class _RangeAudit:
                 return await reader.search_region(sampled.header.number, served.blocks)
         result: Omission | bool = True
         if is_new_shape:
-            result = await shape_audit.check(sample.logs)
+            gap_length = len(find_widest_gap(served.logs.block_number, served.blocks))
+            has_long_gap = MAX_SHORT_GAP_LENGTH < len(self._blocks) < 2 * gap_length
+            response_count = GAP_RESPONSE_COUNT if has_long_gap or has_omitted_logs else 1
+            result = await shape_audit.check(sample.logs, response_count)
             self.audited_shape = shape_audit.audited_shape
         elif is_sampled and not reference:
             result = await check_query_shape(reader, self._query, self._query.shape, sample.logs)

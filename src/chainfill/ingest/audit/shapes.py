@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 from collections.abc import Sequence
-from functools import reduce
+from functools import partial, reduce
 
 import numpy as np
 
@@ -99,15 +99,16 @@ class ShapeAudit:
             LogBatch.empty(),
         )
 
-    async def check(self, reference: LogBatch) -> Omission | bool:
+    async def check(self, reference: LogBatch, response_count: int) -> Omission | bool:
         """Return whether a query of the shape has returned logs of `reference`, or why it never does."""
         query, limits = self._query, self._reader.client.limits
         shape, blocks = self._shape, self._blocks
-        if result := await check_query_shape(self._reader, Query(query.log_filter, blocks), shape, reference):
+        check_shape = partial(check_query_shape, self._reader, response_count=response_count)
+        if result := await check_shape(Query(query.log_filter, blocks), shape, reference):
             # A dense filter gets no wider range than its result cap allows, so none can be tested.
             self.audited_shape = enlarge_shape(query.shape, 0, limits)
             return result
-        result = await check_query_shape(self._reader, query, query.shape, reference)
+        result = await check_shape(query, query.shape, reference)
         known_logs = list(filter(None, (limits.lowest_reference_log, limits.highest_reference_log)))
         for known in () if result else known_logs:
             # These blocks have shown no log, so a range of their width is placed at one that is known.
@@ -116,9 +117,7 @@ class ShapeAudit:
             blocks = limits.audit.workaround.clip_range(range(start, stop), known.block_number)
             block = range(known.block_number, known.block_number + 1)
             logs = (await self._reader.read_window(build_reference_filter(known), block)).logs
-            result = await check_query_shape(
-                self._reader, query._replace(blocks=blocks), query.shape, logs or reference
-            )
+            result = await check_shape(query._replace(blocks=blocks), query.shape, logs or reference)
             if isinstance(result, Omission):
                 break
         self.audited_shape = query.shape if known_logs or not limits.audit_credit else None
