@@ -10,10 +10,10 @@ with another fork point, 18 blocks deep. `latest` had the abandoned blocks for 3
 - Another ancestor starts another conflict, unless a probe still finds the head of the earlier fork. The ancestor alone is no evidence: a search that reaches two backends finds another one each time.
 - An overruled fork disputes its blocks again once it shows two new heads while polls find the stored branch unchanged. The next block of the stored branch ends that.
 
-| Last abandoned answer after the first poll of the new branch, 2 chains each | Before | After |
+| Last abandoned answer after the first poll of the new branch, of 2 and 4 chains | Before | After |
 |---|---|---|
 | Another fork point | 33 s | 1.4 s |
-| The overruled fork wins, with blocks of 2 s | 34 s | 5.1 s |
+| The overruled fork wins, with blocks of 2 s | 34 s | 5.4 s |
 
 **Cost.** Up to 32 probes when an ancestor changes. Beside a fork that mines faster than the chain, the blocks above the fork point are refused for a part of each block interval.
 

@@ -64,6 +64,20 @@ def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed
     assert_follows_chain(indexer, "main", healthy)
 
 
+def test_slow_old_headers_do_not_stop_the_head_beside_an_endpoint_that_syncs_again(testbed):
+    healthy, syncing = chains = [IrregularChain() for _ in range(2)]
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", healthy)
+    has_call = block_calls(testbed, healthy, lambda request: get_header_number(request) == 2_601)
+
+    syncing.head_block = 2_601
+
+    assert has_call.wait(40)
+    for _ in range(3):
+        healthy.mine_through(healthy.head_block + 1)
+        indexer.wait_for_watermark(healthy.head_block, timeout=8)
+
+
 def test_stopped_endpoint_confirms_nothing_while_the_poll_of_a_longer_reorg_hangs(testbed):
     prompt, _ = chains = [IrregularChain(head_block=100, log_interval=1) for _ in range(2)]
     indexer = start_irregular_indexer(testbed, {"main": chains})

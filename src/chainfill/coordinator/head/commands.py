@@ -38,6 +38,8 @@ class FetchHeaders:
     blocks: Sequence[int]
     endpoint_index: int | None = None
     """None selects the endpoint of the observation."""
+    timeout_seconds: float | None = None
+    """With `endpoint_index`, the time beyond its latency after which the read raises `RpcError`."""
 
 
 @dataclass(frozen=True)

@@ -635,8 +635,12 @@ class HeadDriver:
         match command:
             case FetchHeaders(blocks, None):
                 return await self._prefetcher.fetch_headers(blocks, endpoint_index)
-            case FetchHeaders(blocks, int(other_index)):
-                return await self._client.get_headers(blocks, other_index)
+            case FetchHeaders(blocks, int(other_index), timeout_seconds):
+                latency = self._schedules[other_index].latency
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(timeout_seconds and timeout_seconds + latency):
+                        return await self._client.get_headers(blocks, other_index)
+                raise self._client.get_head_client(other_index).build_error(f"block {blocks[0]} timed out")
             case FetchHeadersByHash(hashes):
                 return await self._client.get_headers_by_hash(hashes, endpoint_index)
             case FetchBranchHashes(blocks):

@@ -8,7 +8,7 @@ import contextlib
 import math
 
 from chainfill.coordinator.head.branch_disputes import BranchDisputes
-from chainfill.coordinator.head.commands import Observation, Steps, fetch_headers
+from chainfill.coordinator.head.commands import FetchHeaders, Observation, Steps, require_headers
 from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.metastore.chain_state import ChainState
 from chainfill.rpc.errors import RpcError
@@ -17,6 +17,8 @@ from chainfill.rpc.headers import BlockHeader
 BACKOFF_SHARE = 0.25
 """The interval between comparisons, as a share of the time since the endpoint last had the stored blocks."""
 MAX_BACKOFF_SECONDS = 60.0
+TIMEOUT_SECONDS = 0.5
+"""All polls wait for a comparison, and a healthy endpoint may be slow or fail for old headers."""
 
 
 class LowHeads:
@@ -25,6 +27,7 @@ class LowHeads:
         self._views = views
         self._disputes = disputes
         self._comparison_times = [-math.inf] * len(views)
+        self._failure_times = [-math.inf] * len(views)
         self._forks: dict[int, tuple[int, bytes]] = {}
         """By endpoint index, the branch epoch and the hash of its last head on another branch."""
 
@@ -49,12 +52,21 @@ class LowHeads:
         backoff_seconds = min(BACKOFF_SHARE * lag_seconds, MAX_BACKOFF_SECONDS)
         if now < self._comparison_times[endpoint_index] + backoff_seconds:
             return False
-        for other_index, other in enumerate(self._views):
-            is_high_enough = other.head is not None and other.head.number >= anchor.number
-            if is_high_enough and other.has_stored_blocks(now):
-                self._comparison_times[endpoint_index] = now
-                with contextlib.suppress(RpcError):
-                    header, served = yield from fetch_headers([head.number, anchor.number], other_index)
-                    if served.hash == anchor.hash:
-                        return header.hash != head.hash
+        indexes = [
+            index
+            for index, other in enumerate(self._views)
+            if other.has_stored_blocks(now) and other.head is not None and other.head.number >= anchor.number
+        ]
+        if not indexes:
+            return False
+        other_index = min(indexes, key=self._failure_times.__getitem__)
+        self._comparison_times[endpoint_index] = now
+        with contextlib.suppress(RpcError):
+            numbers = [head.number, anchor.number]
+            header, served = require_headers(
+                numbers, (yield FetchHeaders(numbers, other_index, TIMEOUT_SECONDS))
+            )
+            if served.hash == anchor.hash:
+                return header.hash != head.hash
+        self._failure_times[other_index] = now
         return False
