@@ -150,15 +150,27 @@ async def test_node_without_old_headers_is_cured_after_an_empty_response_at_rand
     assert report.history.is_cured and report.history.history_start == 0 and report.omission is None
 
 
-async def test_log_of_block_1_shows_that_a_node_without_old_headers_has_its_old_logs():
-    node = FaultyNode(7, first_block=FIRST_BLOCK)
+@pytest.mark.parametrize(
+    "onset_offset",
+    [
+        -100,
+        200,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="A pruned node gives the same answers"
+            ),
+        ),
+    ],
+)
+async def test_log_of_block_1_shows_that_a_node_without_old_headers_has_its_old_logs(onset_offset):
+    node = FaultyNode(7, first_block=FIRST_BLOCK + onset_offset)
     node.blocks.insert(0, 1)
     node.edit_header = lambda header: header if int(header["number"], 16) >= FIRST_BLOCK else None
     async with open_nodes(node) as (client, _):
         assert (await run_audit(client)).omission is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a chain that was idle")
 async def test_log_of_block_1_does_not_hide_pruning_of_all_later_logs():
     node = FaultyNode(7)
     node.blocks.insert(0, 1)

@@ -78,9 +78,11 @@ async def has_declared_onset(
         has_onset = await _compare_windows(
             reader, log_filter, addresses, lower_blocks[-width:], upper_blocks[:width]
         )
-        if has_onset is not None:
+        # A filter with addresses lists only some of the contracts.
+        if has_onset or (has_onset is not None and log_filter.addresses is None):
             return has_onset
-    windows = lower_blocks[-MIN_ONSET_WIDTH:], upper_blocks[:MIN_ONSET_WIDTH]
+    width = MIN_ONSET_WIDTH if log_filter.addresses is None else max(width, MIN_ONSET_WIDTH)
+    windows = lower_blocks[-width:], upper_blocks[:width]
     for address_filter in LogFilter(None, pack_addresses(sorted(addresses))).partition(reader.client.limits):
         if await _compare_windows(reader, address_filter, addresses, *windows) is not False:
             return True
@@ -106,7 +108,7 @@ async def _compare_windows(
         blocks_by_address[address].add(number)
         kept_count += address in kept_addresses
     coverage = min(1, len(lower_logs) / max(1, kept_count))  # The lower response may be truncated.
-    if log_filter.addresses is not None and not lower_logs:
+    if not lower_logs:
         coverage = 1  # All contracts of `log_filter` may be pruned.
     for address in (blocks_by_address.keys() & addresses) - kept_addresses:
         numbers = blocks_by_address[address]

@@ -13,6 +13,7 @@ from chainfill.ingest.audit.comparison import (
     Sample,
     read_sample,
 )
+from chainfill.ingest.audit.declared_contracts import find_pruned_contract
 from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT
 from chainfill.ingest.audit.first_header import (
     FirstHeader,
@@ -24,7 +25,7 @@ from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.last_log import build_sync_error, find_last_logs
 from chainfill.ingest.audit.pruning import find_history_start, find_pruning
 from chainfill.ingest.audit.query_checks import QueryChecks
-from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, unite_logs
+from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, REGION_BLOCK_COUNT, AuditReader, unite_logs
 from chainfill.ingest.audit.sampling import (
     EDGE_SPACINGS,
     Query,
@@ -354,6 +355,7 @@ class _HistoryAudit:
             next(pruned, None)
             or await find_pruning(reader, samples, blocks, prefix)
             or next(filter(None, omissions), None)
+            or await self._check_declared_contracts(blocks[: max(width, REGION_BLOCK_COUNT)])
         ):
             return omission
         search = HiddenBlockSearch(
@@ -375,6 +377,13 @@ class _HistoryAudit:
             reader.client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
         self._history.lacks_logs = not logs and self._previous.lowest_reference_log is None
         return await self._check_last_log(logs)
+
+    async def _check_declared_contracts(self, blocks: range) -> Omission | None:
+        """Windows with an address condition show nothing about the contracts that they do not list."""
+        if (listed := self._window_filter.addresses) is None:
+            return None
+        declared = {address for source in self._client.sources for address in source.addresses}
+        return await find_pruned_contract(self.reader, declared - set(map(bytes, listed)), blocks)
 
     @property
     def _window_filter(self) -> LogFilter:
