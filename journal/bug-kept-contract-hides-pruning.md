@@ -15,4 +15,9 @@ and refuses the node if a declared contract's logs begin abruptly there. That co
 
 **Remains.** Pruning that ends below the first header looks like a deployment, and no bloom is available to tell them apart. Children and rare contracts are not compared.
 
+No call can find the first case. Take a node without headers below block 6,000 that has pruned a contract below 4,500, and a complete one on a chain where it was deployed at 4,500.
+Neither has blooms, receipts or state for those blocks, and all their `eth_getLogs` responses are equal, unless a pruned log preceded a kept one in its block.
+`test_deployment_away_from_the_first_header_is_no_pruning[4500]` is the second node. The only rule that refuses the first also stalls every chain
+with a contract that was deployed between `start_block` and the first header. Skipped log indexes have not been tried as evidence without a bloom; some honest chains have them.
+
 **Test.** `test_kept_contract_does_not_hide_a_pruned_one_below_the_first_header`. What remains is its expected failure.

@@ -13,8 +13,8 @@ If that is refused too, the node counts as pruned.
 
 **Remains.** A contract with logs in under 20 of the compared blocks is not judged, also where a hidden result cap, `start_block` or the finalized block leaves fewer.
 
-A wide unfiltered window below the first header that has no log at all also accepts the node. Refusing it failed
-`test_log_of_block_1_shows_that_a_node_without_old_headers_has_its_old_logs`, whose complete node gives the same answers.
-The expected failure is `test_log_of_block_1_does_not_hide_pruning_of_all_later_logs`.
+**A window without any log** below the first header accepted the node too, because a complete node with an idle chain gives the same answers.
+No call tells them apart, so one of the two has to lose. The node is now refused, since a stall loses no event, and logs rarely begin just at the first header by chance.
+`test_log_of_block_1_does_not_hide_pruning_of_all_later_logs` passes, and the cost is the expected failure `test_log_of_block_1_shows_that_a_node_without_old_headers_has_its_old_logs[0]`.
 
 **Tests.** `test_onset_at_the_first_header_is_found_with_narrow_windows` and `test_refused_window_does_not_rule_out_an_onset`.
