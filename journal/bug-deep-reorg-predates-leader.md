@@ -25,7 +25,8 @@ Every node that has stopped on a fork comes to look like that. So it disputed bl
 
 **Fixed where timestamps are real.** The head of a reorg is newer than blocks that it replaces, and a stopped node's head is older than each higher block.
 A head that is newer than a higher, polled head of the stored branch now disputes the blocks above its fork, also behind a shared URL
-(`test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip`). A slow minority fork costs each leader one refusal of 30 s.
+(`test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip`). A minority fork that still mines gives the same responses, and costs each leader a refusal until the first block after 30 s.
+An independent tester (a model) measured 32 s with blocks of 2 s, and all 68 s observed on an idle chain. That was kept, since the alternative is a wrong answer.
 
 | Chains that served abandoned blocks, beside a node 19.5 s late | Before | After |
 |---|---|---|

@@ -14,11 +14,15 @@ A fork that began below finality is now outgrown only by a block 30 s later.
 **A regression of the first version**, found by another tester (a model). The comparison had no time limit, and all polls wait for it. Beside a node that synced again, a healthy endpoint with slow or failing
 old headers got `latest` refused for 20 to 41 s. A comparison now asks one endpoint, and waits 0.5 s beyond its latency (`test_slow_old_headers_do_not_stop_the_head_beside_an_endpoint_that_syncs_again`).
 
+The first version also knew only the timestamps of the heads that its term had polled, so such a reorg during a restart left abandoned events readable for 62 s. The rows above the base now count too.
+
 **Rejected.** Disputing each head that falls below the base would refuse finalized blocks while a node syncs again. Storing the 512 hashes below the base costs as many calls in each backfill, and only moves the limit.
 
 **Cost.** Two headers from another endpoint for each comparison, at intervals that grow to 60 s while an endpoint stays below the stored hashes.
 
-**Open.** If every endpoint moves at once and timestamps follow from the block numbers, none of that evidence exists. `latest` is refused, but the replaced finalized blocks stay readable until the head reaches a stored hash.
+**Open.** If every endpoint moves at once and timestamps follow from the block numbers, none of that evidence exists. Nor does it after a restart without a row above the base. `latest` is refused, but the replaced finalized blocks stay readable until the head reaches a stored hash.
 With such timestamps, a late endpoint that does not serve the old header in time still confirms its blocks.
+
+The block hashes of stored rows would show most of these reorgs. Reading them was not tried.
 
 **Tests.** `test_heads_below_finality.py`, `test_head_among_the_backfilled_blocks_disputes_them_only_if_it_is_on_another_branch`.

@@ -106,3 +106,25 @@ def test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip
             poller.poll(late_index, old := poller.fork(old, 0, 1), seconds=4)
             expected_block = first_block if is_disputed and index < 7 else MAX_BLOCK
             assert poller.state.first_disputed_block == expected_block
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Both endpoints look like nodes that sync again"
+)
+def test_blocks_are_disputed_if_all_endpoints_move_to_an_older_head_without_a_stored_hash(poller):
+    head_block = poller.list_blocks_without_hash()[-1]
+    new = poller.served_blocks[1] = poller.fork(poller.world.chain.blocks[: head_block + 1], 2, 2)
+    for endpoint_index in (0, 1) * 4:
+        poller.poll(endpoint_index, new, seconds=1)
+    assert poller.state.first_disputed_block < head_block
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The other endpoint may have stopped")
+def test_new_leader_keeps_an_idle_chain_readable_beside_a_fork_that_mines(poller):
+    blocks = poller.world.chain.blocks
+    forked = poller.fork(blocks, 30, 5)
+    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    for served in forked[:-1], set_head_timestamp(forked, blocks[-1].header.timestamp + 1):
+        poller.poll(1, blocks)
+        poller.poll(0, served)
+    assert poller.state.first_disputed_block == MAX_BLOCK

@@ -54,3 +54,14 @@ def test_search_that_reaches_two_backends_does_not_renew_an_overruled_fork():
     add_backends(poller, blocks, forked)
     poller.poll(1, [*blocks[:-20], *forked[len(blocks) - 20 :]])
     assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A minority fork shows one block too")
+def test_overruled_fork_that_wins_disputes_blocks_from_its_first_one():
+    poller = Poller()
+    blocks, forked = overrule_fork(poller, 10)
+    forked = poller.fork(forked, 0, 1)
+    for _ in range(4):
+        poller.poll(1, forked, seconds=2)
+        poller.poll(0, blocks)
+    assert poller.state.first_disputed_block < MAX_BLOCK

@@ -123,6 +123,21 @@ def test_head_among_the_backfilled_blocks_disputes_them_only_if_it_is_on_another
     assert is_readable(indexer, "resync", 2_975)
 
 
+def test_reorg_to_a_backfilled_block_during_a_restart_is_recognized_by_its_timestamp(testbed):
+    chain = IrregularChain()
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    indexer.stop()
+    get_timestamp = chain.get_timestamp
+    chain.get_timestamp = lambda number: get_timestamp(number if number <= 2_960 else number + 100)
+    chain.replace_branch(2_960, 2_971)
+
+    indexer.start()
+
+    wait_until(lambda: is_readable(indexer, "main", 2_000), "the blocks below the fork", 20)
+    wait_until(lambda: not is_readable(indexer, "main", 2_961), "the refusal", 20)
+
+
 def test_idle_chain_stays_readable_beside_an_endpoint_with_another_genesis_block(testbed):
     chain, other = (IrregularChain(finalized_answer=UNSUPPORTED_TAG) for _ in range(2))
     indexer = start_irregular_indexer(testbed, {"main": [chain, other]})

@@ -3,10 +3,12 @@
 import threading
 import time
 
+import pytest
+
 from chainfill.coordinator.head.driver import PROBE_COUNT, THOROUGH_PROBE_ROUNDS
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.rpc.client import ANCHOR_ATTEMPTS
-from chainfill.testbed.waiting import wait_until
+from chainfill.testbed.waiting import WaitTimeoutError, wait_until
 from tests.end_to_end.test_stopped_backend_limits import check_latest_events
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
@@ -49,6 +51,7 @@ def test_endpoint_that_hangs_during_a_catch_up_leaves_it_to_the_other(testbed):
     assert_follows_chain(indexer, "main", healthy)
 
 
+@pytest.mark.xfail(raises=WaitTimeoutError, reason="It may only be slow, and the other one may have stopped")
 def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed):
     hanging, healthy = chains = [IrregularChain(head_block=100) for _ in range(2)]
     indexer = start_irregular_indexer(testbed, {"main": chains})
@@ -62,6 +65,21 @@ def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed
     assert has_call.wait(40)
     indexer.wait_for_watermark(105, timeout=MAX_TAKEOVER_SECONDS)
     assert_follows_chain(indexer, "main", healthy)
+
+
+def test_new_leader_confirms_no_stopped_endpoint_before_a_slow_one_has_answered(testbed):
+    slow, _ = chains = [IrregularChain(head_block=100, log_interval=1) for _ in range(2)]
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", slow)
+    indexer.stop()
+    slow.replace_branch(97, 101)
+    has_call = block_calls(testbed, slow, lambda _: True)
+
+    indexer.start(wait=False)
+
+    assert has_call.wait(40)
+    time.sleep(MAX_REPORT_AGE_SECONDS + 3)
+    check_latest_events(indexer, slow)
 
 
 def test_slow_old_headers_do_not_stop_the_head_beside_an_endpoint_that_syncs_again(testbed):

@@ -20,7 +20,7 @@ from chainfill.coordinator.head.head_history import HeadHistory, ShownHead
 from chainfill.coordinator.head.parent_links import MAX_FETCHED_DISTANCE, ParentLinks
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS, PROBE_INTERVAL_SECONDS
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import BlockId
+from chainfill.metastore.manifest import BlockId, RecordKind
 from chainfill.rpc.headers import BlockHeader
 
 MAX_LAG_SECONDS = 30.0
@@ -68,11 +68,14 @@ class BranchDisputes:
             self._highest_block = head.number
 
     def is_newer_than_higher_block(self, head: BlockHeader) -> bool:
-        """Compare `head` with the polled heads of the stored branch, along which no timestamp decreases."""
-        return any(
+        """Compare `head` with the polled heads and the newest rows. No timestamp decreases along a branch."""
+        state = self._state
+        records = state.get_records(RecordKind.EVENTS, (state.backfill_end_block or 0) + 1)
+        timestamps = [item.last_timestamp for item in records if item.first_block > head.number]
+        return 0 < max(timestamps, default=0) < head.timestamp or any(
             entry.head.number > head.number
             and entry.head.timestamp < head.timestamp
-            and entry.head.hash == self._state.header_chain.get_hash(entry.head.number)
+            and entry.head.hash == state.header_chain.get_hash(entry.head.number)
             for history in self.histories
             for entry in history.entries.values()
         )

@@ -27,11 +27,7 @@ from chainfill.coordinator.head.commands import (
 )
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import MAX_LIVE_BLOCKS_PER_STEP, HeadFollower
-from chainfill.coordinator.head.hang_detection import (
-    CHECK_INTERVAL_SECONDS,
-    HANG_SECONDS,
-    wait_unless_hanging,
-)
+from chainfill.coordinator.head.hang_detection import wait_unless_hanging
 from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.inline_budget import InlineBudget
 from chainfill.coordinator.head.network_guard import NetworkGuard
@@ -172,22 +168,10 @@ class HeadDriver:
             async with asyncio.TaskGroup() as group:
                 for endpoint_index in range(len(self._chain.endpoints)):
                     group.create_task(self._start_polls(group, endpoint_index))
-                group.create_task(self._expire_first_polls())
                 group.create_task(self.network_guard.run())
                 group.create_task(self.record_verifier.run())
                 group.create_task(self._preload_children())
                 group.create_task(AncestorFetcher(self._replica, self._committer, self._client).run())
-
-    async def _expire_first_polls(self) -> None:
-        """The follower waits for each endpoint's first poll. One that hangs counts as one that has failed."""
-        await asyncio.sleep(HANG_SECONDS)
-        views, histories = self._follower.views, self._follower.disputes.histories
-        # An empty store waits for every vote on its history.
-        while self._state.tip is not None and not all(view.has_been_polled for view in views):
-            if time.monotonic() - min(view.first_head_time for view in views) > HANG_SECONDS:
-                for view, history in zip(views, histories, strict=True):
-                    view.has_been_polled |= not history.entries
-            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     def _has_backlog(self) -> bool:
         """Nobody can read the head while lower blocks are missing, so it gets only unused calls."""
