@@ -21,6 +21,7 @@ so the copy kept 8 abandoned rows. The change feed now reads the log first, and 
 from a restart. So every term skips to an epoch from the clock, and records the higher of the watermark and the finalized block. An epoch inside that gap is refused, and so is the epoch before it
 with a higher block: only lost entries can have reported them. The cost: `branch_epoch` jumps without a change of events, a node that is cut off from etcd refuses the anchors of a leader that it has not seen,
 and a restore rolls a cursor from a later term back to the backup's finalized block instead of its watermark. Like writers, the last 1,024 gaps are kept.
+The jump made the promise checker excuse a watermark that falls in a failover. So the status has the former counter as `rollback_count`, which the checker compares too.
 
 [Workers](bug-worker-keeps-lost-children.md) have no replica, and needed a fix of their own.
 

@@ -337,12 +337,21 @@ class Checker:
         elif session.blocks:
             session.blocks = list({self._tree.get_ancestor(block, ancestor) for block in session.blocks})
 
+    def _check_monotonicity(self, exchange):
+        previous = self._progress_by_server.get(exchange.server, exchange)
+        self._progress_by_server[exchange.server] = exchange
+        # A new term raises only the epoch, which does not excuse a lower watermark.
+        is_restored = self._has_operation(["restore"], previous.sent, exchange.received)
+        for counter in ["branch_epoch"] if is_restored else ["branch_epoch", "rollback_count"]:
+            before, after = (
+                (status[counter], -1 if status["watermark"] is None else status["watermark"])
+                for status in (previous.response, exchange.response)
+            )
+            require(after >= before, Promise.MONOTONIC, f"({counter}, watermark) was {before} before")
+
     def _check_status(self, exchange):
         status = exchange.response
-        progress = (status["branch_epoch"], -1 if status["watermark"] is None else status["watermark"])
-        previous = self._progress_by_server.get(exchange.server, progress)
-        self._progress_by_server[exchange.server] = progress
-        require(progress >= previous, Promise.MONOTONIC, f"(epoch, watermark) was {previous} before")
+        self._check_monotonicity(exchange)
         self._check_finality(exchange)
         if status["watermark"] is None:
             return

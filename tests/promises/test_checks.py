@@ -101,7 +101,7 @@ def create_message(time, message_type, rows=(), **fields):
 def create_status(epoch, watermark, block_hash, event_count, config_version="full", **fields):
     status = {"branch_epoch": epoch, "watermark": watermark, "watermark_hash": block_hash}
     status |= {"finalized_block": 5, "last_error": None, "last_error_time": None}
-    status |= {"pending_config_version": None} | fields
+    status |= {"pending_config_version": None, "rollback_count": epoch} | fields
     status |= {"event_count": event_count, "config_version": config_version}
     return Exchange("status", "status", 0, {}, 101, 101, 0, 200, status)
 
@@ -203,6 +203,14 @@ CASES = {
     ),
     "watermark falls in a reorg": ([create_status(0, 10, "old", 11), create_status(1, 7, None, 8)], None),
     "watermark falls": ([create_status(0, 10, "old", 11), create_status(0, 7, None, 8)], Promise.MONOTONIC),
+    "watermark falls in a failover": (
+        [create_status(0, 10, "old", 11), create_status(500, 7, None, 8, rollback_count=0)],
+        Promise.MONOTONIC,
+    ),
+    "failover loses a rollback": (
+        [create_status(1, 7, None, 8), create_status(500, 7, None, 8, rollback_count=0)],
+        Promise.MONOTONIC,
+    ),
     "finalized block falls in a repair": (
         [
             create_status(0, 10, "old", 11),

@@ -28,6 +28,7 @@ class ChainStatus(Struct):
     watermark_hash: str | None
     finalized_block: int | None
     branch_epoch: int
+    rollback_count: int
     event_count: int | None
     child_count: int | None
     replication_factor: int

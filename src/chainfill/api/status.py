@@ -171,6 +171,7 @@ def _build_chain_status(
         watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
         finalized_block=state.get_finalized_block(watermark),
         branch_epoch=state.feed.epoch,
+        rollback_count=state.feed.change_count,
         event_count=None,
         child_count=child_count,
         replication_factor=context.settings.replication_factor,
