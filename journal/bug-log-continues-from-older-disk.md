@@ -23,6 +23,9 @@ with a higher block: only lost entries can have reported them. The cost: `branch
 and a restore rolls a cursor from a later term back to the backup's finalized block instead of its watermark. Like writers, the last 1,024 gaps are kept.
 The jump made the promise checker excuse a watermark that falls in a failover. So the status has the former counter as `rollback_count`, which the checker compares too.
 
+**Two more gaps**, from a third tester. Cursors of format 2 name no entry, so a PostgreSQL copy kept 22 abandoned rows. They are now checked like anchors. One that is ahead of the watermark
+under a pending config therefore gets a needless rollback at the upgrade. And any later restore turned the check of entries off. It now does so only for the epochs from its backup's on.
+
 [Workers](bug-worker-keeps-lost-children.md) have no replica, and needed a fix of their own.
 
-**Tests.** `tests/metastore/test_lost_entries.py`, `tests/end_to_end/test_older_metadata.py`.
+**Tests.** `tests/metastore/test_lost_entries.py`, `tests/api/test_changes.py`, `tests/end_to_end/test_older_metadata.py`.

@@ -13,14 +13,16 @@ from chainfill.metastore.manifest import (
     ActivateDefinition,
     Change,
     ChangeReason,
+    MarkRestored,
     PublishChanges,
     RecordKind,
     RemoveRecords,
     Rollback,
     SetFinalized,
+    SkipEpochs,
 )
 from chainfill.metastore.stored_config import apply_config
-from chainfill.query.cursors import decode_token, encode_cursor
+from chainfill.query.cursors import Cursor, decode_token, encode_cursor
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.table_changes import FeedCursor
 from tests.api.deployment import CONFIG_KEY
@@ -272,3 +274,24 @@ async def test_export_continues_after_an_unrelated_config_change_and_a_reorg_abo
         lines = (await response.read()).splitlines()
     assert leader.state.branch_epoch == 1
     assert list(map(json.loads, lines)) == leader.list_events(sources=["Pool"])
+
+
+async def test_restore_does_not_excuse_a_cursor_of_an_earlier_loss(server, leader):
+    token = (await server.get("events", limit=1))["next_cursor"]
+    cursor = decode_token(token, Cursor)
+    lost_token = encode_cursor(msgspec.structs.replace(cursor, entry=cursor.entry._replace(writer_id=1)))
+
+    await leader.commit(SkipEpochs(1000), MarkRestored(2000))
+    await server.wait_for_status(branch_epoch=2000)
+
+    assert (await server.get("events", cursor=token))["events"]
+    assert (await server.get_error("events", 409, cursor=lost_token))["ancestor_block"] == -1
+
+
+async def test_format_2_feed_cursor_above_the_watermark_is_rolled_back_before_a_new_term(server, leader):
+    cursor = decode_token((await server.get("changes"))["cursor"], FeedCursor)
+    for to_block, expected in [(110, []), (115, [111])]:
+        position = cursor.position._replace(entry=None)
+        token = encode_cursor(msgspec.structs.replace(cursor, position=position, to_block=to_block))
+        table, *_ = (await server.get("changes", cursor=token, timeout=0))["tables"]
+        assert [blocks["first_block"] for blocks in table["changed_blocks"]] == expected

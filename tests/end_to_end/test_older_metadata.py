@@ -4,7 +4,10 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
+from chainfill.query.cursors import Cursor, decode_token, encode_cursor
+from chainfill.query.table_changes import FeedCursor
 from chainfill.sinks.feed_client import FeedClient
 from chainfill.table_feed import ChangedBlocks
 from chainfill.testbed.http import HttpError
@@ -46,19 +49,29 @@ def lose_abandoned_block(testbed, read_positions, is_within_term=False):
     return indexer, positions
 
 
-def test_cursors_of_lost_commits_are_rolled_back(testbed):
+@pytest.mark.parametrize("has_entry", [True, False], ids=["format 3", "format 2"])
+def test_cursors_of_lost_commits_are_rolled_back(testbed, has_entry):
     def fetch_update(indexer, cursor):
         return FeedClient(indexer.api.url, None, "main", False).fetch_update(cursor, waits_for_change=False)
 
     indexer, (page, update) = lose_abandoned_block(
-        testbed, lambda indexer: (indexer.api.get("events", timeout=30), fetch_update(indexer, None))
+        testbed,
+        lambda indexer: (indexer.api.get("events", timeout=30), fetch_update(indexer, None)),
+        is_within_term=not has_entry,
     )
+
+    poll_cursor, feed_cursor = page["poll_cursor"], update.cursor
+    if not has_entry:
+        poll_cursor = encode_cursor(replace(decode_token(poll_cursor, Cursor), entry=None))
+        decoded = decode_token(feed_cursor, FeedCursor)
+        feed_cursor = encode_cursor(replace(decoded, position=decoded.position._replace(entry=None)))
 
     assert len(page["events"]) == 2
     with pytest.raises(HttpError) as error:
-        indexer.api.get("events", cursor=page["poll_cursor"], timeout=30)
+        indexer.api.get("events", cursor=poll_cursor, timeout=30)
     assert error.value.code == "reorg"
-    assert fetch_update(indexer, update.cursor).tables[0].changed_blocks == [ChangedBlocks(0, None)]
+    changed_blocks = fetch_update(indexer, feed_cursor).tables[0].changed_blocks
+    assert changed_blocks == [ChangedBlocks(0 if has_entry else 101, None)]
 
 
 @pytest.mark.parametrize("is_within_term", [False, True])

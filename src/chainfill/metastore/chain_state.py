@@ -247,10 +247,21 @@ class ChainState:
         With `is_current`, an entry above `sequence` is lost too. The feed describes what a restore has lost.
         """
         if position.entry is None or any(
-            position.epoch < item.restored_epoch for item in self.feed.lost_epochs
+            item.backup_epoch <= position.epoch < item.restored_epoch for item in self.feed.lost_epochs
         ):
             return False
         return not (self.has_entry if is_current else self.history.may_contain)(position.entry)
+
+    def list_lost_blocks(self, position: FeedPosition, last_block: int) -> list[Change]:
+        """Check a position without an entry, as of formats 1 and 2, like an anchor at `last_block`."""
+        if position.entry is not None:
+            return []
+        # The first term after the loss may not have started yet.
+        return list(self._build_feed_with_gap(self.feed.epoch).list_anchor_losses(position.epoch, last_block))
+
+    def _build_feed_with_gap(self, next_epoch: int) -> ChangeFeed:
+        watermark = self.get_watermark(self.query_definition) if self.query_definition else None
+        return self.feed.skip_epochs(next_epoch, max(watermark or 0, self.finalized_block or 0))
 
     def get_last_checked_block(self, fingerprint: str) -> int:
         """Return the block before the source's first unchecked one, or `MAX_BLOCK`."""
@@ -411,8 +422,7 @@ class ChainState:
             case StartLog(log_id, min_epoch, reason):
                 self.feed = self.feed.start_log(log_id, min_epoch, reason)
             case SkipEpochs(next_epoch):
-                watermark = self.get_watermark(self.query_definition) if self.query_definition else None
-                self.feed = self.feed.skip_epochs(next_epoch, max(watermark or 0, self.finalized_block or 0))
+                self.feed = self._build_feed_with_gap(next_epoch)
             case MarkRestored(min_epoch, min_gap):
                 min_epoch = max(min_epoch, self.feed.epoch + min_gap)
                 self.objects.mark_restored()

@@ -134,9 +134,11 @@ def find_cursor_change(
             first_block = max(cursor.first_block, min(scope.first_block, head_block + 1))
             scope = scope._replace(first_block=first_block)
         return find_deepest_change([Change(reason, -1)], scope)
-    if (cursor.branch_epoch, cursor.config_version) == (state.feed.epoch, definition.version):
+    has_covered_blocks = max(cursor.first_block, cursor.first_covered_block) <= cursor.covered_block
+    changes = state.list_lost_blocks(cursor.feed_position, cursor.covered_block) if has_covered_blocks else []
+    if not changes and (cursor.branch_epoch, cursor.config_version) == (state.feed.epoch, definition.version):
         return None
-    changes = list_data_changes(state, cursor.feed_position, cursor.config_version)
+    changes += list_data_changes(state, cursor.feed_position, cursor.config_version)
     if find_resume_position(state, cursor, selection, definition) is None:
         block_number = cursor.position.block_number
         changes.append(Change(ChangeReason.CONFIG, block_number - 1, block_number))

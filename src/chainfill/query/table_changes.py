@@ -71,6 +71,7 @@ def list_table_updates(
     previous, previous_tables = None, set()
     if cursor is not None and (previous := state.find_definition(cursor.config_version)):
         data_changes = list_data_changes(state, cursor.position, cursor.config_version)
+        data_changes += state.list_lost_blocks(cursor.position, cursor.to_block or 0)
         config_changes = find_row_changes(state, previous, definition)
         previous_tables = {(table.name, table.source, table.event) for table in list_tables(previous)}
     updates = []
