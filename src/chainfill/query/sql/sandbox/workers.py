@@ -124,7 +124,7 @@ class _Client:
                 self._is_idle.set()
             elif isinstance(message, messages.Output):
                 signal.setitimer(signal.ITIMER_REAL, 0)  # The download may be slow.
-            send_frame(self.connection, msgspec.msgpack.encode(message))
+            self._send_message(message)
             answer = receive_frame(self.connection)
             self._is_idle.clear()
             _set_alarm(limits)
@@ -139,7 +139,19 @@ class _Client:
     def send_outcome(self, outcome: msgspec.Struct) -> None:
         with self._call_lock:
             self._is_idle.set()
-            send_frame(self.connection, msgspec.msgpack.encode(outcome))
+            self._send_message(outcome)
+
+    def exit_unless_idle(self) -> None:
+        """`exit_on_hangup` would do so too, but perhaps only once the process has its next connection."""
+        if not self._is_idle.is_set():
+            os._exit(0)
+
+    def _send_message(self, message: msgspec.Struct) -> None:
+        try:
+            send_frame(self.connection, msgspec.msgpack.encode(message))
+        except ConnectionError:
+            self._is_idle.clear()  # The hangup may have been seen before it was set.
+            raise
 
 
 @contextmanager
@@ -148,7 +160,8 @@ def _accept_client(channel: WorkerChannel, is_confined: bool) -> Iterator[_Clien
     with channel.receive_connection() as connection, suppress(EOFError, ConnectionError):
         with suppress(ConnectionError):  # The first read then fails.
             send_frame(connection, b"%d %d" % (os.getpid(), is_confined))
-        yield _Client(connection)
+        yield (client := _Client(connection))
+    client.exit_unless_idle()
     signal.setitimer(signal.ITIMER_REAL, 0)
     if os.getpriority(os.PRIO_PROCESS, 0) != niceness:
         os._exit(0)  # The client has lowered the priority, and raising it needs privileges.
