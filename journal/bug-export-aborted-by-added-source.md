@@ -4,7 +4,10 @@
 
 **Cause.** After a reorg the export pins its range again with a cursor. A cursor whose rows are the same under the new config moves to it, but the response has already named its config version.
 
-**Fix.** An export keeps its config while that covers the range. If the config is no longer indexed that far, as after the removal of a source, the export is still aborted.
+**Fix.** An export keeps its config while that covers the range. A second tester showed that an anchored export still moved to the active config. It now only checks its anchor against that.
+
+**Still open.** After the removal of another source or address, the export's config is no longer indexed above the reorg, so the export is aborted
+(`test_export_continues_after_the_removal_of_another_source_and_a_reorg_above_it`). Continuing under the new config takes a new encoder within one file, which was not tried.
 
 **Cost.** None.
 

@@ -10,4 +10,7 @@ behind backends of which only some send timestamps, two fetches might never agre
 
 **Cost.** With this setting, a repair of followed blocks rolls consumers back although only timestamps change.
 
+**Still open.** A second tester added a source for logs that another had saved with their header's timestamp. The new copy has none, and a read of both sources merges the copies. So the sink's table had
+66 timestamps, and SQL 23 (`test_log_of_two_sources_has_one_timestamp_under_every_filter`). No value is false. Reading the other sources' copies for every query was not tried.
+
 **Test.** `test_null_timestamp_differs_from_a_value`.

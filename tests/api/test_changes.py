@@ -257,8 +257,9 @@ async def test_feed_cursor_above_the_end_of_the_log_reloads_all_tables(server, l
         assert {bool(table["changed_blocks"]) for table in update["tables"]} == {is_lost}
 
 
+@pytest.mark.parametrize("anchor", [{}, {"branch_epoch": 0, "anchor_block": 100}], ids=["plain", "anchored"])
 async def test_export_continues_after_an_unrelated_config_change_and_a_reorg_above_it(
-    deployment, server, leader, monkeypatch
+    deployment, server, leader, monkeypatch, anchor
 ):
     async def add_source_and_reorganize():
         await apply_config(deployment.store, CONFIG_KEY, config := build_config(TOKEN_SOURCE_TEXT))
@@ -270,9 +271,34 @@ async def test_export_continues_after_an_unrelated_config_change_and_a_reorg_abo
 
     run_during_export(monkeypatch, add_source_and_reorganize)
 
-    async with server.request("events", format="ndjson", source="Pool", to_block=110, timeout=30) as response:
+    async with server.request(
+        "events", format="ndjson", source="Pool", to_block=110, timeout=30, **anchor
+    ) as response:
         lines = (await response.read()).splitlines()
     assert leader.state.branch_epoch == 1
+    assert list(map(json.loads, lines)) == leader.list_events(sources=["Pool"])
+
+
+@pytest.mark.xfail(strict=True, raises=aiohttp.ClientError, reason="Its config is no longer indexed")
+async def test_export_continues_after_the_removal_of_another_source_and_a_reorg_above_it(
+    deployment, server, leader, monkeypatch
+):
+    async def remove_source_and_reorganize():
+        await apply_config(deployment.store, CONFIG_KEY, build_config())
+        await leader.propose_config(build_config())
+        await leader.commit(ActivateDefinition())
+        await leader.reorganize(108, 2)
+        await server.wait_for_status(config_version=leader.definition.version, branch_epoch=1, watermark=110)
+
+    await apply_config(deployment.store, CONFIG_KEY, config := build_config(TOKEN_SOURCE_TEXT))
+    await leader.propose_config(config)
+    await leader.save_blocks(0, 110, TOKEN_BIT)
+    await leader.commit(ActivateDefinition())
+    await server.wait_for_status(config_version=leader.definition.version)
+    run_during_export(monkeypatch, remove_source_and_reorganize)
+
+    async with server.request("events", format="ndjson", source="Pool", to_block=110, timeout=30) as response:
+        lines = (await response.read()).splitlines()
     assert list(map(json.loads, lines)) == leader.list_events(sources=["Pool"])
 
 

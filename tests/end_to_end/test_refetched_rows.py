@@ -253,6 +253,22 @@ def test_null_timestamp_differs_from_a_value(chain, apply_sources, command, is_r
     assert copy.rollbacks == [49]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only one stored copy has the timestamp")
+def test_log_of_two_sources_has_one_timestamp_under_every_filter(chain, apply_sources):
+    log, chain_settings = chain.add_log(50, build_ping(CHILD)), "block_timestamps = false\n"
+    log["blockTimestamp"] = hex(chain.get_timestamp(50))
+    api = apply_sources(sources := format_source("First", [CHILD]), chain_settings).api
+    del log["blockTimestamp"]
+
+    apply_sources(sources + format_source("Second", "*"), chain_settings)
+
+    [event], [filtered_event] = (
+        api.list_events(from_block=50, to_block=50, timeout=30, **filters)
+        for filters in ({}, {"source": "Second"})
+    )
+    assert event["block_timestamp"] == filtered_event["block_timestamp"]
+
+
 def test_added_address_voids_a_table_only_from_its_first_event(chain, apply_sources):
     chain.add_log(250, build_ping(CHILD))
     copy = TableCopy(apply_sources(format_source("Token", TOKENS)).api)

@@ -427,8 +427,10 @@ class ChainReader:
         if request.anchor is None or cursor is not None:
             snapshot = self.select_snapshot(selection, cursor, request.numeric_to_block)
         if request.anchor is not None:
-            snapshot = self._select_anchored_snapshot(selection)
-            self._check_anchor(request.anchor, selection, snapshot.definition)
+            active_snapshot = self._select_anchored_snapshot(selection)
+            self._check_anchor(request.anchor, selection, active_snapshot.definition)
+            if cursor is None or not selection.prefers_cursor_definition:
+                snapshot = active_snapshot
         if cursor and (
             change := find_cursor_change(self.replica.state, cursor, selection, snapshot.definition)
         ):
