@@ -25,6 +25,8 @@ TRIAL_ATTEMPT_COUNT = 4
 MAX_COMPARISON_COUNT = 240
 ACCEPTED_SCORE, REJECTED_SCORE, ORIGINAL_PASS_PENALTY = 20, -9, 3
 """A sequential test. A variant that passes no more often than the original reaches 20 in 1 of 200,000."""
+VARIANT_TEST_COUNT = 6
+"""A variant that omits the log in a quarter of its responses passes one comparison of rates in 1 of 10."""
 LAG_POLL_SECONDS = 0.5
 MAX_REPEATED_LOG_COUNT = 2_000
 """A diagnosis sends its query about 60 times, so one with more logs is first tried with a narrower filter."""
@@ -191,8 +193,8 @@ class _Diagnosis:
         """A response with logs on both sides of the omitted one is neither empty by chance nor cut."""
         pass_count = omission_count = inner_omission_count = 0
         for _ in range(CONFIRMATION_COUNT):
-            if self._reader.client.limits.audit.workaround != self._reader.workaround:
-                return False  # Another audit has found the cause meanwhile.
+            if self._reader.is_outdated:
+                return False
             if (logs := await self._fetch_logs(self._query)) is None:
                 continue
             if not self._reader.drop_malformed_logs(self._log):
@@ -408,9 +410,7 @@ class _RateDiagnosis(_Diagnosis):
 
     async def find_backend_fault(self) -> Omission | None:
         reader, block, (log_filter, blocks) = self._reader, self._block, self._query
-        if reader.client.limits.audit.workaround != reader.workaround:
-            return None  # Another audit has found the cause meanwhile.
-        if not reader.drop_malformed_logs(self._log):
+        if self._reader.is_outdated or not reader.drop_malformed_logs(self._log):
             return None
         log = build_reference_log(self._log, 0, len(self._expected))
         controls = omission_rates.list_proof_controls(reader, log, blocks[-1])
@@ -421,13 +421,16 @@ class _RateDiagnosis(_Diagnosis):
             return None
         narrow = range(max(blocks.start, block - 1), min(blocks.stop, block + 2))
         workaround: Workaround | None
-        if not await self._is_served(Query(log_filter, narrow), accepts_cap=True):
+        is_filter_served = partial(self._is_confirmed_variant, Query(log_filter, narrow), accepts_cap=True)
+        if not (await is_filter_served() or await is_filter_served()):  # One test may fail by chance.
             workaround = await self._change_filter(narrow)
         elif narrow == blocks:
             workaround = None
         elif (workaround := await self._restrict_range()).first_block:
             # Other backends may have lower logs.
             workaround = Workaround(boundaries=(workaround.first_block,))
+        if self._reader.is_outdated:
+            return None
         if workaround is None or reader.workaround.combine(workaround) == reader.workaround:
             reader.client.report(omission_count=1)
             reader.has_inner_omission = True
@@ -446,6 +449,8 @@ class _RateDiagnosis(_Diagnosis):
         return block in logs.block_number or (accepts_cap and self._is_cut_by_cap(logs, block))
 
     async def _compare_variant(self, query: Query, log: ReferenceLog, accepts_cap: bool) -> bool:
+        if self._reader.is_outdated:
+            return True  # This ends the search without further calls, and its result is discarded.
         trial = partial(self._send_variant, query, log.block_number, accepts_cap)
         controls = [omission_rates.build_log_control(self._reader, log)]
         return bool(await omission_rates.compare_with_controls(trial, controls, omission_rates.VARIANT_SCORE))
@@ -453,8 +458,16 @@ class _RateDiagnosis(_Diagnosis):
     async def _is_served(self, query: Query, accepts_cap: bool = False) -> bool:
         return await self._compare_variant(query, build_reference_log(self._log, 0), accepts_cap)
 
-    async def _is_confirmed_variant(self, variant: Query) -> bool:
-        return await self._is_served(variant)
+    async def _is_confirmed_variant(self, variant: Query, accepts_cap: bool = False) -> bool:
+        """A chance pass of a shorter list gives too high a limit, which the next audit lowers.
+
+        One of the whole filter would give a workaround of the wrong kind, which is never removed.
+        """
+        has_whole_filter = variant._replace(blocks=self._query.blocks).shape == self._query.shape
+        for _ in range(VARIANT_TEST_COUNT if has_whole_filter else 1):
+            if not await self._is_served(variant, accepts_cap):
+                return False
+        return True
 
     async def _has_log(self, known: ReferenceLog, blocks: range) -> bool:
         query = Query(build_reference_filter(known).apply_workaround(self._reader.workaround), blocks)

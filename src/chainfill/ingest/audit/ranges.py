@@ -130,7 +130,7 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
             report.omission = await audit.run(edge_blocks, gap, sample_count > 0, bool(new_shapes))
         # Without its cause, the shape is neither trusted nor avoided, so the range is audited again.
         audit.has_missing_logs |= audit.reader.has_inner_omission or audit.reader.client.has_skipped_calls
-        report.shape = None if audit.has_missing_logs else audit.audited_shape
+        report.shape = None if audit.has_missing_logs or audit.reader.is_outdated else audit.audited_shape
     finally:
         report.has_exact_blooms = audit.reader.has_exact_blooms
         report.call_count = sum(reader.client.call_count for reader in {audit.reader, audit.reference_reader})
@@ -252,9 +252,7 @@ class _RangeAudit:
                 self.has_missing_logs = True
                 query = self._find_query(missing.block_number.item(len(missing) // 2))
                 omission = await diagnose_omission(reader, query, reference, missing, is_proven=True)
-                is_explained = (
-                    omission is not None or reader.client.limits.audit.workaround != reader.workaround
-                )
+                is_explained = omission is not None or reader.is_outdated
                 reader.client.report(omission_count=int(not is_explained))
                 return omission
         for sampled, reading in sample.readings:
@@ -266,6 +264,9 @@ class _RangeAudit:
             has_long_gap = MAX_SHORT_GAP_LENGTH < len(self._blocks) < 2 * gap_length
             response_count = GAP_RESPONSE_COUNT if has_long_gap or has_omitted_logs else 1
             result = await shape_audit.check(sample.logs, response_count)
+            has_list = max(served.log_filter.address_count, len(served.log_filter.topics or ())) > 1
+            if has_list and not isinstance(result, Omission):
+                result = await shape_audit.check_lists(sample.logs)
             self.audited_shape = shape_audit.audited_shape
         elif is_sampled and not reference:
             result = await check_query_shape(reader, self._query, self._query.shape, sample.logs)

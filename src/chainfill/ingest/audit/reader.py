@@ -103,6 +103,11 @@ class AuditReader:
         self._log_filter = log_filter
         self._max_range = client.limits.max_range
 
+    @property
+    def is_outdated(self) -> bool:
+        """Whether another audit has stored a workaround since the start of this one."""
+        return self.client.limits.audit.workaround != self.workaround
+
     def get_window_width(self, log_density: float) -> float:
         log_count = min(WINDOW_LOG_COUNT, self.client.limits.max_results / 2)
         return min(log_count / max(log_density, 1e-9), self._max_range or float("inf"))

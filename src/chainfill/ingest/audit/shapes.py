@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from functools import partial, reduce
 
 import numpy as np
+from msgspec.structs import replace
 
 from chainfill.ingest.audit.comparison import check_query_shape, read_checked_window
 from chainfill.ingest.audit.onsets import intersect_ranges
@@ -22,6 +23,7 @@ from chainfill.rpc.endpoints.audit_findings import FilterShape, Omission
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.reference_logs import build_reference_filter
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 TRUSTED_WIDTH = 64
 """Ranges of this many blocks are the reference for wider ones, until a wider shape has passed its audit."""
@@ -29,6 +31,8 @@ MAX_ADDED_WINDOW_COUNT = 4
 TARGET_LOG_BLOCK_COUNT = 20
 MIN_LOG_BLOCK_COUNT = 3
 SAMPLE_ADDRESS_COUNT = 100
+LIST_RESPONSE_COUNT = 19
+"""With that of `ShapeAudit.check`, all miss a backend that gets 30% of the calls in under 1 of 1,000."""
 
 
 class ShapeAudit:
@@ -122,6 +126,23 @@ class ShapeAudit:
                 break
         self.audited_shape = query.shape if known_logs or not limits.audit_credit else None
         return result
+
+    async def check_lists(self, reference: LogBatch) -> Omission | bool:
+        """Repeat a narrow query if `audited_shape` has longer lists than any earlier one.
+
+        A backend that reads only a part of a list leaves no gap, so no proof would notice it.
+        """
+        if (shape := self.audited_shape) is None or not reference:
+            return False
+        if self._reader.client.limits.audit.covers(replace(shape, block_count=2)):
+            return True
+        # A larger response could pass for a capped one.
+        numbers = np.sort(reference.block_number)[1 - MIN_HIDDEN_CAP :].tolist()
+        blocks = range(numbers[0], numbers[-1] + 1)[-min(TRUSTED_WIDTH, len(self._query.blocks)) :]
+        query = self._query._replace(blocks=self._reader.workaround.clip_range(blocks, blocks[-1]))
+        return await check_query_shape(
+            self._reader, query, shape, reference, response_count=LIST_RESPONSE_COUNT
+        )
 
 
 def build_listed_filter(scan: LogFilter, logs: LogBatch, limits: EndpointLimits) -> LogFilter | None:
