@@ -29,7 +29,7 @@ Five responses at any width exceeded the call limits of three tests with a range
 **Cost.** An honest endpoint gets 4 more calls for each query that tests a shape with a long gap. A backend that answers `[]` for ranges that start
 below all logs now gets a boundary, and its blocks are fetched again once.
 
-**Remains.** The fault is found by chance, like any random one. One that hits under a sixth of the calls, or few more than fail the checks, is left to the proof's confirmations.
+**Remains.** The fault is found by chance, like any random one. One that hits under 9% of the calls, or few more than fail the checks, is left to the proof's confirmations.
 
 **Tests.** `tests/ingest/test_backend_faults.py` and `test_silent_range_limit_beside_a_backend_with_a_result_cap_loses_no_log`.
 As an expected failure, the latter fetched 30,000 blocks and compared 100,000, so it could not have passed.

@@ -3,9 +3,12 @@
 import msgspec
 import pytest
 
+from chainfill.ingest.audit.declared_contracts import find_pruned_contract
+from chainfill.ingest.audit.first_header import has_declared_onset
 from chainfill.ingest.audit.history import audit_history
-from chainfill.rpc.log_filter import build_head_filter
-from tests.ingest.faulty_node import OWN_ADDRESS, FaultyNode, get_block, open_nodes, refuse
+from chainfill.ingest.audit.reader import AuditReader
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, build_head_filter, pack_addresses
+from tests.ingest.faulty_node import OWN_ADDRESS, FaultyNode, compute_bloom, get_block, open_nodes, refuse
 from tests.rpc.fake_provider import ADDRESS, DEFINITION, SOURCE
 
 PRUNED_STOP = 500
@@ -39,3 +42,33 @@ async def test_pruning_of_a_contract_outside_the_windows_is_found(has_old_header
             client.select_endpoint(0, 0), range(901), kept_addresses, build_head_filter(sources)
         )
     assert (report.omission is not None) == is_pruned
+
+
+async def test_chance_match_that_repeats_in_every_bloom_is_no_pruning():
+    def get_result(method, parameter=None, option=None):
+        return None if "Receipt" in method else FaultyNode._get_result(node, method, parameter, option)
+
+    addresses = [index.to_bytes(20) for index in range(3_000)]
+    bloom = compute_bloom(f"0x{addresses[0].hex()}") | 2**50 - 1
+    node = FaultyNode(1, head_block=900)
+    node._get_result, node.edit_header = get_result, lambda header: header | {"logsBloom": f"0x{bloom:0512x}"}
+    node.blocks = list(range(1, 901))
+    async with open_nodes(node) as (client, _):
+        reader = AuditReader(client.select_endpoint(0, 0), UNFILTERED)
+        assert await find_pruned_contract(reader, set(addresses), range(1, 129)) is None
+
+
+async def test_result_cap_in_the_window_of_a_sparser_contract_is_no_onset():
+    node = FaultyNode(10, head_block=60_000)
+    node.blocks = sorted([*range(29_995, 30_200)] * 7)
+    node.corrupt = lambda logs, *_: (
+        refuse("query returned more than 100 results") if len(logs) > 100 else logs
+    )
+    async with open_nodes(node) as (client, _):
+        reader, sparse_filter = (
+            AuditReader(client.select_endpoint(0, 0), UNFILTERED),
+            LogFilter(None, pack_addresses([bytes(20)])),
+        )
+        assert not await has_declared_onset(
+            reader, sparse_filter, range(30_000), range(30_000, 60_000), 30_000
+        )

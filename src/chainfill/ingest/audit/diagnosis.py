@@ -25,8 +25,8 @@ TRIAL_ATTEMPT_COUNT = 4
 MAX_COMPARISON_COUNT = 240
 ACCEPTED_SCORE, REJECTED_SCORE, ORIGINAL_PASS_PENALTY = 20, -9, 3
 """A sequential test. A variant that passes no more often than the original reaches 20 in 1 of 200,000."""
-VARIANT_TEST_COUNT = 6
-"""A variant that omits the log in a quarter of its responses passes one comparison of rates in 1 of 10."""
+VARIANT_TEST_COUNT = 4
+"""A variant that omits the log in only a tenth of its responses often passes one comparison of rates."""
 LAG_POLL_SECONDS = 0.5
 MAX_REPEATED_LOG_COUNT = 2_000
 """A diagnosis sends its query about 60 times, so one with more logs is first tried with a narrower filter."""

@@ -81,10 +81,14 @@ async def has_declared_onset(
         # A filter with addresses lists only some of the contracts.
         if has_onset or (has_onset is not None and log_filter.addresses is None):
             return has_onset
-    width = MIN_ONSET_WIDTH if log_filter.addresses is None else max(width, MIN_ONSET_WIDTH)
-    windows = lower_blocks[-width:], upper_blocks[:width]
+    # `width` may exceed a result cap for the other contracts.
+    widths = [width] * (log_filter.addresses is not None and width > MIN_ONSET_WIDTH) + [MIN_ONSET_WIDTH]
     for address_filter in LogFilter(None, pack_addresses(sorted(addresses))).partition(reader.client.limits):
-        if await _compare_windows(reader, address_filter, addresses, *windows) is not False:
+        for block_count in widths:
+            windows = lower_blocks[-block_count:], upper_blocks[:block_count]
+            if (has_onset := await _compare_windows(reader, address_filter, addresses, *windows)) is not None:
+                break
+        if has_onset is not False:
             return True
     return False
 

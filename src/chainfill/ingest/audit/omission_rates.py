@@ -16,12 +16,14 @@ from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.headers import is_block_missing
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 
-OMISSION_SCORE, OTHER_RESPONSE_SCORE, FAILED_CONTROL_SCORE = 5, -1, -10
-"""The score rises if the share of omissions exceeds 1/6 plus 5/3 of the share of failed controls."""
-REJECTED_SCORE = -16
-FAULT_SCORE = 60
+OMISSION_SCORE, OTHER_RESPONSE_SCORE, FAILED_CONTROL_SCORE = 10, -1, -30
+"""The score rises if the share of omissions exceeds 1/11 plus 30/11 of the share of failed controls."""
+REJECTED_SCORE = -40
+FIRST_TRIAL_COUNT = 24
+"""The controls are sent only once one of this many responses has an omission."""
+FAULT_SCORE = 120
 """A query that fails as often as a control reaches it in under 1 of 10,000 tests."""
-VARIANT_SCORE = 30
+VARIANT_SCORE = 60
 """For the variants of a query whose fault is established."""
 MAX_ROUND_COUNT = 200
 
@@ -33,7 +35,7 @@ async def compare_with_controls(trial: Trial, controls: Sequence[Trial], fault_s
     """Return False if `trial` fails far more often than each of `controls`, and None if it never passes."""
     trials, has_passed = [trial, *controls], False
     scores = [0] * len(trials)
-    for _ in range(-REJECTED_SCORE):
+    for _ in range(FIRST_TRIAL_COUNT):
         if (result := await trial()) is False:
             break
         has_passed |= bool(result)
