@@ -120,11 +120,16 @@ class AuditReader:
         inner = later[later < query.blocks[-1]]
         if self._is_sequential and len(inner) and inner[0] < omitted_block < inner[-1]:
             return False
-        limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self.max_log_count))
         counts = {len(blocks), len(later), len(inner)}
         if limits.has_sent_unrequested_logs:
             counts.update(range(len(inner), len(blocks)))  # It may have added only some of those logs.
-        return any(is_possibly_truncated(count, limits) for count in counts)
+        return any(map(self._is_possibly_truncated, counts))
+
+    def _is_possibly_truncated(self, log_count: int) -> bool:
+        """The endpoint's `max_log_count` leaves out the responses of this audit, and is 0 before any task."""
+        limits = self.client.limits
+        limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self.max_log_count))
+        return is_possibly_truncated(log_count, limits)
 
     async def send_query(self, query: Query) -> CallResult:
         blocks = query.blocks[0], query.blocks[-1]
@@ -379,7 +384,7 @@ class AuditReader:
         ):
             [result] = await self.client.call([call], _is_final)
             if (logs := result.logs) is not None and (not logs or number in logs.block_number):
-                is_whole = reading.is_whole or not is_possibly_truncated(len(logs), self.client.limits)
+                is_whole = reading.is_whole or not self._is_possibly_truncated(len(logs))
                 return _add_logs(replace(_drop_void_bloom(reading, result), is_whole=is_whole), logs)
             if _has_outcome(Outcome.PRUNED)(result):
                 return replace(reading, is_whole=True)
