@@ -25,6 +25,8 @@ Only responses with under 16 logs start this diagnosis. Larger ones confirm no g
 
 **Failed attempts.** A [fix for wasted calls](bug-audit-wastes-calls-on-pruned-backends.md) let one refusal end the diagnosis, and 11 of 16 runs lost events.
 Five responses at any width exceeded the call limits of three tests with a range cap of 100 blocks.
+Five of any size made an `apply` fetch 10,500 more events, over the limit of `test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing`.
+So until the first omission, one response with over 500 logs of declared events suffices.
 
 **Cost.** An honest endpoint gets 4 more calls for each query that tests a shape with a long gap. A backend that answers `[]` for ranges that start
 below all logs now gets a boundary, and its blocks are fetched again once.

@@ -5,13 +5,14 @@ import random
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.ingest.audit.diagnosis import (
     TRIAL_ATTEMPT_COUNT,
     diagnose_intermittent_omission,
     diagnose_omission,
 )
-from chainfill.ingest.audit.reader import AuditReader, SampledHeader, Window, unite_logs
+from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, SampledHeader, Window, unite_logs
 from chainfill.ingest.audit.sampling import (
     EPOCH_MULTIPLE,
     SURPRISING_GAP_SPACINGS,
@@ -162,7 +163,15 @@ async def check_query_shape(
             has_passed = True
         if empty_count and reference:
             return await diagnose_intermittent_omission(reader, query, reference) or has_passed
+        is_large = served is not None and _match_declared_events(reader, served).sum() > WINDOW_LOG_COUNT
+        if is_large and not reader.client.limits.has_omitted_logs:
+            break  # Each repetition would fetch many stored events again.
     return has_passed
+
+
+def _match_declared_events(reader: AuditReader, logs: LogBatch) -> NDArray[np.bool_]:
+    topics = [event.topic0 for source in reader.client.definition.sources for event in source.events]
+    return match_topics(logs, topics)
 
 
 async def _diagnose_response(
@@ -178,8 +187,7 @@ async def _diagnose_response(
 
 def _drop_stored_events(reader: AuditReader, log_filter: LogFilter, logs: LogBatch) -> LogBatch:
     """The events of other sources and parts may be stored, and a wide range would fetch them all again."""
-    topics = [event.topic0 for source in reader.client.definition.sources for event in source.events]
-    is_own, is_declared = log_filter.match(logs), match_topics(logs, topics)
+    is_own, is_declared = log_filter.match(logs), _match_declared_events(reader, logs)
     candidates = logs.take(is_own | ~is_declared)
     if not (stored := logs.take(is_declared & ~is_own)):
         return candidates
