@@ -346,6 +346,11 @@ class ChainLeader:
     def _has_backlog(self) -> bool:
         return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
 
+    def _needs_logs(self) -> bool:
+        definition, report = self.state.definition, self.state.head_report
+        watermark = self.state.get_watermark(definition) if definition else None
+        return self.scheduler.has_work() or (report is not None and report.head_block > (watermark or 0))
+
     def _is_finished(self) -> bool:
         """Whether all is saved and finalized through `end_block`, so that no outage can stall the chain."""
         state, definition = self.state, self.state.definition
@@ -369,6 +374,7 @@ class ChainLeader:
                 or self._head.get_stall_reason()
                 or self.worker_error
                 or self.stall_detector.get_stall_reason(time.monotonic())
+                or (self._permits.describe_log_timeouts(self.name) if self._needs_logs() else None)
             )
         operations = self._suspect_ranges.decide_additions() or self._suspect_ranges.decide_progress()
         if stall_reason != state.stall_reason:

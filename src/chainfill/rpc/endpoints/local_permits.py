@@ -130,6 +130,9 @@ class LocalPermitSource:
     def allows_topic_scans(self, chain: str) -> bool:
         return self._pool.allows_topic_scans(chain)
 
+    def describe_log_timeouts(self, chain: str) -> str | None:
+        return self._pool.describe_log_timeouts(chain, self._loop.time())
+
     def get_stall_reason(self, chain: str) -> str | None:
         return self._pool.get_stall_reason(chain, self._loop.time())
 

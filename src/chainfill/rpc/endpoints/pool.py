@@ -20,6 +20,7 @@ import msgspec
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig
 from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.limits import CapValues
+from chainfill.rpc.endpoints.log_timeouts import LogTimeouts
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
@@ -95,6 +96,7 @@ class _Chain:
     """The end of the last backfill grant that the rate held back."""
     stalls: dict[int, tuple[str, float]] = field(default_factory=dict)
     """By first block: the reason and when it was reported."""
+    log_timeouts: LogTimeouts = field(default_factory=LogTimeouts)
 
     def list_addresses(self) -> list[bytes]:
         return [address for source in self.config.definition.sources for address in source.addresses]
@@ -212,6 +214,7 @@ class EndpointPool:
         state = chain.endpoints[report.endpoint_index]
         was_healthy, history_start = state.is_healthy, state.history_start
         state.record_findings(report, now)
+        chain.log_timeouts.record_report(report, state.endpoint.label, now)
         is_mixed = report.audit is not None and any(
             state.trust.audit.has_other_numbering(other.trust.audit) for other in chain.endpoints
         )
@@ -326,6 +329,10 @@ class EndpointPool:
                 blocks = f"{min(request.priority, last_block)}-{last_block}"
                 return f"no endpoint can serve blocks {blocks} ({details})"
         return chain.stalls[min(chain.stalls)][0] if chain.stalls else None
+
+    def describe_log_timeouts(self, chain_name: str, now: float) -> str | None:
+        """Return a stall reason that holds only while the chain needs logs."""
+        return self._chains[chain_name].log_timeouts.get_stall_reason(now)
 
     def export_state(self) -> bytes:
         return msgspec.msgpack.encode(

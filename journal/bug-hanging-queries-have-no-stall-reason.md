@@ -1,0 +1,15 @@
+# A chain whose only endpoint hung on `eth_getLogs` was `backfilling`
+
+**Found by** an independent tester (a model). Headers were still answered. The watermark stood still for 380 s, but the state alternated between `stalled` and `backfilling`,
+and then stayed `backfilling` without a reason. So `ChainfillChainStalled` did not fire.
+
+**Cause.** The head follower hands the blocks to a worker, whose task runs one probe or check after another. Each times out and is skipped, so none reports a lasting failure.
+
+**Fix.** The pool sees every report. While blocks wait to be fetched, a chain is stalled once `eth_getLogs` has timed out for 15 s with no answer from any endpoint.
+
+**Wrong guesses.** That the pool forgets a reason sooner than a query times out. It does, but renewing the reason changed nothing: the task had reported none.
+And `has_backlog` is false for a short catch-up, as is `has_work` while the head follower still has the blocks.
+
+**Cost.** None. The endpoint still counts as healthy, since it serves the headers.
+
+**Tests.** `test_catch_up_is_stalled_while_all_queries_hang` and `tests/rpc/test_log_timeouts.py`.
