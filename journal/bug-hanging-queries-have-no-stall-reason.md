@@ -10,6 +10,9 @@ and then stayed `backfilling` without a reason. So `ChainfillChainStalled` did n
 **Wrong guesses.** That the pool forgets a reason sooner than a query times out. It does, but renewing the reason changed nothing: the task had reported none.
 And `has_backlog` is false for a short catch-up, as is `has_work` while the head follower still has the blocks.
 
+**Still open.** Until the workers took over, after 180 to 290 s, the state was `backfilling` for 21 s of each minute. We guess that a new term resets the pool; that was not traced.
+The expected failure is `test_head_stays_stalled_while_all_queries_hang`.
+
 **Cost.** None. The endpoint still counts as healthy, since it serves the headers.
 
 **Tests.** `test_catch_up_is_stalled_while_all_queries_hang` and `tests/rpc/test_log_timeouts.py`.
