@@ -78,8 +78,10 @@ Rejected: calling every pause of 30 s a stall. An honest audit under a low rate 
 - Seed 342895884 stayed `backfilling` near the head for 40 s without a `stall_reason`, and passed in 4 of 4 further runs. Its queries without topics lack half of the blocks,
   beside a lagging backend and a hidden cap. The cause is unknown.
 
-**A refusal in 40 runs with `--head` from seed 950468162.** Seed 950468180 has a stopped backend, and its last read got `stale_head` after 30 s. It was not traced.
-It fits the known refusal beside a node that stopped on another branch.
+**A refusal in 40 runs with `--head` from seed 950468162.** Seed 950468180 has a stopped backend, and its last read got `stale_head` after 30 s.
+It repeats. The run pauses the chain while that backend's head is above finality and less than 30 s into the leader's term, which is the [known refusal](bug-lagging-node-outvotes-shorter-reorg.md). With one block 33 s later, the run is right.
+
+**A gap of 6 s between the polls of a single endpoint with 20% errors** was seen once. On 30 such chains over 90 s, the longest gap was 3.8 s, and no read was refused.
 
 **Tests.** Causes 2 and 3 are expected failures in `tests/ingest/test_slow_progress.py`: `test_chain_with_a_late_first_block_is_read_from_a_node_without_old_headers` and
 `test_large_block_is_read_from_a_node_without_old_headers`. The fixes have `tests/ingest/test_combined_faults.py`, `tests/ingest/test_retry_state.py`,

@@ -8,7 +8,8 @@ with another fork point, 18 blocks deep. `latest` had the abandoned blocks for 3
 **Fix.**
 
 - Another ancestor starts another conflict, unless a probe still finds the head of the earlier fork. The ancestor alone is no evidence: a search that reaches two backends finds another one each time.
-- An overruled fork disputes its blocks again once it shows two new heads while polls find the stored branch unchanged. The next block of the stored branch ends that.
+- An overruled fork disputes its blocks again once it shows two new heads while the stored branch shows none. The next block of the stored branch ends that.
+  At first that needed an answered poll of the stored branch. Another tester (a model) took that endpoint down, and got abandoned finalized events for 14 to 29 s. It is now under 4 s.
 
 | Last abandoned answer after the first poll of the new branch, of 2 and 4 chains | Before | After |
 |---|---|---|

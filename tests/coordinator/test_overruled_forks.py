@@ -2,6 +2,8 @@
 
 import pytest
 
+from chainfill.coordinator.head.commands import FetchBranchHashes
+from chainfill.coordinator.head.reorg_planner import SEARCH_INTERVAL_SECONDS
 from chainfill.model.config.model import MAX_BLOCK
 from tests.coordinator.test_follower import Poller, add_backends
 
@@ -65,3 +67,31 @@ def test_overruled_fork_that_wins_disputes_blocks_from_its_first_one():
         poller.poll(1, forked, seconds=2)
         poller.poll(0, blocks)
     assert poller.state.first_disputed_block < MAX_BLOCK
+
+
+@pytest.mark.parametrize("blocks_per_fork_block", [1, 10], ids=["above_finality", "below_finality"])
+def test_overruled_fork_disputes_blocks_if_it_grows_while_the_other_endpoint_is_down(blocks_per_fork_block):
+    poller = Poller()
+    first_block = len(poller.world.chain.blocks)
+    _, forked = overrule_fork(poller, blocks_per_fork_block)
+    for _ in range(2):
+        poller.poll(1, forked := poller.fork(forked, 0, 1), seconds=2)
+    assert poller.state.first_disputed_block == first_block
+
+
+def test_search_that_reaches_a_stopped_backend_causes_no_rollback_to_a_disputed_block():
+    poller = Poller()
+    old, execute = poller.world.chain.blocks, poller.world.execute
+    for _ in range(40):
+        poller.poll(0, old := poller.fork(old, 0, 1))
+    new = poller.fork(old, 30, 32)
+    poller.poll(0, new[:-1])
+
+    def execute_on_either_backend(command):
+        if isinstance(command, FetchBranchHashes):
+            return {number: new[number].header.hash for number in command.blocks}
+        return execute(command)
+
+    poller.world.execute = execute_on_either_backend
+    poller.poll(0, [*old[:-2], *new[len(old) - 2 :]], seconds=SEARCH_INTERVAL_SECONDS + 1)
+    assert poller.is_on(old) and poller.state.first_disputed_block <= len(old) - 30

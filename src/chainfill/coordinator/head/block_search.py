@@ -10,6 +10,7 @@ from chainfill.coordinator.head.commands import (
 )
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.headers import BlockHeader
 
 SEARCH_FANOUT = 8
@@ -25,7 +26,10 @@ def find_ancestor(state: ChainState, head: BlockHeader, conflict_block: int) -> 
     """Return the highest stored block that the endpoint has. It has another hash at `conflict_block`."""
     if head.number == conflict_block and state.get_block_hash(head.number - 1) == head.parent_hash:
         return BlockId(head.number - 1, head.parent_hash)
-    ancestor = yield from _search_blocks([block for block in state.blocks if block.number <= conflict_block])
+    # A backend that has stopped on disputed blocks would make one of them the ancestor.
+    is_anchored = state.first_disputed_block < MAX_BLOCK
+    candidates = [block for block in state.blocks if block.number <= conflict_block]
+    ancestor = yield from _search_blocks(candidates, is_anchored)
     if ancestor is not None and ancestor.number == conflict_block:
         raise BlockUnchangedError(f"block {conflict_block} changed during the poll")
     if ancestor is not None:
@@ -36,9 +40,8 @@ def find_ancestor(state: ChainState, head: BlockHeader, conflict_block: int) -> 
         if record.last_block_hash and record.id not in state.unverified_records
     }
     limit = min(conflict_block, state.blocks[0].number)
-    return (
-        yield from _search_blocks([BlockId(*entry) for entry in sorted(hashes.items()) if entry[0] < limit])
-    )
+    candidates = [BlockId(*entry) for entry in sorted(hashes.items()) if entry[0] < limit]
+    return (yield from _search_blocks(candidates, is_anchored))
 
 
 def find_first_header(missing_block: int, head: BlockHeader) -> Steps[BlockHeader]:
@@ -110,19 +113,24 @@ def relink_headers(
     return headers
 
 
-def _search_blocks(candidates: list[BlockId]) -> Steps[BlockId | None]:
-    """Return the highest of the ascending `candidates` that the endpoint still has by number."""
+def _search_blocks(candidates: list[BlockId], is_anchored: bool) -> Steps[BlockId | None]:
+    """Return the highest of the ascending `candidates` that the endpoint still has by number.
+
+    With `is_anchored`, the hashes of a backend with the observed head take precedence.
+    """
     low, high = -1, len(candidates)
     # Most reorgs are shallow, so the first round also yields all headers of the new branch.
     depths = {*range(1, SEARCH_FANOUT), *(2**power for power in range(high.bit_length() + 1))}
     probes = sorted({max(0, high - depth) for depth in depths}) if candidates else []
     is_low_missing = True
     while probes:
-        headers: list[BlockHeader | None] = yield FetchHeaders([candidates[index].number for index in probes])
+        numbers = [candidates[index].number for index in probes]
+        headers: list[BlockHeader | None] = yield FetchHeaders(numbers)
+        hashes = (yield from fetch_branch_hashes(numbers)) if is_anchored else {}
         for index, header in zip(probes, headers, strict=True):
             if header is None and not is_low_missing:
                 raise InconsistentEndpointError(f"block {candidates[index].number} is not available")
-            if header is not None and header.hash != candidates[index].hash:
+            if header is not None and hashes.get(header.number, header.hash) != candidates[index].hash:
                 high = index
                 break
             low, is_low_missing = index, header is None

@@ -12,7 +12,7 @@ from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS, BranchDi
 from chainfill.coordinator.head.commands import Commit, Observation, ProbeBlock, Steps, fetch_headers
 from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.coordinator.head.head_history import GATEWAY_EVIDENCE_SECONDS
-from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS
+from chainfill.coordinator.head.poll_schedule import CONFIRMATION_POLL_SECONDS, MAX_LIVE_POLL_SECONDS
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId, DisputeBlocks, FinalityMode
@@ -33,6 +33,8 @@ class _DeepConflict:
 
 class DeepConflicts:
     def __init__(self, state: ChainState, views: list[EndpointView], disputes: BranchDisputes) -> None:
+        self.is_following = True
+        """Otherwise the polls of a healthy endpoint are too rare for their absence to show an outage."""
         self._state = state
         self._views = views
         self._disputes = disputes
@@ -101,10 +103,12 @@ class DeepConflicts:
         return conflict
 
     def is_outpacing(self, endpoint_index: int) -> bool:
-        """Tell whether the endpoint has shown two new heads while polls found the stored branch unchanged."""
-        first_time = self._views[endpoint_index].new_head_times[0]
+        """Tell whether the endpoint has shown two new heads while the stored branch has shown none."""
+        first_time, last_time = self._views[endpoint_index].new_head_times
         poll_time = max(view.agreement_time for view in self._views)
-        return self._disputes.growth_time + MAX_LIVE_POLL_SECONDS < first_time < poll_time
+        is_poll_overdue = self.is_following and last_time - poll_time > CONFIRMATION_POLL_SECONDS
+        is_idle = self._disputes.growth_time + MAX_LIVE_POLL_SECONDS < first_time
+        return is_idle and (first_time < poll_time or is_poll_overdue)
 
     def resolve_dispute(self, observation: Observation) -> Steps[None]:
         """End a dispute, unless the node that has just shown the finalized block may have stopped."""

@@ -192,6 +192,7 @@ class HeadFollower:
 
     def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
         self._is_link_pending = False
+        self._reorgs.deep_conflicts.is_following = is_following
         try:
             yield from self._follow_head(observation, is_following)
         except PendingLinkError:
