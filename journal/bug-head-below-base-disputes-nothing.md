@@ -5,7 +5,7 @@
 
 **Cause.** Below the base, only the last block of a record has a stored hash. `HeadFollower._check_branch` returned before it recorded a conflict, so the head passed for that of a lagging node.
 
-**Fix.** Such a head is a conflict like any other (`head/low_heads.py`) if its timestamp is later than that of a higher stored block, if an endpoint with the stored blocks has another hash at its height,
+**Fix.** Such a head disputes the blocks above its fork (`head/low_heads.py`) if its timestamp is later than that of a higher stored block, if an endpoint with the stored blocks has another hash at its height,
 or if its parent was such a head. In the tester's cases, 8 of 8 chains were wrong before and 0 of 8 after.
 
 **The same effect elsewhere.** A head below finality disputes blocks after 1.5 s. If the late endpoint showed a block within that time, the head counted as outgrown and never did.
@@ -15,6 +15,9 @@ A fork that began below finality is now outgrown only by a block 30 s later.
 old headers got `latest` refused for 20 to 41 s. A comparison now asks one endpoint, and waits 0.5 s beyond its latency (`test_slow_old_headers_do_not_stop_the_head_beside_an_endpoint_that_syncs_again`).
 
 The first version also knew only the timestamps of the heads that its term had polled, so such a reorg during a restart left abandoned events readable for 62 s. The rows above the base now count too.
+
+It rolled back on that evidence too. On a chain whose time had decreased by an hour, a node that synced again then got finalized blocks discarded, on 3 of 3 chains.
+A rollback now waits for a head with a stored hash. Such a node still gets those blocks refused.
 
 **Rejected.** Disputing each head that falls below the base would refuse finalized blocks while a node syncs again. Storing the 512 hashes below the base costs as many calls in each backfill, and only moves the limit.
 

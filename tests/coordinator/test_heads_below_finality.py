@@ -128,3 +128,15 @@ def test_new_leader_keeps_an_idle_chain_readable_beside_a_fork_that_mines(poller
         poller.poll(1, blocks)
         poller.poll(0, served)
     assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+def test_later_timestamp_alone_causes_no_rollback(poller):
+    """The timestamps of some chains have decreased."""
+    blocks = poller.world.chain.blocks
+    for number in poller.list_blocks_without_hash()[-6:]:
+        for endpoint_index in (0, 1):
+            poller.poll(endpoint_index, set_head_timestamp(blocks[: number + 1], 10_000 + number), seconds=1)
+    assert poller.is_on(blocks)
+    for endpoint_index in (0, 1):
+        poller.poll(endpoint_index, blocks, seconds=6)
+    assert poller.state.first_disputed_block == MAX_BLOCK

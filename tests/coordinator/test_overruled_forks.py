@@ -94,4 +94,4 @@ def test_search_that_reaches_a_stopped_backend_causes_no_rollback_to_a_disputed_
 
     poller.world.execute = execute_on_either_backend
     poller.poll(0, [*old[:-2], *new[len(old) - 2 :]], seconds=SEARCH_INTERVAL_SECONDS + 1)
-    assert poller.is_on(old) and poller.state.first_disputed_block <= len(old) - 30
+    assert poller.state.rollbacks[-1].ancestor_block < len(old) - 30 and not poller.is_on(old)

@@ -68,7 +68,7 @@ class BranchDisputes:
             self._highest_block = head.number
 
     def is_newer_than_higher_block(self, head: BlockHeader) -> bool:
-        """Compare `head` with the polled heads and the newest rows. No timestamp decreases along a branch."""
+        """Compare `head` with the polled heads and the newest rows. Timestamps rarely decrease."""
         state = self._state
         records = state.get_records(RecordKind.EVENTS, (state.backfill_end_block or 0) + 1)
         timestamps = [item.last_timestamp for item in records if item.first_block > head.number]

@@ -342,7 +342,7 @@ class HeadFollower:
         if conflict is not None:
             if view.conflict_time is None:
                 view.conflict_time = observation.monotonic_time
-            if is_stale:
+            if is_stale or not stored_hash:  # Only a stored hash proves a reorg.
                 yield from self._reorgs.record_conflict(observation, conflict)
                 yield from self._reorgs.check_stale_fork(observation, conflict)
                 return False
