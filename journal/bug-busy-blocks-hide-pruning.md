@@ -7,6 +7,7 @@ The chain went `live` with 25,473 of 29,984 events, in 11 of 11 runs. With 15 se
 
 **Fix.** The audit's own responses count too. That costs no call.
 
-**Remains.** A block with over three quarters of the logs of the largest response still gets no verdict without its receipts.
+**Remains.** A block with over three quarters of the logs of the largest response still gets no verdict without its receipts, nor does one with a round count.
+The tester lost events again at 300 logs a block, but not at 150. Reading a window of at least two blocks first is left to try.
 
 **Test.** `tests/ingest/test_busy_pruned_blocks.py`.

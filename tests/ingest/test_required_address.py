@@ -44,18 +44,19 @@ async def test_pruning_of_a_contract_outside_the_windows_is_found(has_old_header
     assert (report.omission is not None) == is_pruned
 
 
-async def test_chance_match_that_repeats_in_every_bloom_is_no_pruning():
+@pytest.mark.parametrize(("address_count", "is_pruned"), [(3_000, False), (300, True)])
+async def test_match_in_every_bloom_is_pruning_only_if_it_is_unlikely(address_count, is_pruned):
     def get_result(method, parameter=None, option=None):
         return None if "Receipt" in method else FaultyNode._get_result(node, method, parameter, option)
 
-    addresses = [index.to_bytes(20) for index in range(3_000)]
+    addresses = [index.to_bytes(20) for index in range(address_count)]
     bloom = compute_bloom(f"0x{addresses[0].hex()}") | 2**50 - 1
     node = FaultyNode(1, head_block=900)
     node._get_result, node.edit_header = get_result, lambda header: header | {"logsBloom": f"0x{bloom:0512x}"}
     node.blocks = list(range(1, 901))
     async with open_nodes(node) as (client, _):
         reader = AuditReader(client.select_endpoint(0, 0), UNFILTERED)
-        assert await find_pruned_contract(reader, set(addresses), range(1, 129)) is None
+        assert (await find_pruned_contract(reader, set(addresses), range(1, 129)) is not None) == is_pruned
 
 
 async def test_result_cap_in_the_window_of_a_sparser_contract_is_no_onset():

@@ -22,7 +22,7 @@ from chainfill.rpc.log_filter import LogFilter, compute_bloom_bits, pack_address
 
 MAX_FALSE_MATCH_COUNT = 0.1
 """A bloom that is expected to match more of the addresses by chance is no evidence."""
-MAX_REPEATED_MATCH_PROBABILITY = 1e-3
+MAX_REPEATED_MATCH_PROBABILITY = 0.02
 """Contracts that emit in every block set the same bits, so one chance match can repeat in all blooms."""
 
 
