@@ -9,7 +9,9 @@ The chain went `live` with 821 events missing: in 6 of 6 runs without old header
 It is pruned if it is in significantly more than by chance, and three of those blocks lack its logs and their receipts in 12 readings each.
 
 **Two stalls that this caused**, found by an independent tester (a model). With 3,000 addresses, a chance match repeated in every bloom, since the same contracts emit in each block.
-The bits that the blooms share must now make that less likely than 2%. A bound of 0.1% lost events again, with 40 addresses and 16 contracts in each block. And a result cap refused the window of three sparse contracts for a dense fourth, which passed for an onset. A window of 64 blocks now follows.
+That stall is open. A bound on the chance of a match in the blooms' shared bits ended it, but lost events again and was undone: 0.1% with 40 addresses, and 2% with 400.
+Left to try is a comparison with the newest blocks, where such a match has receipts and no log.
+And a result cap refused the window of three sparse contracts for a dense fourth, which passed for an onset. A window of 64 blocks now follows.
 
 **Rejected.** Listing all contracts in the windows. They would then share any fault of long address lists.
 

@@ -1,10 +1,8 @@
 """Searches old blooms for pruned declared contracts, where the endpoint allows no unfiltered window."""
 
 import math
-import operator
 import random
 from collections import defaultdict
-from functools import reduce
 
 from chainfill.ingest.audit.block_check import MAX_FALSE_MATCH_PROBABILITY, estimate_false_matches
 from chainfill.ingest.audit.reader import (
@@ -22,8 +20,6 @@ from chainfill.rpc.log_filter import LogFilter, compute_bloom_bits, pack_address
 
 MAX_FALSE_MATCH_COUNT = 0.1
 """A bloom that is expected to match more of the addresses by chance is no evidence."""
-MAX_REPEATED_MATCH_PROBABILITY = 0.02
-"""Contracts that emit in every block set the same bits, so one chance match can repeat in all blooms."""
 
 
 async def find_pruned_contract(reader: AuditReader, addresses: set[bytes], blocks: range) -> Omission | None:
@@ -44,11 +40,6 @@ async def find_pruned_contract(reader: AuditReader, addresses: set[bytes], block
     for address, headers in matches.items():
         probability = len(addresses) * expected_count ** len(headers) / math.factorial(len(headers))
         if len(headers) < MIN_INCOMPLETE_COUNT or probability > MAX_FALSE_MATCH_PROBABILITY:
-            continue
-        common_bits = reduce(
-            operator.and_, (int.from_bytes(item.header.logs_bloom or b"") for item in headers)
-        )
-        if estimate_false_matches(common_bits, len(addresses)) > MAX_REPEATED_MATCH_PROBABILITY:
             continue
         for sampled in headers[:MIN_INCOMPLETE_COUNT]:
             if not await _is_pruned(reader, address, sampled):
