@@ -10,7 +10,7 @@ and then stayed `backfilling` without a reason. So `ChainfillChainStalled` did n
 **Wrong guesses.** That the pool forgets a reason sooner than a query times out. It does, but renewing the reason changed nothing: the task had reported none.
 And `has_backlog` is false for a short catch-up, as is `has_work` while the head follower still has the blocks.
 
-**Still open.** Until the workers took over, after 180 to 290 s, the state was `backfilling` for 21 s of each minute. We guess that a new term resets the pool; that was not traced.
+**Still open.** Until the workers took over, after 180 to 290 s, the state was `backfilling` for 21 s of each minute. The workers' headers are answered, so the leader takes itself for cut off and resigns, and the new term has seen no timeout.
 The expected failure is `test_head_stays_stalled_while_all_queries_hang`.
 
 **Cost.** None. The endpoint still counts as healthy, since it serves the headers.

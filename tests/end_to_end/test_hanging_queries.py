@@ -31,7 +31,7 @@ def test_head_stays_stalled_while_all_queries_hang(testbed):
     assert_follows_chain(indexer, "main", chain)
     block_calls(testbed, chain, lambda request: request["method"] == "eth_getLogs")
     states = []
-    for number in range(101, 131):
+    for number in range(101, 146):
         chain.mine_through(number)
         time.sleep(2)
         states.append(indexer.api.get_status()["state"])
