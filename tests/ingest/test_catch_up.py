@@ -66,6 +66,22 @@ async def test_new_blocks_that_every_query_omits_are_found_without_a_random_samp
     assert list_batch_keys(logs) == node.list_keys(first_block, HEAD_BLOCK)
 
 
+async def test_blocks_that_every_query_omits_are_found_although_the_last_ones_are_whole(monkeypatch):
+    monkeypatch.setattr(AuditLedger, "grant_sample", lambda *_: False)
+    node, omitted_blocks = (
+        FaultyNode(1, head_block=HEAD_BLOCK),
+        range(AUDITED_BLOCK + 1, HEAD_BLOCK - 64, 2),
+    )
+    node.omits = lambda log, query: query is not None and get_block(log) in omitted_blocks
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        await index_history(node, client, permits)
+        await fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK)
+        suspect_blocks = permits.list_trust_states("test")[0].audit.suspect_blocks
+        assert suspect_blocks and suspect_blocks[0] <= AUDITED_BLOCK < suspect_blocks[1]
+        logs = await fetch_logs(client, AUDITED_BLOCK + 1, HEAD_BLOCK)
+    assert list_batch_keys(logs) == node.list_keys(AUDITED_BLOCK + 1, HEAD_BLOCK)
+
+
 def omits_from_address_query(log, query):
     return (
         "address" in (query or {})

@@ -11,7 +11,7 @@ from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_ch
 from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.index_lag import may_have_events
-from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, Window, unite_logs
+from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, SampledHeader, Window, unite_logs
 from chainfill.ingest.audit.sampling import (
     EDGE_SPACINGS,
     STRATUM_COUNT,
@@ -42,6 +42,8 @@ LONG_GAP_BLOCK_COUNT = 10_000
 MAX_EDGE_HEADER_COUNT = 32
 CATCH_UP_BLOCK_COUNT = 16
 """Of the `tail_blocks` of a range, this many are compared with their receipts."""
+BLOCKS_PER_RANDOM_HEADER = 8
+MAX_RANDOM_HEADER_COUNT = 64
 NARROW_WINDOW_LOG_COUNT = 12
 GAP_RESPONSE_COUNT = 5
 """At any share of a faulty backend, 5 confirmations reach it and 5 audit queries miss it in 1 of 1,000."""
@@ -244,6 +246,8 @@ class _RangeAudit:
             blocks = BlockSample(reader, Query(served.log_filter, served.blocks), served.logs)
             sample.logs = unite_logs(sample.logs, await blocks.read_logs())
             self.has_missing_logs = await blocks.is_inconclusive()
+        elif served.needs_windows:
+            await self._add_random_blocks(sample)
 
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
         if reference:
@@ -274,11 +278,20 @@ class _RangeAudit:
 
     async def _add_last_blocks(self, sample: Sample) -> None:
         """A fault that has begun since the history audit affects the newest blocks."""
-        headers = [
-            sampled
-            for sampled in await self.reader.read_headers(self._served.tail_blocks)
-            if may_have_events(sampled.header, self._served.log_filter)
-        ]
+        await self._add_blocks(sample, await self._read_matching_headers(self._served.tail_blocks))
+
+    async def _add_random_blocks(self, sample: Sample) -> None:
+        """Windows share a fault of all queries, and the last blocks of a sparse chain have too few logs."""
+        blocks, log_blocks = self._served.blocks, self._served.logs.block_number
+        count = min(len(blocks) // BLOCKS_PER_RANDOM_HEADER, MAX_RANDOM_HEADER_COUNT)
+        headers = await self._read_matching_headers(sorted(random.sample(blocks, count)))
+        await self._add_blocks(sample, sorted(headers, key=lambda item: item.header.number not in log_blocks))
+
+    async def _read_matching_headers(self, numbers: Sequence[int]) -> list[SampledHeader]:
+        headers = await self.reader.read_headers(numbers)
+        return [sampled for sampled in headers if may_have_events(sampled.header, self._served.log_filter)]
+
+    async def _add_blocks(self, sample: Sample, headers: Sequence[SampledHeader]) -> None:
         reads = (self.reader.read_block(sampled, sample.logs) for sampled in headers[-CATCH_UP_BLOCK_COUNT:])
         for reading in await asyncio.gather(*reads):
             sample.logs = unite_logs(sample.logs, reading.logs)
