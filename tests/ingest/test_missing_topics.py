@@ -4,10 +4,13 @@ import asyncio
 
 import pytest
 
+from chainfill.ingest.audit.comparison import check_query_shape
+from chainfill.ingest.audit.reader import AuditReader
+from chainfill.ingest.audit.sampling import Query
 from chainfill.rpc.block_logs import fetch_whole_block
 from chainfill.rpc.errors import OversizedBlockError
 from chainfill.rpc.headers import parse_header
-from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from tests.ingest.fake_backfill import BLOOM_SAMPLE_CALLS
 from tests.ingest.faulty_node import (
     OWN_ADDRESS,
@@ -25,12 +28,7 @@ AFFECTED_BLOCK = 505
 LAST_BLOCK = 1_000
 
 
-SLOW_BACKFILL_MARK = pytest.mark.xfail(
-    reason="A race: the backfill sometimes does not end in time", raises=TimeoutError, strict=False
-)
-
-
-@pytest.mark.parametrize("is_stray", [pytest.param(False, marks=SLOW_BACKFILL_MARK), True])
+@pytest.mark.parametrize("is_stray", [False, True])
 @pytest.mark.parametrize("topics", [None, []])
 async def test_block_with_a_log_without_topics_is_read_from_receipts(topics, is_stray):
     def remove_topics(logs, *_):
@@ -45,6 +43,25 @@ async def test_block_with_a_log_without_topics_is_read_from_receipts(topics, is_
     node.corrupt = node.corrupt_block = remove_topics
     async with open_nodes(node) as (client, permits), asyncio.timeout(25):
         assert list_batch_keys(await run_backfill(client, permits)) == node.list_keys(0, node.head_block)
+
+
+@pytest.mark.parametrize("is_omitted", [False, True])
+async def test_log_without_topics_is_an_omission_only_if_a_topic_condition_excludes_it(is_omitted):
+    node = FaultyNode(10, head_block=LAST_BLOCK)
+    node.blocks = sorted([*range(1, LAST_BLOCK, 100), AFFECTED_BLOCK])
+    query = Query(LogFilter((EVENT.topic0,), pack_addresses([ADDRESS])), range(LAST_BLOCK))
+    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+        known_logs = await fetch_logs(client, 0, LAST_BLOCK)
+        node.omits = lambda log, parameters: (
+            is_omitted and get_block(log) == AFFECTED_BLOCK and "topics" in (parameters or {})
+        )
+        node.corrupt = node.corrupt_block = lambda logs, *_: [
+            log | {"topics": None} if get_block(log) == AFFECTED_BLOCK else log for log in logs
+        ]
+        reader = AuditReader(client.select_endpoint(0, priority=0), query.log_filter)
+        await reader.read_window(UNFILTERED, query.blocks)
+        result = await check_query_shape(reader, query, query.shape, known_logs)
+    assert result.workaround.reads_blocks if is_omitted else result is True
 
 
 def create_node_without_block_receipts(matching_log_count):

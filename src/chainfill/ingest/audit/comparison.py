@@ -157,7 +157,9 @@ async def check_query_shape(
     for _ in range(response_count):
         served, empty_count = await fetch_nonempty_logs(reader, query)
         if served is not None:
-            if missing := reader.drop_malformed_logs(find_missing_logs(reference, served)):
+            missing = reader.drop_malformed_logs(find_missing_logs(reference, served))
+            # A task that gets a log without topics reads its block from the receipts.
+            if missing := reader.drop_topicless_logs(missing):
                 return await _diagnose_response(reader, query, reference, served, missing) or has_passed
             reader.client.report(reference_log_count=int(not empty_count))
             has_passed = True

@@ -38,6 +38,7 @@ from chainfill.rpc.validation import (
     drop_unrequested_logs,
     is_possibly_truncated,
     is_sequential,
+    select_logs_lacking_topics,
     separate_positions,
     sort_logs,
 )
@@ -95,6 +96,8 @@ class AuditReader:
         self._malformed_logs: set[tuple[object, ...]] = set()
         """The block number, the address and the first topic, each None if it is unreadable."""
         self._empty_data_keys: set[EventKey] = set()
+        self._topicless_keys: set[tuple[bytes, bytes, bytes]] = set()
+        """Of the logs without topics that have passed a topic condition."""
         self._searched_regions: list[range] = []
         self._batch_size = REGION_BATCH_SIZE
         self.max_log_count = 0
@@ -138,6 +141,8 @@ class AuditReader:
             return result
         self._malformed_logs.update(log[1:4] for log in result.invalid_logs if not log.is_assumed_empty)
         self._empty_data_keys.update(list_event_keys(result.logs.take(~has_data(result.logs))))
+        topicless_logs = select_logs_lacking_topics(result.logs, query.log_filter)
+        self._topicless_keys.update(_list_topicless_keys(topicless_logs))
         self.max_log_count = max(self.max_log_count, len(result.logs))
         requested = drop_unrequested_logs(result.logs, query.log_filter, *blocks)
         self._is_sequential &= is_sequential(result.logs, requested, self.client.limits)
@@ -152,6 +157,13 @@ class AuditReader:
             return missing
         is_dropped = map(self._is_malformed, list_event_keys(missing), has_data(missing))
         return missing.take(~np.fromiter(is_dropped, np.bool_))
+
+    def drop_topicless_logs(self, missing: LogBatch) -> LogBatch:
+        """Return those of `missing` that no query with a topic condition has returned without topics."""
+        if not self._topicless_keys:
+            return missing
+        is_kept = [key not in self._topicless_keys for key in _list_topicless_keys(missing)]
+        return missing.take(np.array(is_kept, np.bool_))
 
     def _is_malformed(self, key: EventKey, expects_data: bool) -> bool:
         number, address, topics = key
@@ -417,6 +429,13 @@ def build_bloom_omission(number: int) -> Omission:
 def unite_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
     """The result is only for comparisons by content, since its positions come from two responses."""
     return LogBatch.concatenate([logs, find_missing_logs(other, logs)])
+
+
+def _list_topicless_keys(logs: LogBatch) -> list[tuple[bytes, bytes, bytes]]:
+    return [
+        (bytes(logs.transaction_hash[row]), bytes(logs.address[row]), logs.get_data(row))
+        for row in range(len(logs))
+    ]
 
 
 def _add_logs(reading: BlockReading, logs: LogBatch | None) -> BlockReading:
