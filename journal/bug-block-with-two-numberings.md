@@ -11,7 +11,12 @@ The filters of a plan had the same fault: they were aligned only if the logs wer
 
 **Cost.** The queries of that split. Nothing changes in the saved rows if both methods number alike.
 
-**Not covered.** Separate tasks, such as those of sources that were added at different times, share no receipts. Each prefers the numbering of `eth_getLogs`,
-so by the code they can differ only if that method does not serve one of them. That was not reproduced.
+**Still open.** Separate tasks, such as those of sources that were added at different times, compare no logs. A review suspected that, and a test of the real programs shows it.
+One source is saved from an endpoint that numbers logs per block. `apply` replaces it with one that numbers them per transaction, and then adds a source.
+Two logs of one transaction get the indexes 3 and 1, and are served in reverse order. With equal numberings, or after a `repair` of the block, the order is right.
+A task that reads receipts beside one that reads `eth_getLogs` can differ in the same way, by the code.
 
-**Test.** `tests/ingest/test_block_numbering.py`.
+**No fix has been tried.** Keeping a chain on one numbering would stall it once those endpoints are removed. One that remains: before a config switch, compare the saved logs
+of the blocks that gain events with the current endpoints, and repair the blocks whose indexes differ. It reads saved events again, which an `apply` avoids today.
+
+**Tests.** `tests/ingest/test_block_numbering.py`, and the expected failure in `tests/end_to_end/test_mixed_numbering.py`.

@@ -44,7 +44,25 @@ Only a second call that includes the log's block tells them apart. It may be any
 With N = 333 on half of the calls, 1 of 30 backfills lost events. An attempt also checked each response without a forecast, with under a third of it, or under a range workaround.
 Then 0 of 24 did, but 4 of 36 campaign seeds stalled on an overloaded machine, three of which had passed before. It was not kept, and the cause was not isolated.
 A second experiment made every range response of 16 logs or more suspect. `test_cap_below_an_earlier_response_loses_no_event` then passed, and 80 ranges with one log a block took 193 calls,
-where the test allows 160. Each ran once. So a fix exists, and it reads nearly every log twice. It is not in the product: neither the campaign nor the end-to-end tests have run with it.
+where the test allows 160. Each ran once.
+
+**A third attempt** left the suspects as they are. `FilterStream` repeated every other response of 16 logs or more without its last block with logs, and made it suspect unless the counts agreed.
+The second response has fewer logs than the first, so one cap cannot have cut both, whichever calls it applies to.
+
+| | Without it | With it |
+|---|---|---|
+| Fetches that lost events to a cap of 77 that begins after a larger response, on a mock | 17 of 30 | 0 of 30 |
+| The same, with the cap on half of the calls | 13 of 30 | 0 of 30 |
+| Calls for 80 ranges with one log a block | Under 160 | 195 |
+| Calls for 600 sparse ranges with sentinel events | Under 750 | 1,330 |
+| Events fetched by an `apply` that adds 164,267, besides the checks of suspects | Under 175,708 | 368,028 |
+| Saved events fetched again after a crash | At most 100 | 102 and 128 |
+
+The last four rows give a test's bound, and one run. So it closes the loss in range fetches, and about doubles the calls and bytes behind every honest provider.
+It failed 3 of the 667 tests of `tests/ingest` and 7 of 30 selected end-to-end tests. Nine exceeded a bound, two of them in the crash recovery test. One had a refused connection, which was not traced.
+It is not in the product, since those bounds would have to be raised, and the campaign has not run with it. It changes nothing for three round caps, nor at the head, which checks a sample of such responses.
+
+Not tried: reading again only a response whose count has occurred before, and fetching the earlier range again if it proves cut. That should cost far less, but misses a cap that cuts one response.
 
 The audit takes such an omission for a fault of the range, and adds a `max_range` or `boundaries` workaround. That costs calls, but also fetches the served blocks again.
 
