@@ -53,6 +53,7 @@ from chainfill.rpc.headers import ZERO_HASH
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.other_log_hashes import is_log_of_header
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 logger = logging.getLogger(__name__)
 
@@ -150,6 +151,9 @@ class _HistoryAudit:
                 sample = Sample(window.blocks, window.logs or LogBatch.empty(), [])
             if window.logs is None or len(window.logs) >= MIN_RECENT_LOG_COUNT or len(window.blocks) < width:
                 break
+        if len(sample.blocks) == 1 and len(sample.logs) >= MIN_HIDDEN_CAP:
+            # A block without receipts gets a verdict only once a larger response has ruled out a hidden cap.
+            await self.reader.read_window(UNFILTERED, blocks[-2:], keeps_end=True)
         self._log_density = (len(sample.logs) or 0.5) / len(sample.blocks if sample.logs else window.blocks)
         self.report.log_density = self._log_density
         self._is_window_refused = window.logs is None and not sample.logs
