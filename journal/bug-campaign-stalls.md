@@ -78,6 +78,17 @@ Rejected: calling every pause of 30 s a stall. An honest audit under a low rate 
 - Seed 342895884 stayed `backfilling` near the head for 40 s without a `stall_reason`, and passed in 4 of 4 further runs. Its queries without topics lack half of the blocks,
   beside a lagging backend and a hidden cap. The cause is unknown.
 
+**Three open stalls of a campaign of 160 runs.** None was traced, and none has a test. The table counts failed runs on a busy machine, those of the campaign included.
+
+| Seed | At 13fc442 | After the later audit changes | Symptom |
+|---|---|---|---|
+| 240321681 | 1 of 3 | 3 of 4 | No event for 40 s, without a `stall_reason`. It ends with the faults |
+| 240321710 | 1 of 3, still advancing at 200 s | 3 of 3 | Two stalls came after about 170,000 calls and outlasted the faults by 40 s |
+| 240321722 | 0 of 3 | 2 of 2 | It has to stall, but does not resume within 40 s of the faults' end |
+
+With `ingest/audit/` reverted to before ffa2bdb, the first two seeds stalled too, in one run each, and 240321710 outlasted its faults. With only the diagnosis by shares disabled, that seed passed once.
+So those two stalls don't need the audit changes, which may still make them more frequent. The third may be a regression, and was not bisected.
+
 **A refusal in 40 runs with `--head` from seed 950468162.** Seed 950468180 has a stopped backend, and its last read got `stale_head` after 30 s.
 It repeats. The run pauses the chain while that backend's head is above finality and less than 30 s into the leader's term, which is the [known refusal](bug-lagging-node-outvotes-shorter-reorg.md). With one block 33 s later, the run is right.
 
