@@ -17,7 +17,7 @@ old headers got `latest` refused for 20 to 41 s. A comparison now asks one endpo
 The first version also knew only the timestamps of the heads that its term had polled, so such a reorg during a restart left abandoned events readable for 62 s. The rows above the base now count too.
 
 It rolled back on that evidence too. On a chain whose time had decreased by an hour, a node that synced again then got finalized blocks discarded, on 3 of 3 chains.
-A rollback now waits for a head with a stored hash. Such a node still gets those blocks refused.
+A rollback now waits for a head with a stored hash. Such a node still gets those blocks refused (`test_syncing_endpoint_disputes_nothing_if_timestamps_have_decreased`).
 
 **Rejected.** Disputing each head that falls below the base would refuse finalized blocks while a node syncs again. Storing the 512 hashes below the base costs as many calls in each backfill, and only moves the limit.
 

@@ -245,3 +245,20 @@ It then passed 8 of 8 runs under load. The scenario had counted rollbacks by the
 
 Two more helpers listed segments and then read their sizes while a process could delete them, like `list_holders`. Both use `count_segment_bytes` now.
 The 618 tests of `rpc/`, `runtime/` and `worker/` ran once with the test process paused for 0.12 to 0.45 s about once a second, and none failed.
+
+## Ninth check
+
+A review (a model) that wrote none of these changes read the edits of existing tests and of the harness from 13fc442 to 5f0092c, those of the eighth check included. It ran none of the earlier forms.
+Edits that are not listed only add cases or assertions, remove an `xfail`, or move or extend a helper.
+
+| Change | Verdict |
+|---|---|
+| `test_store_fixture.py` (b4d34a1), `count_rollbacks` in three tests (662f5ea), `count_segment_bytes` (df70f4b) | As strict, as the eighth check says |
+| `test_older_metadata.py` replaces only the SQLite file (b4d34a1) | Stricter: it requires the code `reorg`, also within a term and for cursors of format 2. The segments of the lost commits now stay on the disk |
+| The test of a head below the base moved to `test_heads_below_finality.py` (6296958) | Stricter: it requires the dispute at every poll, while the old branch grows. Its mock now routes reads by endpoint. The case in which no endpoint has the old header is an expected failure |
+| The test of a range limit beside a result cap has 120 s, from 10 s (ffa2bdb) | Stricter: a timeout had passed and now fails, and it fetches all the blocks that it compares |
+| A node whose frequent logs begin at its first header is an expected failure (d4a2113) | [A recorded cost](bug-kept-contract-hides-pruning.md) and a known issue: a stall replaces a loss. The mark is strict |
+| The checker also compares `rollback_count` (7a4ca2c) | Stricter: a new term no longer excuses a lower watermark. A restore still does |
+| The fencing scenario waits for two rollbacks, the overwrite and the state `live` (3e7db87, 8e56376) | As strict: the same assertion, and at least as many reorgs |
+| Two tests of fixes that were undone are expected failures (411fd21, 42e3271) | Justified: each fix of a stall had caused wrong answers, and both stalls are known issues |
+| `test_head_stays_stalled_while_all_queries_hang` observes 90 s, from 60 s (7eb9020) | Stricter. But its mark accepts any exception, so only `test_catch_up_is_stalled_while_all_queries_hang` requires the stall |

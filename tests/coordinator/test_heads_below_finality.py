@@ -140,3 +140,13 @@ def test_later_timestamp_alone_causes_no_rollback(poller):
     for endpoint_index in (0, 1):
         poller.poll(endpoint_index, blocks, seconds=6)
     assert poller.state.first_disputed_block == MAX_BLOCK
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a reorg to a lower head")
+def test_syncing_endpoint_disputes_nothing_if_timestamps_have_decreased(poller):
+    blocks, head_block = poller.world.chain.blocks, poller.list_blocks_without_hash()[-1]
+    synced = set_head_timestamp(blocks[: head_block + 1], blocks[-1].header.timestamp + 3_600)
+    for _ in range(4):
+        poller.poll(1, [*synced, *blocks[head_block + 1 :]])
+        poller.poll(0, synced, seconds=1)
+    assert poller.state.first_disputed_block == MAX_BLOCK
