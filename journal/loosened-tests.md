@@ -248,7 +248,7 @@ The 618 tests of `rpc/`, `runtime/` and `worker/` ran once with the test process
 
 ## Ninth check
 
-A review (a model) that wrote none of these changes read the edits of existing tests and of the harness from 13fc442 to 5f0092c, those of the eighth check included. It ran none of the earlier forms.
+A review (a model) that wrote none of these changes read the edits of existing tests and of the harness from 13fc442 to 49ca4ba, those of the eighth check included. It ran none of the earlier forms.
 Edits that are not listed only add cases or assertions, remove an `xfail`, or move or extend a helper.
 
 | Change | Verdict |
