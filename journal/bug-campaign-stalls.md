@@ -84,7 +84,7 @@ Rejected: calling every pause of 30 s a stall. An honest audit under a low rate 
 |---|---|---|---|
 | 240321681 | 1 of 3 | 3 of 4 | No event for 40 s, without a `stall_reason`. It ends with the faults |
 | 240321710 | 1 of 3, still advancing at 200 s | 3 of 3 | Two stalls came after about 170,000 calls and outlasted the faults by 40 s |
-| 240321722 | 0 of 3 | 2 of 2 | It has to stall, but does not resume within 40 s of the faults' end |
+| 240321722 | 0 of 3 | 2 of 2 | It has to stall, but does not resume within 40 s of the faults' end. In 1 of 3 later runs, whose log was kept, the plain diagnosis stored `max_range=1` while the faults were changing, so the backfill was too slow |
 
 With `ingest/audit/` reverted to before ffa2bdb, the first two seeds stalled too, in one run each, and 240321710 outlasted its faults. With only the diagnosis by shares disabled, that seed passed once.
 So those two stalls don't need the audit changes, which may still make them more frequent. The third may be a regression, and was not bisected.
