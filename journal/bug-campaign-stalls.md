@@ -75,7 +75,9 @@ Rejected: calling every pause of 30 s a stall. An honest audit under a low rate 
 
 - Seed 342896054 stalled in 1 of 2 further runs, with "its log index lacks block 58116". The chain skips 60% of its numbers, and half of the requests reach a backend that lags by 4,812 blocks.
   A guess from the code: `_IndexSearch._read_headers` discards all skipped numbers of a step if one of their reads fails, and on a sparse chain no later log then vouches for them.
-- Seed 342895884 stayed `backfilling` near the head for 40 s without a `stall_reason`, and passed in 4 of 4 further runs. Its queries without topics lack half of the blocks,
+  Two later runs on a busy machine failed without a `stall_reason`. One stopped at block 55,217, beside the lagging backend's head, and ended with the faults.
+  The other was at block 25,418 after 200 s and 186,765 calls, and did not end in time without the faults either. Neither was traced.
+- Seed 342895884 stayed `backfilling` near the head for 40 s without a `stall_reason`, and passed in 5 of 5 further runs. Its queries without topics lack half of the blocks,
   beside a lagging backend and a hidden cap. The cause is unknown.
 
 **Three open stalls of a campaign of 160 runs.** None was traced, and none has a test. The table counts failed runs on a busy machine, those of the campaign included.
@@ -93,6 +95,15 @@ So those two stalls don't need the audit changes, which may still make them more
 It repeats. The run pauses the chain while that backend's head is above finality and less than 30 s into the leader's term, which is the [known refusal](bug-lagging-node-outvotes-shorter-reorg.md). With one block 33 s later, the run is right.
 
 **A gap of 6 s between the polls of a single endpoint with 20% errors** was seen once. On 30 such chains over 90 s, the longest gap was 3.8 s, and no read was refused.
+
+**Four stalls of 500 runs from seed 440192146.** None was traced, and none has a test. The first three ended with their faults.
+
+| Seed | Symptom |
+|---|---|
+| 440192184 | No progress for 40 s, beside a fault of topic filters and a cap by contract |
+| 440192351 | The head stalled on two logs of one transaction with the log index 4294967295 |
+| 440192524 | No head was reported for over 30 s |
+| 440192638 | 520,534 calls, and still advancing too slowly 200 s after the faults had ended |
 
 **Tests.** Causes 2 and 3 are expected failures in `tests/ingest/test_slow_progress.py`: `test_chain_with_a_late_first_block_is_read_from_a_node_without_old_headers` and
 `test_large_block_is_read_from_a_node_without_old_headers`. The fixes have `tests/ingest/test_combined_faults.py`, `tests/ingest/test_retry_state.py`,

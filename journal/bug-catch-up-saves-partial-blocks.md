@@ -8,7 +8,7 @@ from `eth_getLogs`. The chain becomes `live`, and 11 of 30 ranges differ from th
 **Fix.** The first and the last ranges of a task also read the headers of 1 in 8 random blocks, at most 64, and the receipts of up to 16 whose bloom matches. Blocks without a served log go first.
 The seed was then right in 8 of 8 runs, against 1 of 7 just before.
 
-**Cost.** Up to 80 more calls for each such range and filter, if the endpoint has `eth_getBlockReceipts`.
+**Cost.** Up to 80 more calls for each such range and filter, if the endpoint has `eth_getBlockReceipts`. At 10 calls a second, a catch-up of 8,000 blocks took 86 s, against 72 s at 13fc442.
 
 **Limit.** It is a sample. Rare omissions are left to the block check.
 

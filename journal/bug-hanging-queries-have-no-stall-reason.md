@@ -13,6 +13,6 @@ And `has_backlog` is false for a short catch-up, as is `has_work` while the head
 **Still open.** Until the workers took over, after 180 to 290 s, the state was `backfilling` for 21 s of each minute. The workers' headers are answered, so the leader takes itself for cut off and resigns, and the new term has seen no timeout.
 The expected failure is `test_head_stays_stalled_while_all_queries_hang`.
 
-**Cost.** None. The endpoint still counts as healthy, since it serves the headers.
+**Cost.** The reason also shows for about 3 s if only the queries without an address time out. The endpoint still counts as healthy, since it serves the headers.
 
 **Tests.** `test_catch_up_is_stalled_while_all_queries_hang` and `tests/rpc/test_log_timeouts.py`.

@@ -1,0 +1,12 @@
+# A cap that drops inner logs shifts a shard boundary (open)
+
+**Found by** `benchmarks/provider_faults.py --runs 1 --seed 440192181`, in 5 of 5 runs, and in 1 of 1 at 13fc442. Ranges that start below block 20,015 lack the logs from there on,
+and a hidden cap of 100 keeps logs by contract. The audit stored a boundary at block 20,020. The first run lacked 8 events.
+
+**Cause.** The boundary is too high, so a range can still cross the real one. We guess that the bisection takes a capped response for the fault.
+
+**Failed attempt.** Letting `_is_cut_by_cap` accept an omission between a response's logs. Events were still missing in 3 of 4 runs.
+
+**Not tried.** Confirming a boundary with a narrow range across it, which no cap can cut.
+
+**Test.** `test_shard_boundary_is_exact_under_a_cap_that_drops_inner_logs`, an expected failure.
