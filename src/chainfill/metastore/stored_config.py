@@ -24,7 +24,12 @@ FILE_KEY_PREFIX = "config/files/"
 RESTORED_NODE_PREFIX = "config_restored/"
 """By node, present from a restore until the node's next start."""
 MAX_PUBLISHED_VALUE_COUNT = 2000
-ENDPOINT_OPTIONS = ("max_requests_per_second", "account", "block_check_calls_per_second")
+ENDPOINT_OPTIONS = (
+    "max_requests_per_second",
+    "account",
+    "block_check_calls_per_second",
+    "history_start_block",
+)
 ENDPOINT_FIELDS = ("url", "headers", *ENDPOINT_OPTIONS)
 _NONCE_BYTES = 12
 

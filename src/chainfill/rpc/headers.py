@@ -39,6 +39,8 @@ class BlockHeader(Struct, frozen=True):
     transaction_count: int | None = None
     is_skipped: bool = False
     """The chain has no block with this number. Both hashes are then that of the last block below it."""
+    receipts_root: bytes | None = None
+    """None when it is absent or unreadable."""
 
 
 def build_skipped_header(number: int, parent_hash: bytes, timestamp: int) -> BlockHeader:
@@ -73,6 +75,7 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
             value.get("transactions") != [],
             str(value.get("stateRoot")),
             len(hashes) if isinstance(hashes := value.get("transactions"), list) else None,
+            receipts_root=_parse_root(value.get("receiptsRoot")),
         )
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         name = f"0x{block.hex()}" if isinstance(block, bytes) else block
@@ -89,4 +92,10 @@ def _parse_bloom(value: Any) -> bytes | None:
     with contextlib.suppress(ValueError):
         bloom = parse_bytes(value, BLOOM_BYTES)
         return bloom if bloom.strip(b"\0") and bloom.strip(b"\xff") else None
+    return None
+
+
+def _parse_root(value: Any) -> bytes | None:
+    with contextlib.suppress(ValueError):
+        return parse_bytes(value, 32)
     return None

@@ -71,6 +71,8 @@ def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[
         "finality_depth",
         "block_timestamps",
         "timestamp_rules",
+        "required_assurance",
+        "recheck",
     ):
         if getattr(old_chain.definition, key) != getattr(new_chain.definition, key):
             yield f"{key} changed"

@@ -56,6 +56,7 @@ def build_endpoints(
             table.account,
             headers or UNSET,
             block_check_calls_per_second=table.block_check_calls_per_second,
+            history_start_block=table.history_start_block,
         )
     return tuple(endpoints.values())
 

@@ -44,6 +44,10 @@ def build_definition(
         finality_depth=table.finality_depth,
         block_timestamps=table.block_timestamps,
         timestamp_rules=table.timestamp_rules or msgspec.UNSET,
+        required_assurance=msgspec.UNSET
+        if table.required_assurance == "fetched"
+        else table.required_assurance,
+        recheck=msgspec.UNSET if table.recheck else False,
     )
     return add_version(definition)
 

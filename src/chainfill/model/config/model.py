@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.model.abi.model import Event
+from chainfill.model.assurance import AssuranceLevel, AssuranceName
 
 MAX_BLOCK = 2**63 - 2
 DEFAULT_FINALITY_DEPTH = 256
@@ -63,6 +64,14 @@ class ChainDefinition(Struct, frozen=True):
     headers where logs lack timestamps. Off by default, since a fork of that network may break both unseen:
     set it only for the public network itself (journal/bug-timestamp-rules-by-chain-id.md).
     Unset rather than false, so that stored definitions keep their versions."""
+    required_assurance: AssuranceName | UnsetType = UNSET
+    recheck: bool | UnsetType = UNSET
+    """Both are unset at their defaults, "fetched" and true, for the same reason."""
+
+    @property
+    def required_level(self) -> AssuranceLevel:
+        """The watermark covers only blocks of at least this level."""
+        return AssuranceLevel.from_name(self.required_assurance or "fetched")
 
     @property
     def parts(self) -> "ChainDefinition":
@@ -96,6 +105,8 @@ class Endpoint:
     """`host#digest` of the URL and headers that the stored config has for it. Names its saved state."""
     block_check_calls_per_second: float | UnsetType = UNSET
     """Unset selects a rate from the endpoint's limit."""
+    history_start_block: int | UnsetType = UNSET
+    """The operator's word that the endpoint has all of the sources' logs from this block on."""
 
 
 @dataclass(frozen=True)

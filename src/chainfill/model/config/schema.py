@@ -6,6 +6,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from chainfill.model.assurance import AssuranceName
 from chainfill.model.config.errors import ConfigError, describe_choices
 
 Table = TypeVar("Table")
@@ -27,6 +28,8 @@ class ChainTable(Struct):
     finality_depth: BlockNumber | None = None
     block_timestamps: bool = True
     timestamp_rules: bool = False
+    required_assurance: AssuranceName = "fetched"
+    recheck: bool = True
 
 
 class EndpointTable(Struct):
@@ -35,6 +38,7 @@ class EndpointTable(Struct):
     account: str | None = None
     headers: dict[str, str] = {}
     block_check_calls_per_second: Annotated[float, Meta(ge=0, le=1e9)] | UnsetType = UNSET
+    history_start_block: BlockNumber | UnsetType = UNSET
 
 
 class SourceTable(Struct):

@@ -1,10 +1,11 @@
 """The messages between a caller and the endpoint pool. Every provider request needs a permit."""
 
-from enum import IntEnum
+from enum import IntEnum, StrEnum
 from typing import Protocol
 
 from msgspec import Struct
 
+from chainfill.model.chain_profile import ChainProfile
 from chainfill.rpc.endpoints.audit_findings import AuditFindings, AuditReport, ReferenceLog
 
 HEAD_PRIORITY = -1
@@ -49,6 +50,26 @@ class Dimension(IntEnum):
     """1 for a filter without addresses, else 0."""
 
 
+class CallPurpose(StrEnum):
+    BACKFILL = "backfill"
+    DISCOVERY = "discovery"
+    HEAD = "head"
+    TIMESTAMPS = "timestamps"
+    ADMISSION = "admission"
+    RECHECK = "recheck"
+    PROOF = "proof"
+    REPAIR = "repair"
+
+
+class Contradiction(Struct, frozen=True):
+    """An endpoint's query has omitted or altered a log that a verified block shows."""
+
+    block_number: int
+    reason: str
+    log: ReferenceLog | None = None
+    """Admission tests each query shape against it. None if the endpoint's receipts are wrong too."""
+
+
 class ProbedLimit(Struct, frozen=True, array_like=True):
     dimension: Dimension
     size: int | None
@@ -75,6 +96,7 @@ class PermitRequest(Struct, omit_defaults=True):
     is_discovery: bool = False
     is_audit: bool = False
     """A refusal would discard the caller's earlier calls."""
+    purpose: CallPurpose = CallPurpose.BACKFILL
 
 
 class EndpointLimits(Struct, frozen=True, omit_defaults=True):
@@ -123,6 +145,8 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     audit: AuditFindings = AuditFindings()
     audit_credit: int = 0
     """The calls that audits may still make."""
+    profile: ChainProfile | None = None
+    """Of the chain, so the same for all of its endpoints. None until one has been reported."""
 
 
 class Permit(Struct, omit_defaults=True):
@@ -234,6 +258,8 @@ class CallReport(Struct, omit_defaults=True):
     is_probe: bool = False
     highest_reference_log: ReferenceLog | None = None
     audit: AuditReport | None = None
+    contradiction: Contradiction | None = None
+    profile: ChainProfile | None = None
 
 
 def lowers_trust(report: CallReport) -> bool:

@@ -1,0 +1,1 @@
+"""Tests receipts against their headers. No I/O and no clock."""
