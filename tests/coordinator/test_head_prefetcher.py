@@ -12,6 +12,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId, SetBase
 from chainfill.rpc.errors import RpcError
 from chainfill.simulator.digest import digest_logs
+from tests.harness.head_reader import get_head_reader
 from tests.ingest.fetch_driver import open_driver
 from tests.rpc.fake_provider import FakeProvider, open_client
 
@@ -29,7 +30,7 @@ async def open_prefetcher(simulator):
         tip = await driver.client.get_header(driver.head_block - TIP_DEPTH, 0)
         state = ChainState()
         state.apply(1, [SetBase(BlockId(tip.number, tip.hash))])
-        with closing(HeadPrefetcher(state, driver.client)) as prefetcher:
+        with closing(HeadPrefetcher(state, driver.client, get_head_reader(driver.client))) as prefetcher:
             yield driver, prefetcher
 
 
@@ -54,19 +55,20 @@ async def check_logs(driver, prefetcher, headers):
 async def test_overlapping_polls_request_each_block_once(simulator, monkeypatch):
     async with open_prefetcher(simulator) as (driver, prefetcher):
         heads = await driver.client.get_headers([driver.head_block - depth for depth in (7, 7, 3, 0)], 0)
-        requested = {"get_headers": [], "get_block_logs": []}
+        requested = {"get_headers": [], "fetch_logs": []}
         for name, items in requested.items():
-            method = getattr(driver.client, name)
+            owner = driver.client if name == "get_headers" else get_head_reader(driver.client)
+            method = getattr(owner, name)
 
             def record_call(blocks, *arguments, method=method, items=items):
                 items += blocks
                 return method(blocks, *arguments)
 
-            monkeypatch.setattr(driver.client, name, record_call)
+            monkeypatch.setattr(owner, name, record_call)
         branches = await asyncio.gather(*(prefetch_blocks(driver, prefetcher, head) for head in heads))
         await check_logs(driver, prefetcher, branches[-1][:3])
         await check_logs(driver, prefetcher, branches[-1][3:])
-    assert sorted(header.number for header in requested["get_block_logs"]) == [
+    assert sorted(header.number for header in requested["fetch_logs"]) == [
         header.number for header in branches[-1]
     ]
     assert len(requested["get_headers"]) == TIP_DEPTH - 3
@@ -96,7 +98,7 @@ async def test_poll_waits_until_its_head_is_served_by_number():
         head = await client.get_header("latest", 0)
         provider.head_block = 96
         asyncio.get_running_loop().call_later(0.5, setattr, provider, "head_block", 100)
-        with closing(HeadPrefetcher(ChainState(), client)) as prefetcher:
+        with closing(HeadPrefetcher(ChainState(), client, get_head_reader(client))) as prefetcher:
             prefetcher.add_head(head, 0)
             assert None not in await prefetcher.fetch_ancestors(range(95, 100), head, 0)
 

@@ -2,10 +2,10 @@
 
 import pytest
 
+from chainfill.ingest.blocks.block_logs import fetch_whole_block
 from chainfill.ingest.sources.get_logs.block_reads import read_whole_blocks
 from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_logs import fetch_whole_block
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.rpc.validation import sort_logs
 from tests.rpc.fake_provider import FakeProvider, RefusalError, open_client

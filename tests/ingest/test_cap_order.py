@@ -8,11 +8,12 @@ import pytest
 
 from chainfill.ingest.audit.ranges import audit_contradiction
 from chainfill.ingest.audit.sampling import Query
+from chainfill.ingest.head.check_budget import CheckBudget
 from chainfill.ingest.sources.get_logs.cap_check import CapCheck
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
-from chainfill.rpc.check_budget import CheckBudget
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.log_filter import build_head_filter
+from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_index, open_nodes, refuse
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys
 
@@ -141,7 +142,7 @@ async def test_two_caps_lose_no_inner_log_of_a_head_range(monkeypatch):
     node.corrupt, rare_index = apply_cap, node.blocks.index(26) - 1
     async with open_nodes(node) as (client, _), asyncio.timeout(60):
         headers = await client.get_headers(range(20, 32), 0)
-        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+        logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == node.list_keys(20, 31)
 
 
@@ -211,7 +212,7 @@ async def test_head_range_loses_no_inner_log_while_receipts_are_suspended(result
     node.corrupt = lambda logs, *_: drop_inner_logs(logs, result_cap)
     async with open_nodes(node) as (client, _), asyncio.timeout(60):
         headers = await client.get_headers(range(20, 32), 0)
-        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+        logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == node.list_keys(20, 31)
 
 

@@ -12,6 +12,7 @@ from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
 from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, ReferenceLog, Workaround
 from chainfill.rpc.log_filter import build_head_filter
+from tests.harness.head_reader import fetch_head_logs, poll_head
 from tests.ingest.faulty_node import (
     FaultyNode,
     StalledError,
@@ -113,7 +114,7 @@ async def test_head_filter_without_addresses_is_audited_although_the_backfill_li
     async with open_nodes(node, definition=definition) as (client, permits):
         assert list_batch_keys(await run_backfill(client, permits, 2_900)) == node.list_keys(0, 2_900)
         headers = await client.get_headers(range(2_901, 3_001), 0)
-        logs = await client.get_block_logs(headers, build_head_filter(definition.sources), 0)
+        logs = await fetch_head_logs(client, headers, build_head_filter(definition.sources), 0)
     assert list_batch_keys(logs) == node.list_keys(2_901, 3_000)
 
 
@@ -159,9 +160,11 @@ async def test_system_log_at_the_head_that_only_a_block_hash_returns_has_the_his
     async with open_nodes(node) as (client, permits), asyncio.timeout(30):
         await run_backfill(client, permits, 369)
         for number in range(370, 380):
-            await client.get_block_logs(await client.get_headers([number], 0), build_head_filter([SOURCE]), 0)
+            await fetch_head_logs(
+                client, await client.get_headers([number], 0), build_head_filter([SOURCE]), 0
+            )
         while not permits.list_trust_states("test")[0].audit.suspect_blocks:
-            await client.get_header("latest", 0)
+            await poll_head(client)
         assert list_batch_keys(await run_backfill(client, permits, 400)) == node.list_keys(0, 400)
 
 

@@ -7,7 +7,7 @@ import pytest
 from chainfill.ingest.audit.comparison import check_query_shape
 from chainfill.ingest.audit.reader import AuditReader
 from chainfill.ingest.audit.sampling import Query
-from chainfill.rpc.block_logs import fetch_whole_block
+from chainfill.ingest.blocks.block_logs import fetch_whole_block
 from chainfill.rpc.errors import OversizedBlockError
 from chainfill.rpc.headers import parse_header
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses

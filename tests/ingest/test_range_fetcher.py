@@ -12,6 +12,7 @@ from chainfill.rpc.log_filter import build_head_filter
 from chainfill.simulator.digest import Digest, digest_logs
 from chainfill.simulator.profiles import DIALECT_PROFILES, FAULT_PROFILES
 from chainfill.testbed.http import request_json
+from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.fetch_driver import open_driver
 
 LARGE_BLOCK = 7_777
@@ -217,8 +218,8 @@ async def test_block_logs_by_hash_are_exact(provider, profiles):
     first_block, last_block = LARGE_BLOCK - 5, LARGE_BLOCK + 5
     async with provider.open_driver() as driver:
         headers = await driver.client.get_headers(range(first_block, last_block + 1), 0)
-        logs = await driver.client.get_block_logs(
-            headers, build_head_filter(driver.chain.definition.sources), 0
+        logs = await fetch_head_logs(
+            driver.client, headers, build_head_filter(driver.chain.definition.sources), 0
         )
         matched = logs.select(driver.matcher.match(logs, driver.source_mask))
         driver.check_digest(digest_logs(matched), first_block, last_block)
@@ -231,8 +232,8 @@ async def test_an_empty_answer_by_block_number_is_not_trusted(provider, profile,
     async with provider.open_driver() as driver:
         first_block, last_block = driver.finalized_block - 4, driver.finalized_block
         headers = await driver.client.get_headers(range(first_block, last_block + 1), 0)
-        logs = await driver.client.get_block_logs(
-            headers, build_head_filter(driver.chain.definition.sources), 0
+        logs = await fetch_head_logs(
+            driver.client, headers, build_head_filter(driver.chain.definition.sources), 0
         )
         matched = logs.select(driver.matcher.match(logs, driver.source_mask))
         assert len(matched)

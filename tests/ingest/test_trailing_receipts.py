@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from chainfill.rpc.block_query import MissingLogsError
+from chainfill.ingest.blocks.block_query import MissingLogsError
 from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, ReferenceLog
 from tests.ingest.faulty_node import fetch_logs, get_block, get_index, open_nodes
 from tests.ingest.test_catch_up import AUDITED_BLOCK, HEAD_BLOCK

@@ -10,6 +10,7 @@ from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.matching import Matcher
 from chainfill.rpc.endpoints.permits import Dimension, Outcome, ProbedLimit
 from chainfill.rpc.log_filter import LogFilter, build_head_filter, pack_addresses
+from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.fake_backfill import (
     BLOOM_SAMPLE_CALLS,
     HEAD_BLOCK,
@@ -156,7 +157,7 @@ async def test_head_blocks_are_complete_and_of_one_branch(fault):
     async with open_client(provider) as (client, _):
         headers = await client.get_headers(range(40), 0)
         for window in (headers[:3], headers[3:6], headers[6:20], headers[20:]):
-            logs = await client.get_block_logs(window, build_head_filter(DEFINITION.sources), 0)
+            logs = await fetch_head_logs(client, window, build_head_filter(DEFINITION.sources), 0)
             assert list_batch_keys(logs) == provider.list_keys(window[0].number, window[-1].number)
             assert (logs.block_hash[:, 31] == logs.block_number).all()
 
@@ -175,7 +176,7 @@ def test_receipts_refused_in_unknown_words_leave_the_endpoint_healthy():
     async def fetch_block():
         async with open_client(provider) as (client, permits):
             headers = await client.get_headers([5], 0)
-            logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+            logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
             return list_batch_keys(logs), permits.describe_endpoints("test")[0]
 
     keys, endpoint = asyncio.run(fetch_block())
@@ -206,7 +207,7 @@ async def test_head_calls_get_past_a_backend_that_lags():
     async with open_client(provider) as (client, _):
         headers = (await client.get_headers(range(20, 100), 0))[:70]
         assert [header.number for header in headers] == list(range(20, 90))
-        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+        logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == provider.list_keys(20, 89)
 
 
@@ -217,7 +218,7 @@ async def test_empty_block_is_confirmed_once_for_each_part_of_a_split_filter():
     async with open_client(provider) as (client, permits):
         client.report(probed_limit=ProbedLimit(Dimension.ADDRESS_COUNT, 16, 0, Outcome.UNAVAILABLE))
         header = msgspec.structs.replace(await client.get_header(5, 0), has_transactions=True)
-        logs = await client.get_block_logs([header], LogFilter(None, addresses), 0)
+        logs = await fetch_head_logs(client, [header], LogFilter(None, addresses), 0)
         answer_count = permits.describe_endpoints("test")[0].limits.required_confirmations
     assert len(logs) == 0
     assert 8 <= provider.call_count < 9 * answer_count
@@ -237,7 +238,7 @@ async def test_error_that_header_calls_draw_too_counts_against_the_rate_and_keep
     async with open_client(provider) as (client, permits):
         headers = await client.get_headers([5], 0)
         refused_count = permits.describe_endpoints("test")[0].refused_count
-        await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+        await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
         endpoint = permits.describe_endpoints("test")[0]
     assert endpoint.refused_count > refused_count
     assert endpoint.limits.supports_receipts
@@ -263,7 +264,7 @@ async def test_head_range_over_the_result_cap_is_halved():
     async with open_client(provider) as (client, _):
         headers = await client.get_headers(range(64), 0)
         provider.method_counts.clear()
-        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+        logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == provider.list_keys(0, 63)
     assert provider.method_counts.pop("eth_getBlockReceipts") == len(headers)
     # Both halves have the largest count so far, so each takes a query for its inner blocks.

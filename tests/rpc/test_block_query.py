@@ -7,6 +7,7 @@ import pytest
 
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import build_head_filter
+from tests.harness.head_reader import fetch_head_logs
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, RefusalError, list_batch_keys, open_client
 
 LOG_FILTER = build_head_filter(DEFINITION.sources)
@@ -33,9 +34,9 @@ class HashIgnoringProvider(FakeProvider):
 async def fetch_keys(client, headers):
     """Retry once after an error, as the follower's next poll does."""
     try:
-        return list_batch_keys(await client.get_block_logs(headers, LOG_FILTER, 0))
+        return list_batch_keys(await fetch_head_logs(client, headers, LOG_FILTER, 0))
     except RpcError:
-        return list_batch_keys(await client.get_block_logs(headers, LOG_FILTER, 0))
+        return list_batch_keys(await fetch_head_logs(client, headers, LOG_FILTER, 0))
 
 
 @pytest.mark.parametrize("errors", [["backend failed"], ["rate limit exceeded"] * 4])
@@ -61,7 +62,7 @@ async def test_failure_of_one_poll_does_not_switch_an_overlapping_poll_to_hash_f
         assert await fetch_keys(client, [first]) == provider.list_keys(40, 40)
         overlapping_poll = asyncio.create_task(fetch_keys(client, headers))
         with pytest.raises(RpcError):  # A lagging backend has neither logs nor receipts of block 60.
-            await client.get_block_logs([last], LOG_FILTER, 0)
+            await fetch_head_logs(client, [last], LOG_FILTER, 0)
         has_failed.set()
         assert await overlapping_poll == provider.list_keys(50, 55)
 

@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from chainfill.rpc.log_filter import build_head_filter
+from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.faulty_node import FaultyNode, open_nodes
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys
 
@@ -38,7 +39,7 @@ class CappedNode(FaultyNode):
 async def test_receipts_of_a_capped_block_are_requested_once():
     async with open_nodes(node := CappedNode()) as (client, _):
         headers = await client.get_headers(BLOCKS, 0)
-        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+        logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == node.list_keys(BLOCKS[0], BLOCKS[-1])
     if max(node.receipt_call_counts.values()) > 1:
         raise RepeatedReceiptsError(f"{node.receipt_call_counts.total()} calls for {len(BLOCKS)} blocks")

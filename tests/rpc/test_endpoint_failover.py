@@ -23,6 +23,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import UNFILTERED
 from chainfill.rpc.request_context import RequestContext
+from tests.harness.head_reader import fetch_head_logs
 from tests.harness.irregular_chain import IrregularChain
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, open_nodes
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys
@@ -135,7 +136,7 @@ async def test_head_blocks_come_from_another_endpoint_while_log_queries_hang():
     hanging.handle_request, has_finished = delay_log_queries, asyncio.Event()
     async with open_nodes(hanging, healthy) as (client, _):
         try:
-            logs = await client.get_block_logs(await client.get_headers(range(50, 60), 0), UNFILTERED, 0)
+            logs = await fetch_head_logs(client, await client.get_headers(range(50, 60), 0), UNFILTERED, 0)
         finally:
             has_finished.set()
     assert list_batch_keys(logs) == healthy.list_keys(50, 59)
@@ -162,7 +163,7 @@ async def open_chains_with_hanging_receipts(hanging_count):
             client = ChainClient(config, transport, permits)
             has_finished.set()
             for index in range(len(chains)):
-                await client.get_block_logs(await client.get_headers([63], index), UNFILTERED, index)
+                await fetch_head_logs(client, await client.get_headers([63], index), UNFILTERED, index)
             has_finished.clear()
             yield client, chains
 
@@ -170,7 +171,7 @@ async def open_chains_with_hanging_receipts(hanging_count):
 @pytest.mark.parametrize("hanging_count", [1, 2])
 async def test_hanging_receipts_are_hedged_before_the_confirmation_expires(hanging_count):
     async with open_chains_with_hanging_receipts(hanging_count) as (client, _), asyncio.timeout(4):
-        logs = await client.get_block_logs(await client.get_headers([70], 0), UNFILTERED, 0)
+        logs = await fetch_head_logs(client, await client.get_headers([70], 0), UNFILTERED, 0)
     assert logs.block_number.tolist() == [70]
 
 
@@ -178,7 +179,7 @@ async def test_hanging_read_of_a_replaced_block_is_aborted():
     async with open_chains_with_hanging_receipts(1) as (client, chains), asyncio.timeout(8):
         headers = await client.get_headers([70], 0)
         chains[1].replace_branch(69, 71)
-        read = asyncio.create_task(client.get_block_logs(headers, UNFILTERED, 0))
+        read = asyncio.create_task(fetch_head_logs(client, headers, UNFILTERED, 0))
         await asyncio.wait([read], timeout=1.5)
         assert not read.done(), "the other endpoint alone may be on a fork"
         chains[0].replace_branch(69, 71)

@@ -6,6 +6,7 @@ import pytest
 
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import build_head_filter
+from tests.harness.head_reader import fetch_head_logs, poll_head
 from tests.ingest.faulty_node import FaultyNode, get_block, get_index, open_nodes, run_backfill
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys, open_client
 
@@ -14,7 +15,7 @@ LOG_FILTER = build_head_filter(DEFINITION.sources)
 
 async def fetch_keys(client, first_block, last_block):
     headers = await client.get_headers(range(first_block, last_block + 1), 0)
-    return list_batch_keys(await client.get_block_logs(headers, LOG_FILTER, 0))
+    return list_batch_keys(await fetch_head_logs(client, headers, LOG_FILTER, 0))
 
 
 async def test_blocks_whose_hash_filter_omits_logs_become_suspect_and_are_then_read_by_number():
@@ -26,7 +27,7 @@ async def test_blocks_whose_hash_filter_omits_logs_become_suspect_and_are_then_r
         for number in range(10, 19):
             await fetch_keys(client, number, number)
         while not stats.list_suspect_ranges():
-            await client.get_header("latest", 0)
+            await poll_head(client)
         assert stats.list_suspect_ranges() == [(10, 17)]
         assert await fetch_keys(client, 10, 12) == provider.list_keys(10, 12)
 
@@ -59,7 +60,7 @@ async def test_cap_that_cuts_one_response_of_a_fast_and_dense_chain_makes_its_bl
                 provider.corrupt = lambda logs, *_: logs[:37]
             await fetch_keys(client, start, start + 3)
         while not any(first <= 303 <= last for first, last in stats.list_suspect_ranges()):
-            await client.get_header("latest", 0)
+            await poll_head(client)
         assert stats.truncation_count == 37
 
 

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from chainfill.rpc import head_receipts
-from chainfill.rpc.block_query import MissingLogsError
+from chainfill.ingest.blocks.block_query import MissingLogsError
+from chainfill.ingest.head import head_receipts
 from tests.ingest.faulty_node import open_nodes, refuse
 from tests.rpc.test_head_receipts import LateLogNode, count_logs
 

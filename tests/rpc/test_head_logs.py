@@ -9,6 +9,7 @@ import pytest
 
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import build_head_filter
+from tests.harness.head_reader import fetch_head_logs
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, format_hash, list_batch_keys, open_client
 
 LOG_FILTER = build_head_filter(DEFINITION.sources)
@@ -36,7 +37,7 @@ class CountingProvider(FakeProvider):
 async def fetch_keys(client, headers):
     for _ in range(10):
         with contextlib.suppress(RpcError):
-            return list_batch_keys(await client.get_block_logs(headers, LOG_FILTER, 0))
+            return list_batch_keys(await fetch_head_logs(client, headers, LOG_FILTER, 0))
     return None
 
 
@@ -117,7 +118,7 @@ async def test_block_that_is_not_indexed_yet_is_not_taken_as_empty_after_a_range
         headers = await client.get_headers(range(46, 51), 0)
         headers = [msgspec.structs.replace(header, logs_bloom=None) for header in headers]
         with pytest.raises(RpcError, match="block 50"):
-            await client.get_block_logs(headers, LOG_FILTER, 0)
+            await fetch_head_logs(client, headers, LOG_FILTER, 0)
 
 
 @pytest.mark.parametrize("own_count", [3, 600])

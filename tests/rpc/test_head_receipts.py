@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 
-from chainfill.rpc import head_audit, head_receipts
-from chainfill.rpc.block_query import MissingLogsError, fetch_transaction_logs
+from chainfill.ingest.blocks.block_query import MissingLogsError, fetch_transaction_logs
+from chainfill.ingest.head import head_audit, head_receipts
 from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, ReferenceLog
 from chainfill.rpc.log_filter import UNFILTERED, build_head_filter
+from tests.harness.head_reader import fetch_head_logs, poll_head
 from tests.ingest.faulty_node import FaultyNode, get_block, get_index, open_nodes, refuse
 from tests.rpc.fake_provider import ADDRESS, DEFINITION, EVENT, list_batch_keys
 
@@ -35,12 +36,12 @@ class LateLogNode(FaultyNode):
 
 async def count_logs(client, first_block, last_block, log_filter=LOG_FILTER):
     headers = await client.get_headers(range(first_block, last_block + 1), 0)
-    return len(set(list_batch_keys(await client.get_block_logs(headers, log_filter, 0))))
+    return len(set(list_batch_keys(await fetch_head_logs(client, headers, log_filter, 0))))
 
 
 async def wait_for_suspect_ranges(client, stats):
     while not stats.list_suspect_ranges():
-        await client.get_header("latest", 0)
+        await poll_head(client)
     return stats.list_suspect_ranges()
 
 
@@ -145,7 +146,7 @@ async def test_passed_recount_ends_the_pending_check():
         await count_logs(client, 50, 53)
         assert stats.audit.pending_recount_blocks == (50, 53)
         while stats.audit.pending_recount_blocks:
-            await client.get_header("latest", 0)
+            await poll_head(client)
         assert stats.list_suspect_ranges() == []
 
 

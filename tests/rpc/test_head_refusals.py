@@ -6,8 +6,9 @@ import contextlib
 import pytest
 from aiohttp import web
 
-from chainfill.rpc import check_budget, head_audit, head_receipts, head_refusals
-from chainfill.rpc.block_query import MissingLogsError
+from chainfill.ingest.blocks.block_query import MissingLogsError
+from chainfill.ingest.head import check_budget, head_audit, head_receipts, head_refusals
+from tests.harness.head_reader import poll_head
 from tests.ingest.faulty_node import get_block, get_index, open_nodes
 from tests.rpc.test_head_receipts import LateLogNode, count_logs, wait_for_suspect_ranges
 
@@ -143,7 +144,7 @@ async def test_defective_block_is_fetched_again_although_an_earlier_one_keeps_th
         [stats] = permits.list_trust_states("test")
         assert [await count_logs(client, number, number) for number in (50, 60)] == [1, 1]
         while stats.audit.pending_recount_blocks:
-            await client.get_header("latest", 0)
+            await poll_head(client)
         truncate_blocks(node, [50])
         while not stats.audit.suspect_blocks:
             await count_logs(client, 100, 100)

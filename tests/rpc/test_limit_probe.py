@@ -11,6 +11,7 @@ from chainfill.model.abi import parse_signature
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import build_head_filter
+from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.fake_backfill import HEAD_BLOCK, fetch_keys
 from tests.rpc.fake_provider import DEFINITION, SOURCE, FakeProvider, list_batch_keys, open_client
 
@@ -79,7 +80,7 @@ async def fetch_head_keys(client, first_block, last_block):
         while True:
             with contextlib.suppress(RpcError):
                 return list_batch_keys(
-                    await client.get_block_logs(headers, build_head_filter([WIDE_SOURCE]), 0)
+                    await fetch_head_logs(client, headers, build_head_filter([WIDE_SOURCE]), 0)
                 )
 
 

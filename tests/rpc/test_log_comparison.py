@@ -8,6 +8,7 @@ from chainfill.ingest.verification import compare_logs
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.log_comparison import merge_responses, subtract_logs
 from chainfill.rpc.log_filter import UNFILTERED, build_head_filter
+from tests.harness.head_reader import fetch_head_logs
 from tests.model.logs.builders import Log, build_batch
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, RefusalError, open_client
 
@@ -71,7 +72,7 @@ async def test_block_whose_receipts_are_numbered_differently_has_each_log_once(f
     provider.corrupt_block = lambda logs: logs[:cap]
     async with open_client(provider) as (client, _):
         headers = await client.get_headers([7], 0)
-        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+        logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     first_index = offset if cap and field == "logIndex" else 0
     assert logs.log_index.tolist() == list(range(first_index, first_index + 100))
     assert len(set(logs.transaction_index.tolist())) == 1
@@ -112,5 +113,5 @@ async def test_oversized_block_is_numbered_by_eth_getlogs_where_its_addresses_al
             return result
 
     async with open_client(Provider([7] * 45, head_block=10, other_blocks=[7] * 45)) as (client, _):
-        logs = await client.get_block_logs(await client.get_headers([7], 0), UNFILTERED, 0)
+        logs = await fetch_head_logs(client, await client.get_headers([7], 0), UNFILTERED, 0)
     assert logs.transaction_index.tolist() == [0] * 90

@@ -10,6 +10,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from chainfill.ingest.blocks.block_query import fetch_receipt_logs
 from chainfill.ingest.log_source import FetchedRange
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
@@ -17,7 +18,6 @@ from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 from chainfill.model.matching import ChildSet, Matcher
-from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 from chainfill.rpc.errors import RpcError

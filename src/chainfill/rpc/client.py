@@ -2,15 +2,11 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
 from typing import Any, Literal
 
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
-from chainfill.model.logs import LogBatch
 from chainfill.rpc.anchored_calls import Anchor, read_header, send_anchored_calls
-from chainfill.rpc.block_query import has_system_logs
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoint_client import (
     BLOCK_INDEPENDENT_OUTCOMES,
@@ -33,11 +29,7 @@ from chainfill.rpc.endpoints.permits import (
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.hash_links import HashLinks
-from chainfill.rpc.head_audit import HeadAudit
-from chainfill.rpc.head_fallback import HeadFallback
-from chainfill.rpc.head_logs import HeadLogReader
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
-from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.transport.http import RpcTransport
@@ -72,12 +64,6 @@ class ChainClient:
         self._head_clients = [
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
         ]
-        self._log_readers = [HeadLogReader(client) for client in self._head_clients]
-        self._head_fallback = HeadFallback(self._head_clients)
-        self._head_audits = [
-            HeadAudit(client, reader.report_truncation, transport.start_background_task)
-            for client, reader in zip(self._head_clients, self._log_readers, strict=True)
-        ]
 
     def set_head_listener(self, listener: HeadListener) -> None:
         for client in self._head_clients:
@@ -93,7 +79,6 @@ class ChainClient:
         """Return None if the endpoint has no such block or does not support the tag."""
         if isinstance(block, int):
             return (await self.get_headers([block], endpoint_index))[0]
-        self._head_audits[endpoint_index].start_due_checks()  # Polls go on without new blocks.
         return await self._head_clients[endpoint_index].get_tagged_header(block)
 
     async def get_finalized_tag(self, endpoint_index: int) -> BlockHeader | None:
@@ -165,29 +150,6 @@ class ChainClient:
             else:
                 miss_count += 1
         return None
-
-    async def get_block_logs(
-        self,
-        headers: Sequence[BlockHeader],
-        log_filter: LogFilter,
-        endpoint_index: int,
-        max_log_count: float = math.inf,
-    ) -> LogBatch:
-        """Return all logs of consecutive blocks, sorted and with timestamps. Fails past `max_log_count`."""
-        read_logs = partial(self._read_block_logs, headers, log_filter, max_log_count)
-        return await self._head_fallback.fetch_logs(endpoint_index, headers, read_logs)
-
-    async def _read_block_logs(
-        self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_log_count: float, endpoint_index: int
-    ) -> LogBatch:
-        client, audit = self._head_clients[endpoint_index], self._head_audits[endpoint_index]
-        audit.start_due_checks(has_new_blocks=True)
-        findings = None
-        while findings != (findings := (client.limits.audit.workaround, client.has_system_logs)):
-            checked = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter, max_log_count)
-            client.has_system_logs |= has_system_logs(checked.logs, headers)
-        audit.record_blocks(headers, log_filter, checked)
-        return checked.logs
 
     async def get_finalized_header(self, number: int) -> BlockHeader:
         return (await self.get_finalized_headers([number]))[0]

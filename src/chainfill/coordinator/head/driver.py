@@ -41,6 +41,7 @@ from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
+from chainfill.ingest.head.reader import HeadReader
 from chainfill.metastore.chain_state import ChainState, count_blob_bytes
 from chainfill.metastore.manifest import BlockId, DiscardFetches, ManifestEntry, RecordKind, ReportHead
 from chainfill.metastore.operations import Reorg
@@ -113,7 +114,8 @@ class HeadDriver:
         self._last_error: str | None = None
         self._success_time = time.monotonic()
         self._poll_request_time = float("-inf")
-        self._prefetcher = HeadPrefetcher(self._state, self._client)
+        self._reader = HeadReader(self._client)
+        self._prefetcher = HeadPrefetcher(self._state, self._client, self._reader)
         self._schedules = [PollSchedule() for _ in chain.endpoints]
         self._identified_endpoints: set[int] = set()
         """The indexes of those whose last reported chain id is the right one."""
@@ -158,7 +160,7 @@ class HeadDriver:
                 ]
                 if len(headers) == len(found):
                     log_filter = build_head_filter(definition.sources)
-                    return await self._client.get_block_logs(headers, log_filter, endpoint_index)
+                    return await self._reader.fetch_logs(headers, log_filter, endpoint_index)
             except RpcError as failure:
                 error = failure
         raise error
@@ -491,6 +493,7 @@ class HeadDriver:
         try:
             if endpoint_index not in self._identified_endpoints:
                 await self._check_chain_id(endpoint_index)
+            self._reader.start_due_checks(endpoint_index)
             head = await self._client.get_header("latest", endpoint_index)
         except RpcError as error:
             self._last_error = f"cannot follow the head: {error}"

@@ -11,6 +11,7 @@ from collections.abc import Coroutine, Sequence
 from itertools import groupby, pairwise
 from typing import Any, NamedTuple, TypeVar
 
+from chainfill.ingest.head.reader import HeadReader
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
@@ -40,9 +41,10 @@ class BlockLogs(NamedTuple):
 
 
 class HeadPrefetcher:
-    def __init__(self, state: ChainState, client: ChainClient) -> None:
+    def __init__(self, state: ChainState, client: ChainClient, reader: HeadReader) -> None:
         self._state = state
         self._client = client
+        self._reader = reader
         self._headers: dict[tuple[int, int], asyncio.Future[dict[int, BlockHeader | None]]] = {}
         """By endpoint index and block number, the last request that included the block."""
         self._log_tasks: dict[_LogKey, asyncio.Task[BlockLogs]] = {}
@@ -148,7 +150,7 @@ class HeadPrefetcher:
     ) -> BlockLogs:
         scope, log_filter = InvalidLogScope(definition.sources, {}), build_head_filter(definition.sources)
         with scope.activate():
-            logs = await self._client.get_block_logs(headers, log_filter, endpoint_index, MAX_LOG_COUNT)
+            logs = await self._reader.fetch_logs(headers, log_filter, endpoint_index, MAX_LOG_COUNT)
         return BlockLogs(logs, [scope])
 
     def _request_logs(

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.network_state import RETRY_SECONDS
 from chainfill.coordinator.head.stopped_forks import StoppedForks
+from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.protocol import CommitRequest
@@ -26,7 +27,6 @@ from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
-from chainfill.rpc.other_log_hashes import is_log_of_block
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 from chainfill.storage.blob_store import gather_or_cancel
 

@@ -19,6 +19,7 @@ from chainfill.coordinator.maintenance.suspect_ranges import list_due_ranges
 from chainfill.ingest.audit.block_check import BlockReader, CheckedBlock, has_source_bloom
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, SampledHeader, build_bloom_omission
 from chainfill.ingest.audit.verdicts import MIN_INCOMPLETE_COUNT, Verdict, find_missing_logs
+from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
@@ -30,7 +31,6 @@ from chainfill.rpc.endpoints.audit_ledger import AuditLedger
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.other_log_hashes import is_log_of_block
 from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex

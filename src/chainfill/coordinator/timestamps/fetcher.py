@@ -16,6 +16,7 @@ from chainfill.coordinator.timestamps.rules import (
     choose_headers,
     derive_timestamps,
 )
+from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS
 from chainfill.metastore.operations import AppendTimestamps, InvalidateTimestamps, list_untimed_records
@@ -24,7 +25,6 @@ from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimest
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
-from chainfill.rpc.other_log_hashes import is_log_of_block
 from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.rpc.request_context import wait_before_retry
 from chainfill.storage.blob_store import BlobStore, gather_or_cancel

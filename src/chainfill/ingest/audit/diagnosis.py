@@ -11,11 +11,11 @@ from chainfill.ingest.audit.bisection import bisect_boundary
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import Query, build_filter_for_logs, is_beyond_logs
 from chainfill.ingest.audit.verdicts import find_missing_logs
+from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import Omission, ReferenceLog, Workaround
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.other_log_hashes import is_log_of_header
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 from chainfill.rpc.validation import MIN_HIDDEN_CAP, is_suspicious_count
 

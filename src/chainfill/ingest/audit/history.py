@@ -39,6 +39,7 @@ from chainfill.ingest.audit.verdicts import (
     Verdict,
     find_missing_logs,
 )
+from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import PAUSE_MESSAGE, EndpointClient
@@ -51,7 +52,6 @@ from chainfill.rpc.endpoints.audit_findings import (
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.headers import ZERO_HASH
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
-from chainfill.rpc.other_log_hashes import is_log_of_header
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 

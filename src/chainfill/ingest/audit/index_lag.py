@@ -17,8 +17,12 @@ from chainfill.ingest.audit.last_log import (
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader, unite_logs
 from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
+from chainfill.ingest.blocks.block_query import (
+    fetch_block_receipts,
+    fetch_transaction_logs,
+    has_partial_receipts,
+)
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_query import fetch_block_receipts, fetch_transaction_logs, has_partial_receipts
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog

@@ -4,16 +4,16 @@ import asyncio
 import contextlib
 from itertools import chain
 
+from chainfill.ingest.blocks.block_logs import fetch_whole_block
+from chainfill.ingest.blocks.block_query import fetch_receipt_logs
+from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
+from chainfill.ingest.blocks.range_evidence import has_other_branch
 from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_logs import fetch_whole_block
-from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.other_log_hashes import detect_other_log_hashes
-from chainfill.rpc.range_evidence import has_other_branch
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 

@@ -3,12 +3,12 @@
 import contextlib
 
 from chainfill.ingest.audit.ranges import audit_failed_check
+from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget, choose_check_blocks
 from chainfill.ingest.sources.get_logs.gap_checks import Check
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
-from chainfill.rpc.other_log_hashes import is_log_of_block
 from chainfill.rpc.request_context import RequestContext
 
 

@@ -15,6 +15,7 @@ from chainfill.ingest.audit.ranges import (
     list_tail_blocks,
 )
 from chainfill.ingest.audit.sampling import GapTracker, Query
+from chainfill.ingest.blocks.block_query import list_damaged_blocks
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, read_response
 from chainfill.ingest.sources.get_logs.block_reads import is_from_other_network, read_whole_blocks
 from chainfill.ingest.sources.get_logs.check_targets import CheckTargets
@@ -29,7 +30,6 @@ from chainfill.ingest.sources.get_logs.retry_state import RetryState
 from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents, fetch_sample
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_query import list_damaged_blocks
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient

@@ -14,9 +14,8 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_logs import is_filter_allowed, renumber_receipt_logs
-from chainfill.rpc.block_query import (
+from chainfill.ingest.blocks.block_logs import is_filter_allowed, renumber_receipt_logs
+from chainfill.ingest.blocks.block_query import (
     MissingLogsError,
     build_receipts_call,
     fetch_block_receipts,
@@ -27,15 +26,16 @@ from chainfill.rpc.block_query import (
     validate_block_logs,
     validate_receipt_logs,
 )
-from chainfill.rpc.check_budget import CheckBudget
+from chainfill.ingest.blocks.range_evidence import may_have_logs
+from chainfill.ingest.head.check_budget import CheckBudget
+from chainfill.ingest.head.head_indexing import IndexedLogReader, has_last_transaction
+from chainfill.ingest.head.head_refusals import NO_RECEIPTS, BlockEvidence, HeadRefusals
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.errors import RpcError
-from chainfill.rpc.head_indexing import IndexedLogReader, has_last_transaction
-from chainfill.rpc.head_refusals import NO_RECEIPTS, BlockEvidence, HeadRefusals
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses, subtract_logs
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, compute_logs_bloom
-from chainfill.rpc.range_evidence import may_have_logs
 
 BLOCKS_PER_BATCH = 8
 MAX_CONCURRENT_REQUESTS = 16

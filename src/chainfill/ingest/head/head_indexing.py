@@ -9,9 +9,9 @@ import contextlib
 
 import numpy as np
 
+from chainfill.ingest.blocks.block_logs import is_filter_allowed
+from chainfill.ingest.blocks.block_query import validate_block_logs
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_logs import is_filter_allowed
-from chainfill.rpc.block_query import validate_block_logs
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader

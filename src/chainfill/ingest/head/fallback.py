@@ -5,10 +5,10 @@ import contextlib
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
+from chainfill.ingest.head.head_receipts import discard_task
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RpcError
-from chainfill.rpc.head_receipts import discard_task
 from chainfill.rpc.headers import BlockHeader
 
 LIVE_DELAY_SECONDS = 1.0

@@ -11,24 +11,29 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_logs import fetch_whole_block, is_filter_allowed
-from chainfill.rpc.block_query import check_block_hash_support, fetch_receipt_logs, has_hash, has_omitted_logs
-from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.limits import is_round_count
-from chainfill.rpc.endpoints.permits import Outcome
-from chainfill.rpc.errors import InvalidResponseError, RpcError
-from chainfill.rpc.head_receipts import CheckedLogs, ReceiptChecker, ServedLogs
-from chainfill.rpc.headers import BlockHeader, build_header_call
-from chainfill.rpc.log_comparison import merge_responses
-from chainfill.rpc.log_filter import UNFILTERED, LogFilter
-from chainfill.rpc.range_evidence import (
+from chainfill.ingest.blocks.block_logs import fetch_whole_block, is_filter_allowed
+from chainfill.ingest.blocks.block_query import (
+    check_block_hash_support,
+    fetch_receipt_logs,
+    has_hash,
+    has_omitted_logs,
+)
+from chainfill.ingest.blocks.range_evidence import (
     find_unproven_blocks,
     has_other_branch,
     list_outer_blocks,
     may_have_logs,
 )
-from chainfill.rpc.unfiltered_check import UnfilteredCheck, extend_filter
+from chainfill.ingest.head.head_receipts import CheckedLogs, ReceiptChecker, ServedLogs
+from chainfill.ingest.head.unfiltered_check import UnfilteredCheck, extend_filter
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.limits import is_round_count
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.headers import BlockHeader, build_header_call
+from chainfill.rpc.log_comparison import merge_responses
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_unrequested_logs,

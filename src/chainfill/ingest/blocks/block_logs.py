@@ -8,8 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_query import (
+from chainfill.ingest.blocks.block_query import (
     MissingLogsError,
     fetch_receipt_logs,
     fetch_transaction_logs,
@@ -18,6 +17,8 @@ from chainfill.rpc.block_query import (
     query_block,
     validate_block_logs,
 )
+from chainfill.ingest.blocks.other_log_hashes import check_branch_by_transactions, detect_other_log_hashes
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import (
     BlockHashMismatchError,
@@ -34,7 +35,6 @@ from chainfill.rpc.log_comparison import (
     subtract_logs,
 )
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.other_log_hashes import check_branch_by_transactions, detect_other_log_hashes
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_unrequested_logs,

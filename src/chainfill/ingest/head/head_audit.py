@@ -13,13 +13,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from chainfill.ingest.head.head_receipts import CheckedLogs
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import MAX_ATTEMPTS, EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits, RecountReport
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 from chainfill.rpc.errors import InvalidResponseError, RpcError
-from chainfill.rpc.head_receipts import CheckedLogs
 from chainfill.rpc.headers import BLOOM_BYTES, BlockHeader
 from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import LogFilter

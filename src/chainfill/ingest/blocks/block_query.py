@@ -11,6 +11,7 @@ from dataclasses import replace
 
 import msgspec
 
+from chainfill.ingest.blocks.stray_logs import list_unconfirmed_blocks
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
@@ -22,7 +23,6 @@ from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
-from chainfill.rpc.stray_logs import list_unconfirmed_blocks
 from chainfill.rpc.validation import (
     drop_unrequested_logs,
     is_possibly_truncated,

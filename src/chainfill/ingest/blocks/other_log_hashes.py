@@ -1,7 +1,7 @@
 """Ties logs to a branch on chains, such as XDC, whose logs never have the hash of their header."""
 
+from chainfill.ingest.blocks.block_query import has_hash
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_query import has_hash
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog

@@ -15,8 +15,8 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from chainfill.ingest.blocks.block_query import MissingLogsError
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_query import MissingLogsError
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
