@@ -11,6 +11,7 @@ from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.anchored_calls import read_header
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
+    CallPurpose,
     CallReport,
     EndpointLimits,
     Outcome,
@@ -76,6 +77,8 @@ class EndpointClient:
         self.call_count = 0
         self.head_listener: HeadListener | None = None
         """Without one, each head is reported to the pool."""
+        self.purpose: CallPurpose | None = None
+        """None leaves it to the `PermitSource`, or else to the priority."""
         self.is_audit = False
         self.has_skipped_calls = False
         """Some were not sent because the endpoint was paused, so an audit has proved nothing."""
@@ -201,7 +204,12 @@ class EndpointClient:
     async def _acquire_permit(self, call_count: int) -> Permit:
         permit = await self._permits.acquire(
             PermitRequest(
-                self.definition.name, self._priority, call_count, self._endpoint_index, is_audit=self.is_audit
+                self.definition.name,
+                self._priority,
+                call_count,
+                self._endpoint_index,
+                is_audit=self.is_audit,
+                purpose=self.purpose,
             )
         )
         self.limits = permit.limits

@@ -78,7 +78,7 @@ class RequestContext:
             batch, start_time = pending[: min(granted_count, self.limits.max_batch_size)], time.monotonic()
             granted_count -= len(batch)
             report.batch_size = max(report.batch_size, len(batch))
-            report.call_count += len(batch)
+            _count_calls(report, batch)
             try:
                 results += await self._send_batch(batch, timeout)
             finally:
@@ -98,7 +98,7 @@ class RequestContext:
 
     async def send_without_penalty(self, call: Call) -> CallResult:
         """A failure starts no search, and counts against the endpoint only if other calls draw it too."""
-        self.report.call_count += 1
+        _count_calls(self.report, [call])
         [result] = await self._post_calls([call], PROBE_TIMEOUT_HEDGE_DELAYS * self.limits.hedge_delay)
         if result.failure is None:
             return result
@@ -141,7 +141,7 @@ class RequestContext:
             raise
         failures = [self._redact_failure(result.failure) for result in results if result.failure]
         if len(failures) == len(calls) > 1 and any(map(self._probe.is_oversized, calls, failures)):
-            self.report.call_count += len(calls)
+            _count_calls(self.report, calls)
             await self._reserve_calls(len(calls) * self.permit.is_count_binding)
             return [result for call in calls for result in await self._send_batch([call], timeout)]
         # An unrecognized error for every call of a batch may mean that the endpoint refuses this batch size.
@@ -223,7 +223,9 @@ class RequestContext:
         chain = self.report.chain
         # At a lower priority, the retries of a refused head call would starve its search.
         permit = await self._permits.acquire(
-            PermitRequest(chain, HEAD_PRIORITY, len(calls), self.permit.endpoint_index)
+            PermitRequest(
+                chain, HEAD_PRIORITY, len(calls), self.permit.endpoint_index, purpose=self.permit.purpose
+            )
         )
         if permit.pause_seconds:
             await asyncio.sleep(MAX_OWN_RETRY_AFTER)
@@ -231,7 +233,8 @@ class RequestContext:
         report = build_release_report(chain, permit)
         try:
             await self._reserve_calls((len(calls) - permit.call_count) * permit.is_count_binding)
-            report.call_count, start_time = len(calls), time.monotonic()
+            _count_calls(report, calls)
+            start_time = time.monotonic()
             timeout = PROBE_TIMEOUT_HEDGE_DELAYS * permit.limits.hedge_delay
             result, *_ = await self._post_calls(calls, timeout)
             if (failure := result.failure) is None:
@@ -244,6 +247,12 @@ class RequestContext:
 
     def _report_limit(self, limit: ProbedLimit) -> None:
         self._permits.report(CallReport(self.report.chain, self.permit.endpoint_index, probed_limit=limit))
+
+
+def _count_calls(report: CallReport, calls: Sequence[Call]) -> None:
+    report.call_count += len(calls)
+    for call in calls:
+        report.method_counts[call.method] = report.method_counts.get(call.method, 0) + 1
 
 
 async def wait_before_retry(failure_count: int, retry_after: float = 0.0) -> None:

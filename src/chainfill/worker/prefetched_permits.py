@@ -4,6 +4,7 @@ from collections import defaultdict, deque
 
 from chainfill.protocol import MIN_PREFETCH_LIFETIME_SECONDS
 from chainfill.rpc.endpoints.permits import (
+    CallPurpose,
     CallReport,
     Outcome,
     Permit,
@@ -12,7 +13,7 @@ from chainfill.rpc.endpoints.permits import (
     lowers_trust,
 )
 
-_Key = tuple[str, bool]
+_Key = tuple[str, bool, CallPurpose]
 
 
 class PrefetchedPermits:
@@ -25,6 +26,8 @@ class PrefetchedPermits:
     def take(self, request: PermitRequest, now: float) -> Permit | None:
         """Return a permit for `request`, or else set its `prefetch_count` from the recent requests."""
         if request.endpoint_index is not None or request.avoided_endpoints or request.call_count > 1:
+            return None
+        if request.is_background or request.allowed_endpoints:
             return None
         key = _get_key(request)
         permits, times = self._permits[key], self._request_times[key]
@@ -41,14 +44,14 @@ class PrefetchedPermits:
     def add(self, request: PermitRequest, permit: Permit, now: float) -> None:
         self._refilling_keys.discard(_get_key(request))
         self._permits[_get_key(request)].extend(
-            (now, Permit(permit_id, permit.endpoint_index, 1, permit.limits))
+            (now, Permit(permit_id, permit.endpoint_index, 1, permit.limits, purpose=permit.purpose))
             for permit_id in permit.prefetched_ids
         )
 
     def release(self, now: float, outdated_chain: str | None = None) -> list[CallReport]:
         """Drop the expired permits and those of `outdated_chain`, and return the reports that refund them."""
         reports = []
-        for (chain, _), permits in self._permits.items():
+        for (chain, *_), permits in self._permits.items():
             while permits and (chain == outdated_chain or now - permits[0][0] > self.lifetime_seconds):
                 reports.append(build_release_report(chain, permits.popleft()[1]))
         return reports
@@ -60,4 +63,4 @@ def lowers_limits(report: CallReport) -> bool:
 
 
 def _get_key(request: PermitRequest) -> _Key:
-    return request.chain, request.is_topic_scan
+    return request.chain, request.is_topic_scan, request.get_purpose()

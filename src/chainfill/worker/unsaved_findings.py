@@ -34,6 +34,7 @@ class UnsavedFindings:
             unconfirmed_blocks=report.unconfirmed_blocks,
             has_mixed_numbering=report.has_mixed_numbering,
             audit=audit,
+            contradiction=report.contradiction,
         )
         if findings != CallReport(report.chain, report.endpoint_index):
             self._reports.append((now, findings))

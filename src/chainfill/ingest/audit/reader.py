@@ -25,7 +25,7 @@ from chainfill.ingest.audit.verdicts import (
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import Omission
-from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.endpoints.permits import CallPurpose, Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.invalid_logs import check_invalid_logs
@@ -72,7 +72,7 @@ class AuditReader:
 
     def __init__(self, client: EndpointClient, log_filter: LogFilter) -> None:
         self.client = client
-        client.is_audit = True
+        client.is_audit, client.purpose = True, client.purpose or CallPurpose.ADMISSION
         self.has_exact_blooms = client.limits.audit.has_exact_blooms
         self.workaround = client.limits.audit.workaround
         """As of the start of the audit."""

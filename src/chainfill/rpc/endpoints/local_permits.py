@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
+from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
@@ -135,6 +136,12 @@ class LocalPermitSource:
 
     def get_stall_reason(self, chain: str) -> str | None:
         return self._pool.get_stall_reason(chain, self._loop.time())
+
+    def get_profile(self, chain: str) -> ChainProfile | None:
+        return self._pool.get_profile(chain)
+
+    def list_endpoints_with_range(self, chain: str, first_block: int, last_block: int) -> list[int]:
+        return self._pool.list_endpoints_with_range(chain, first_block, last_block)
 
     def list_trust_states(self, chain: str) -> list[EndpointOmissionStats]:
         return self._pool.list_trust_states(chain)

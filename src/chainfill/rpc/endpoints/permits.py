@@ -96,7 +96,18 @@ class PermitRequest(Struct, omit_defaults=True):
     is_discovery: bool = False
     is_audit: bool = False
     """A refusal would discard the caller's earlier calls."""
-    purpose: CallPurpose = CallPurpose.BACKFILL
+    purpose: CallPurpose | None = None
+    is_background: bool = False
+    """It is granted only while no other request waits for the endpoint."""
+    allowed_endpoints: int = 0
+    """Bit mask of the endpoints among which the pool chooses, or 0 for all."""
+
+    def get_purpose(self) -> CallPurpose:
+        if self.purpose is not None:
+            return self.purpose
+        if self.priority == HEAD_PRIORITY:
+            return CallPurpose.HEAD
+        return CallPurpose.DISCOVERY if self.is_discovery else CallPurpose.BACKFILL
 
 
 class EndpointLimits(Struct, frozen=True, omit_defaults=True):
@@ -167,6 +178,7 @@ class Permit(Struct, omit_defaults=True):
     """If positive, no call is allowed: the endpoint has asked for this pause, and another one is ready."""
     is_count_binding: bool = False
     """The rate has a configured limit, so calls beyond `call_count` need further permits."""
+    purpose: CallPurpose = CallPurpose.BACKFILL
 
 
 class QueryShape(Struct, frozen=True, array_like=True):
@@ -203,6 +215,8 @@ class CallReport(Struct, omit_defaults=True):
     permit_id: int = 0
     outcome: Outcome = Outcome.SUCCESS
     call_count: int = 0
+    method_counts: dict[str, int] = {}
+    """`call_count` by method."""
     batch_size: int = 0
     """Calls per HTTP request."""
     has_log_call: bool = False
@@ -270,6 +284,7 @@ def lowers_trust(report: CallReport) -> bool:
         or report.truncation_count is not None
         or report.missing_block is not None
         or report.has_mixed_numbering
+        or report.contradiction is not None
         or report.abandoned_reference_log is not None
         or (report.audit is not None and report.audit.omission is not None)
     )
@@ -289,6 +304,12 @@ class PermitSource(Protocol):
         """Send a report. It may be lost."""
 
 
+class CallCount(Struct, frozen=True):
+    method: str
+    purpose: CallPurpose
+    count: int
+
+
 class EndpointStatus(Struct):
     label: str
     is_healthy: bool
@@ -304,3 +325,5 @@ class EndpointStatus(Struct):
     audit_call_count: int = 0
     checked_block: int | None = None
     """The block check has compared the stored events through this block."""
+    calls: list[CallCount] = []
+    """Since this leader's election."""

@@ -17,7 +17,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig
+from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, Workaround
 from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.limits import CapValues
 from chainfill.rpc.endpoints.log_timeouts import LogTimeouts
@@ -25,6 +27,7 @@ from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedO
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     STALL_SECONDS,
+    CallPurpose,
     CallReport,
     EndpointStatus,
     Outcome,
@@ -58,6 +61,7 @@ class _Lease(NamedTuple):
     state: EndpointState
     grant: Grant
     call_count: int
+    purpose: CallPurpose
 
 
 class _QueueKey(NamedTuple):
@@ -65,6 +69,7 @@ class _QueueKey(NamedTuple):
     is_head: bool
     is_pinned: bool
     is_log_query: bool
+    is_background: bool
 
 
 class _SavedEndpoint(msgspec.Struct):
@@ -73,6 +78,8 @@ class _SavedEndpoint(msgspec.Struct):
     trust: SavedOmissionStats = msgspec.field(default_factory=SavedOmissionStats)
     rate: float = 0.0
     mismatch: str | None = None
+    profiles: dict[int, ChainProfile] = {}
+    """By chain id."""
 
     def restore_findings_and_rate(self, state: EndpointState) -> None:
         state.trust.import_state(self.trust)
@@ -101,6 +108,15 @@ class _Chain:
     def list_addresses(self) -> list[bytes]:
         return [address for source in self.config.definition.sources for address in source.addresses]
 
+    def merge_profile(self, reported: ChainProfile) -> None:
+        """Each trait rests on positive evidence, so a report that lacks one does not refute it."""
+        known = self.endpoints[0].profile
+        traits = zip(*map(msgspec.structs.astuple, (known or reported, reported)), strict=True)
+        if (merged := ChainProfile(*(old or new for old, new in traits))) != known:
+            self.limits_epoch += 1
+            for state in self.endpoints:
+                state.profile = merged
+
     def get_saved_key(self, state: EndpointState) -> str:
         """It is the same on every node, whichever URL that has for the endpoint."""
         return f"{self.config.definition.key} {state.endpoint.stored_label or state.endpoint.label}"
@@ -109,6 +125,9 @@ class _Chain:
         """Only the same URL and headers get an endpoint's trust. A successor on its host gets its faults."""
         keys, prefix = list(map(self.get_saved_key, self.endpoints)), f"{self.config.definition.key} "
         removed_keys = [key for key in saved_endpoints if key.startswith(prefix) and key not in keys]
+        for key, entry in saved_endpoints.items():
+            if key.startswith(prefix) and (profile := entry.profiles.get(self.config.definition.chain_id)):
+                self.merge_profile(profile)
         unclaimed_keys, new_states = list(removed_keys), []
         for key, state in zip(keys, self.endpoints, strict=True):
             if (saved := saved_endpoints.get(key)) is not None:
@@ -173,7 +192,7 @@ class EndpointPool:
         """Return the ticket, which becomes the `permit_id`."""
         chain, ticket = self._chains[request.chain], next(self._tickets)
         chain.requests[ticket] = (request, now)
-        chain.backfill_count += request.priority != HEAD_PRIORITY
+        chain.backfill_count += request.priority != HEAD_PRIORITY and not request.is_background
         self._push(chain, ticket, request)
         return ticket
 
@@ -190,7 +209,7 @@ class EndpointPool:
         permits += (permit for chain in chains for permit in self._refuse_paused_requests(chain, now))
         while True:
             next_time = self._requeue_time if chains else math.inf
-            best: tuple[tuple[bool, float, int], _Chain, _QueueKey, int] | None = None
+            best: tuple[tuple[bool, bool, float, int], _Chain, _QueueKey, int] | None = None
             for chain in chains:
                 for key, queue in chain.queues.items():
                     while queue and queue[0][1] not in chain.requests:
@@ -198,7 +217,7 @@ class EndpointPool:
                     if not queue:
                         continue
                     ready_time, endpoint_index = self._choose_endpoint(chain, key, now)
-                    rank = (not key.is_head, chain.grant_time, queue[0][0])
+                    rank = (not key.is_head, key.is_background, chain.grant_time, queue[0][0])
                     if ready_time > now:
                         next_time = min(next_time, ready_time)
                     elif best is None or rank < best[0]:
@@ -213,6 +232,13 @@ class EndpointPool:
             return
         state = chain.endpoints[report.endpoint_index]
         was_healthy, history_start = state.is_healthy, state.history_start
+        if report.profile is not None and not (state.wrong_chain_reason or state.exclusion_reason):
+            chain.merge_profile(report.profile)
+        if (found := report.contradiction) is not None:
+            workaround = Workaround(reads_blocks=True) if found.log else None
+            report.audit = AuditReport(
+                omission=Omission(found.block_number, found.reason, found.log, workaround)
+            )
         state.record_findings(report, now)
         chain.log_timeouts.record_report(report, state.endpoint.label, now)
         is_mixed = report.audit is not None and any(
@@ -225,6 +251,8 @@ class EndpointPool:
         elif (lease := self._leases.get(report.permit_id)) is not None and lease.state is state:
             del self._leases[report.permit_id]
             state.in_flight_count -= 1
+            for method, call_count in report.method_counts.items():
+                state.call_counts[method, lease.purpose] += call_count
             state.limiter.adjust(report.call_count - lease.call_count)
             state.record_exchange(report, lease.grant, now)
             state.update_pause(now)
@@ -298,6 +326,19 @@ class EndpointPool:
             self._serves_all_blocks(chain, state) for state in scanning
         )
 
+    def get_profile(self, chain_name: str) -> ChainProfile | None:
+        return self._chains[chain_name].endpoints[0].profile
+
+    def list_endpoints_with_range(self, chain_name: str, first_block: int, last_block: int) -> list[int]:
+        """Return the healthy endpoints that are not known to lack any of these blocks."""
+        chain = self._chains[chain_name]
+        request = PermitRequest(chain_name, first_block, last_block=last_block, is_log_query=True)
+        return [
+            index
+            for index, state in enumerate(chain.endpoints)
+            if self._get_unavailability(chain, state, request) is None
+        ]
+
     def list_trust_states(self, chain_name: str) -> list[EndpointOmissionStats]:
         return [state.trust for state in self._chains[chain_name].endpoints]
 
@@ -310,7 +351,7 @@ class EndpointPool:
             block: stall for block, stall in chain.stalls.items() if now - stall[1] < STALL_MEMORY_SECONDS
         }
         for key, queue in chain.queues.items():
-            if key.is_pinned or not queue or queue[0][1] not in chain.requests:
+            if key.is_pinned or key.is_background or not queue or queue[0][1] not in chain.requests:
                 continue
             request, arrival_time = chain.requests[queue[0][1]]
             causes = [self._get_unavailability(chain, state, request) for state in chain.endpoints]
@@ -343,6 +384,7 @@ class EndpointPool:
                     state.trust.export_state(),
                     state.limiter.rate,
                     state.mismatch,
+                    {chain.config.definition.chain_id: state.profile} if state.profile else {},
                 )
                 for chain in self._chains.values()
                 for state in chain.endpoints
@@ -379,7 +421,7 @@ class EndpointPool:
 
     def _remove(self, chain: _Chain, ticket: int) -> PermitRequest:
         request, _ = chain.requests.pop(ticket)
-        chain.backfill_count -= request.priority != HEAD_PRIORITY
+        chain.backfill_count -= request.priority != HEAD_PRIORITY and not request.is_background
         return request
 
     def _push(self, chain: _Chain, ticket: int, request: PermitRequest) -> None:
@@ -388,7 +430,11 @@ class EndpointPool:
         else:
             mask = 1 << request.endpoint_index
         key = _QueueKey(
-            mask, request.priority == HEAD_PRIORITY, request.endpoint_index is not None, request.is_log_query
+            mask,
+            request.priority == HEAD_PRIORITY,
+            request.endpoint_index is not None,
+            request.is_log_query,
+            request.is_background,
         )
         # Discovery stays twice as far into the history, so that its frontier cuts no data task short.
         rank = (chain.start_block + request.priority) // 2 if request.is_discovery else request.priority
@@ -412,7 +458,8 @@ class EndpointPool:
     def _select_endpoints(self, chain: _Chain, request: PermitRequest) -> int:
         eligible = healthy = unsuitable = 0
         for index, state in enumerate(chain.endpoints):
-            if self._get_ineligibility(chain, state, request) is None:
+            is_allowed = not request.allowed_endpoints or request.allowed_endpoints >> index & 1
+            if is_allowed and self._get_ineligibility(chain, state, request) is None:
                 eligible |= 1 << index
                 healthy |= state.is_healthy << index
                 unsuitable |= (request.priority < state.history_start) << index
@@ -483,11 +530,12 @@ class EndpointPool:
         grant = state.grant(call_count + len(prefetched_ids), key.is_head, key.is_pinned, now)
         state.in_flight_count += len(prefetched_ids)
         state.trust.audit.record_prefetched_permits(len(prefetched_ids))
-        self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, 1)))
-        self._leases[ticket] = _Lease(state, grant, call_count)
+        purpose = request.get_purpose()
+        self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, 1, purpose)))
+        self._leases[ticket] = _Lease(state, grant, call_count, purpose)
         if not key.is_head:
             chain.grant_time = now
-            if grant.was_paced:
+            if grant.was_paced and not key.is_background:
                 chain.paced_time = state.limiter.get_ready_time(is_head=False)
             if key.is_pinned and state.probe_id:
                 state.next_probe_time = now + PROBE_TIMEOUT
@@ -504,6 +552,7 @@ class EndpointPool:
             and state.trust.audit.grant_sample(request.last_block, state.trust.head_block or 0),
             prefetched_ids=prefetched_ids,
             is_count_binding=state.limiter.window.has_limit,
+            purpose=purpose,
         )
 
     def _count_prefetched_permits(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
@@ -601,7 +650,7 @@ class EndpointPool:
         """While no healthy endpoint can serve a request, a trailing one that has caught up could."""
         healthy_mask = sum(other.is_healthy << index for index, other in enumerate(chain.endpoints))
         is_needed = any(
-            queue and not (key.is_pinned or key.endpoint_mask & healthy_mask)
+            queue and not (key.is_pinned or key.is_background or key.endpoint_mask & healthy_mask)
             for key, queue in chain.queues.items()
         )
         is_trailing = (state.trust.head_block or 0) < chain.get_best_head()

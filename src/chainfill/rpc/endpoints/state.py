@@ -1,12 +1,21 @@
 """All that the pool knows about one endpoint of one chain. No I/O and no clock."""
 
 import math
+from collections import Counter
 
+from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import Endpoint
 from chainfill.rpc.endpoints.audit_findings import get_lowest_limit
 from chainfill.rpc.endpoints.limits import EndpointCaps
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
-from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, EndpointStatus, Outcome
+from chainfill.rpc.endpoints.permits import (
+    CallCount,
+    CallPurpose,
+    CallReport,
+    EndpointLimits,
+    EndpointStatus,
+    Outcome,
+)
 from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
 
 UNHEALTHY_FAILURE_COUNT = 4
@@ -39,6 +48,8 @@ class EndpointState:
         self.limiter = limiter
         self.caps = EndpointCaps()
         self.trust = EndpointOmissionStats()
+        self.profile: ChainProfile | None = None
+        self.call_counts: Counter[tuple[str, CallPurpose]] = Counter()
         self.has_alternative = False
         self.exclusion_reason: str | None = None
         self.mismatch: str | None = None
@@ -138,6 +149,7 @@ class EndpointState:
             has_mixed_numbering=trust.has_mixed_numbering,
             audit=trust.audit.findings,
             audit_credit=max(0, int(trust.audit.credit)),
+            profile=self.profile,
         )
 
     def describe(self) -> EndpointStatus:
@@ -154,6 +166,7 @@ class EndpointState:
             checked_block=self.trust.audit.checked_block,
             head_block=self.trust.head_block,
             limits=self.get_limits(),
+            calls=[CallCount(*key, count) for key, count in sorted(self.call_counts.items())],
         )
 
     def record_findings(self, report: CallReport, now: float) -> None:

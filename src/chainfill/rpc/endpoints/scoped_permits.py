@@ -1,0 +1,40 @@
+"""A `PermitSource` that gives all calls of one job a purpose, a priority and a set of endpoints."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from chainfill.rpc.endpoints.permits import (
+    HEAD_PRIORITY,
+    CallPurpose,
+    CallReport,
+    Permit,
+    PermitRequest,
+    PermitSource,
+)
+
+
+@dataclass(frozen=True)
+class ScopedPermitSource:
+    source: PermitSource
+    purpose: CallPurpose
+    """Of the requests that state none."""
+    is_background: bool = False
+    """The job yields to all other calls, saves none of the logs that it reads, and stalls no chain."""
+    allowed_endpoints: int = 0
+    """Bit mask, or 0 for all. A request waits until one of them is admitted for its blocks."""
+
+    async def acquire(self, request: PermitRequest) -> Permit:
+        return await self.source.acquire(
+            replace(
+                request,
+                purpose=request.purpose or self.purpose,
+                is_background=self.is_background and request.priority != HEAD_PRIORITY,
+                allowed_endpoints=request.allowed_endpoints or self.allowed_endpoints,
+            )
+        )
+
+    def report(self, report: CallReport) -> None:
+        if self.is_background:
+            report = replace(report, served_ranges=(), unconfirmed_blocks=None, stalled_block=None)
+        self.source.report(report)
