@@ -258,3 +258,25 @@ def test_missing_numbers_have_no_logs_and_the_other_blocks_link():
             assert simulator.get_block(1100) == headers[bisect(numbers, 1100) + offset]
         simulator.set_provider(below_first_block="empty")
         assert (simulator.get_logs(999, numbers[-1]), simulator.get_logs(1000, numbers[-1])) == ([], logs)
+
+
+def test_altered_logs_keep_their_positions_and_the_true_root(simulator, block):
+    logs, root = simulator.get_logs(block, block), simulator.get_block(block)["receiptsRoot"]
+    simulator.set_provider(log_faults=[{"action": "alter", "routes": ["logs", "receipts"]}])
+
+    altered_logs = simulator.get_logs(block, block)
+
+    assert altered_logs == get_receipt_logs(simulator, block) != logs
+    assert [log["logIndex"] for log in altered_logs] == [log["logIndex"] for log in logs]
+    assert simulator.get_block(block)["receiptsRoot"] == root
+    simulator.set_provider(log_faults=[{"action": "alter"}])
+    assert simulator.get_block(block)["receiptsRoot"] != root
+
+
+@pytest.mark.parametrize("damage", ["missing_log", "altered_log", "missing_receipt", "no_logs"])
+def test_damage_changes_only_the_receipts(simulator, block, damage):
+    logs, header = simulator.get_logs(block, block), simulator.get_block(block)
+    simulator.set_provider(receipt_damage=damage, receipt_damage_share=1)
+
+    assert get_receipt_logs(simulator, block) != logs
+    assert (simulator.get_logs(block, block), simulator.get_block(block)) == (logs, header)

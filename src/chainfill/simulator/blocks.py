@@ -1,16 +1,17 @@
 """The JSON-RPC methods for blocks, transactions and receipts."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from chainfill.simulator.blooms import format_bloom, format_header_bloom, has_spurious_bloom
+from chainfill.simulator.blooms import ZERO_BLOOM, compute_bloom, format_header_bloom, has_spurious_bloom
 from chainfill.simulator.chain import BranchView
 from chainfill.simulator.columns import (
     BLOCK_SLOT,
+    compute_columns,
     compute_hash,
     compute_router,
     compute_sender,
@@ -21,6 +22,8 @@ from chainfill.simulator.filters import parse_hex_values, parse_quantity
 from chainfill.simulator.generator import TRANSACTION, Rows
 from chainfill.simulator.irregularities import render_endpoint_logs
 from chainfill.simulator.log_faults import find_faults
+from chainfill.simulator.receipt_damage import damage_receipts
+from chainfill.simulator.receipts_root import compute_root
 from chainfill.simulator.rendering import render_transaction_hashes
 from chainfill.simulator.runtime import Backend
 from chainfill.simulator.settings import Route
@@ -92,6 +95,11 @@ class _BlockContent:
     transactions: Sequence[int]
     reverted_transaction: int | None
 
+    def list_transaction_rows(self) -> Iterator[tuple[int, int, int]]:
+        """Yield each transaction's index, and the start and the stop of its rows."""
+        offsets = [*np.searchsorted(self.rows[:, TRANSACTION], self.transactions).tolist(), len(self.rows)]
+        return zip(self.transactions, offsets, offsets[1:], strict=False)
+
 
 def _read_block(backend: Backend, view: BranchView, block: int, route: Route) -> _BlockContent:
     chain, provider = view.chain, backend.provider
@@ -144,6 +152,17 @@ def _describe_transaction(view: BranchView, block: int, index: int) -> dict[str,
     }
 
 
+def _format_receipts_root(view: BranchView, block: int, content: _BlockContent) -> str:
+    chain = view.chain
+    if chain.settings.receipts_root != "real":
+        return ZERO_HASH if chain.settings.receipts_root == "zero" else view.format_block_hash(block)
+    receipts = [
+        (int(index != content.reverted_transaction), GAS_PER_TRANSACTION * (index + 1), start, stop)
+        for index, start, stop in content.list_transaction_rows()
+    ]
+    return "0x" + compute_root(compute_columns(chain.seed, content.rows), receipts).hex()
+
+
 def describe_block(backend: Backend, reference: BlockReference | None, full: bool) -> dict[str, Any] | None:
     if reference is None:
         return None
@@ -174,7 +193,7 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
         "sha3Uncles": ZERO_HASH,
         "stateRoot": ZERO_HASH,
         "transactionsRoot": ZERO_HASH,
-        "receiptsRoot": ZERO_HASH,
+        "receiptsRoot": _format_receipts_root(view, block, content),
         "difficulty": "0x0",
         "totalDifficulty": "0x0",
         "extraData": "0x",
@@ -191,10 +210,10 @@ def _describe_receipts(backend: Backend, view: BranchView, block: int, content: 
     provider, rows = backend.provider, content.rows
     if block < provider.pruned_before:
         raise RefusalError("pruned", first=block, limit=provider.pruned_before)
-    offsets = [*np.searchsorted(rows[:, TRANSACTION], content.transactions), len(rows)]
+    logs = compute_columns(view.chain.seed, rows)
     backend.record_served_logs(view, rows, block)
     receipts = []
-    for index, start, stop in zip(content.transactions, offsets, offsets[1:], strict=False):
+    for index, start, stop in content.list_transaction_rows():
         transaction_hash, fields = _describe_common_fields(view, block, index)
         rendered = render_endpoint_logs(view.chain, provider, provider.receipt_numbering, rows[start:stop])
         fields |= {
@@ -205,11 +224,13 @@ def _describe_receipts(backend: Backend, view: BranchView, block: int, content: 
             "gasUsed": hex(GAS_PER_TRANSACTION),
             "cumulativeGasUsed": hex(GAS_PER_TRANSACTION * (index + 1)),
             "effectiveGasPrice": GAS_PRICE,
-            "logsBloom": format_bloom(view.chain, provider, rows[start:stop]),
+            "logsBloom": ZERO_BLOOM
+            if provider.zero_bloom
+            else "0x" + compute_bloom(logs, start, stop).tobytes().hex(),
             "logs": msgspec.Raw(rendered),
         }
         receipts.append(fields)
-    return receipts
+    return damage_receipts(backend, receipts)
 
 
 def get_block_receipts(backend: Backend, block_id: Any) -> list[Any] | None:
@@ -236,5 +257,6 @@ def get_transaction(backend: Backend, text: Any, as_receipt: bool) -> Any:
         return None
     if as_receipt:
         rows = content.rows[content.rows[:, TRANSACTION] == index]
-        return _describe_receipts(backend, view, block, replace(content, rows=rows, transactions=[index]))[0]
+        receipts = _describe_receipts(backend, view, block, replace(content, rows=rows, transactions=[index]))
+        return next(iter(receipts), None)
     return _describe_transaction(view, block, index)

@@ -17,11 +17,14 @@ import uvloop
 from aiohttp import web
 
 from chainfill.simulator.blocks import describe_block
+from chainfill.simulator.blooms import compute_bloom
 from chainfill.simulator.chain import Chain
+from chainfill.simulator.columns import compute_columns
 from chainfill.simulator.control import build_control_routes, format_cluster_config
 from chainfill.simulator.filters import FilterParameters
 from chainfill.simulator.floor import compute_floor
 from chainfill.simulator.log_queries import get_logs
+from chainfill.simulator.receipts_root import compute_root
 from chainfill.simulator.rendering import render_logs
 from chainfill.simulator.rpc_server import Exchange
 from chainfill.simulator.runtime import ChainRuntime
@@ -85,6 +88,9 @@ def _load_kernels(chain: Chain) -> None:
     render_logs(chain.seed, chain.schedule, backend.view.generate_block(0), backend.provider.timestamp_form)
     for full in (False, True):
         describe_block(backend, (backend.view, 1), full)
+    logs = compute_columns(chain.seed, backend.view.generate_block(0))
+    compute_bloom(logs, 0, 0)
+    compute_root(logs, [])
     compute_truth(Scope(backend.view, 0, 0))
     compute_floor(Scope(backend.view, 0, 0), backend.provider)
 

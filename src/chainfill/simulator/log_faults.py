@@ -1,4 +1,4 @@
-"""Faults that repeat identically: omitted logs, false logs, and a route's own numbering."""
+"""Faults that repeat identically: omitted, altered and false logs, and a route's own numbering."""
 
 from dataclasses import dataclass
 
@@ -90,6 +90,10 @@ def apply_faults(chain: Chain, faults: list[LogFault], rows: Rows) -> Rows:
             rows = rows[~mask]
             continue
         is_creation = CREATION_EVENTS_MASK >> rows[:, EVENT] & 1 == 1
+        if fault.action == "alter":
+            rows = rows.copy()
+            rows[mask & ~is_creation, KEY] ^= -1
+            continue
         if fault.action == "add-child":
             false_rows = _announce_decoy_pools(chain, rows[mask & is_creation])
         else:

@@ -84,6 +84,7 @@ CHAIN_PROFILES: dict[str, Overrides] = {
     "large-block": {"chain": {"large_blocks": [7_777]}},
     "reorgs": {"chain": {"reorg_interval": 5}},
     "real-blooms": _define_provider(real_blooms=True),
+    "no-receipts-root": {"chain": {"receipts_root": "zero"}},
     "realistic-latency": _define_provider(**LATENCY),
 }
 
@@ -215,6 +216,10 @@ PERSISTENT_FAULT_PROFILES: dict[str, Overrides] = {
     "finalized-stuck": _define_provider(stuck_finalized_block=0),
     "pruned-headers": _define_provider(headers_pruned_before=8_000),
     "cut-start": _define_provider(cut_start_results=1_000, added_first_block_logs=1_000),
+    "damaged-receipts": _define_provider(receipt_damage_share=0.2),
+    "altered-logs": _define_provider(
+        log_faults=[{"action": "alter", "routes": ["logs", "receipts"], "share": 0.001}]
+    ),
 }
 
 PROFILES = CHAIN_PROFILES | DIALECT_PROFILES | FAULT_PROFILES | PERSISTENT_FAULT_PROFILES

@@ -151,7 +151,7 @@ class Backend:
 
     def apply_faults(self, faults: list[LogFault], rows: Rows) -> Rows:
         served_rows = apply_faults(self.view.chain, faults, rows)
-        if len(served_rows) != len(rows):
+        if faults and not np.array_equal(served_rows, rows):
             self.increment_counter("faults_injected")
         return served_rows
 

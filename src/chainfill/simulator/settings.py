@@ -84,6 +84,8 @@ class ChainSettings(Struct, frozen=True, forbid_unknown_fields=True):
     large_blocks: tuple[Count, ...] = ()
     large_block_events: Annotated[int, Meta(ge=1, le=30_000)] = 12_000
     log_index_form: Literal["block", "transaction", "underflow"] = "block"
+    receipts_root: Literal["real", "zero", "synthetic"] = "real"
+    """`synthetic` is a hash that commits to nothing."""
     live_events_per_block: Annotated[float, Meta(ge=0, le=5_000)] = 10
     live_creation_interval: Count = 8
     """Blocks between creations near and above the initial head; 0 for no creations."""
@@ -123,7 +125,7 @@ class Stall(Struct, frozen=True, forbid_unknown_fields=True):
 Interval = tuple[Count, Count | None]
 """The inclusive minimum and maximum. None is no maximum."""
 Route = Literal["logs", "receipts", "header"]
-"""`eth_getLogs`; both receipt methods; a header's bloom and its list of transactions."""
+"""`eth_getLogs`; both receipt methods; a header's bloom, its root and its list of transactions."""
 SourceName = Literal[
     "V2Factory", "V2Pair", "V3Factory", "V3Pool", "LendingRegistry", "LendingProvider", "LendingPool", "Token"
 ]
@@ -141,10 +143,10 @@ class FilterCondition(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class LogFault(Struct, frozen=True, forbid_unknown_fields=True):
-    """Omits the same logs from every response, or adds a false log for each of them."""
+    """Omits or alters the same logs in every response, or adds a false log for each of them."""
 
-    action: Literal["omit", "add", "add-child"] = "omit"
-    """`add` copies no creation event. `add-child` copies only those, each with a decoy pool as its child."""
+    action: Literal["omit", "alter", "add", "add-child"] = "omit"
+    """`alter` and `add` select no creation event. `add-child` copies those, with a decoy pool as the child."""
     routes: tuple[Route, ...] = ("logs", "receipts", "header")
     """With all routes, no response of the endpoint contradicts another."""
     when: FilterCondition | None = None
@@ -310,6 +312,9 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     dropped_share: Share = 0
     """Share of the logs that `eth_getLogs` consistently omits. Receipts still have them."""
     log_faults: tuple[LogFault, ...] = ()
+    receipt_damage: Literal["missing_log", "altered_log", "missing_receipt", "no_logs"] = "missing_log"
+    receipt_damage_share: Share = 0
+    """Share of the responses with receipts that have `receipt_damage`."""
     log_numbering: Numbering = Numbering()
     receipt_numbering: Numbering = Numbering()
     other_network: OtherNetwork | None = None
@@ -318,7 +323,7 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Share of the logs of undeclared contracts and events that have one invalid field."""
 
     real_blooms: bool = False
-    """Computes blooms with Keccak. Otherwise that of any log is all ones, which is much cheaper."""
+    """Otherwise the bloom of a header with logs is all ones, as on a busy chain."""
     zero_bloom: bool = False
     zero_bloom_share: Share = 0
     """Share of the headers whose bloom is zero, whatever their logs."""
