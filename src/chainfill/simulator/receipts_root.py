@@ -99,7 +99,7 @@ def _hash_node(items: Sequence[tuple[str, bytes]], depth: int) -> bytes:
     """`items` are sorted by their hex keys. A receipt exceeds 32 bytes, so no node is inlined."""
     if len(items) == 1:
         fields = [_encode_path(items[0][0][depth:], True), _encode_item(items[0][1])]
-    elif shared := commonprefix([items[0][0][depth:], items[-1][0][depth:]]):
+    elif shared := commonprefix([items[0][0][depth:], items[-1][0][depth:]]):  # noqa: RUF071
         fields = [_encode_path(shared, False), _encode_item(_hash_node(items, depth + len(shared)))]
     else:
         fields = [_encode_item(b"")] * 17

@@ -146,7 +146,7 @@ class LogFault(Struct, frozen=True, forbid_unknown_fields=True):
     """Omits or alters the same logs in every response, or adds a false log for each of them."""
 
     action: Literal["omit", "alter", "add", "add-child"] = "omit"
-    """`alter` and `add` select no creation event. `add-child` copies those, with a decoy pool as the child."""
+    """`alter` and `add` select no creation event. `add-child` copies those, with a decoy pool as child."""
     routes: tuple[Route, ...] = ("logs", "receipts", "header")
     """With all routes, no response of the endpoint contradicts another."""
     when: FilterCondition | None = None
