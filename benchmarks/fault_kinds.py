@@ -298,3 +298,29 @@ RARE_FAULT_KINDS = {
     draw.__name__.removeprefix("draw_"): draw
     for draw in (draw_index_hole, draw_late_logs, draw_rare_system_logs, draw_early_pruning)
 }
+
+
+def draw_scattered_omission(generator):
+    loss = {"share": generator.choice([0.001, 0.01]), "unit": generator.choice(["log", "block"])}
+    return Fault({"log_faults": [loss | {"routes": ["logs"]}]})
+
+
+def draw_committed_omission(generator):
+    """Only `receiptsRoot` shows it, so no route of this endpoint has those blocks."""
+    loss = {"action": generator.choice(["omit", "alter"]), "share": generator.choice([0.001, 0.05])}
+    return Fault({"log_faults": [loss | {"routes": ["logs", "receipts"]}]}, blocks_endpoint=True)
+
+
+def draw_damaged_receipts(generator):
+    damage = generator.choice(["missing_log", "altered_log", "missing_receipt", "no_logs"])
+    return Fault({"receipt_damage": damage, "receipt_damage_share": generator.choice([0.02, 0.2])})
+
+
+def draw_inner_cap(generator):
+    return Fault({"hidden_result_cap": generator.randrange(101, 900), "hidden_cap_order": "contract"})
+
+
+VERIFIED_FAULT_KINDS = {
+    draw.__name__.removeprefix("draw_"): draw
+    for draw in (draw_scattered_omission, draw_committed_omission, draw_damaged_receipts, draw_inner_cap)
+}

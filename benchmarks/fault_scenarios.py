@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass, field
 from typing import Literal
 
-from fault_kinds import BLOCK_COUNT, FAULT_KINDS, RARE_FAULT_KINDS, SHORT_BLOCK_COUNT
+from fault_kinds import BLOCK_COUNT, FAULT_KINDS, RARE_FAULT_KINDS, SHORT_BLOCK_COUNT, VERIFIED_FAULT_KINDS
 
 from chainfill.simulator.profiles import DIALECT_PROFILES, FAULT_PROFILES
 
@@ -48,6 +48,7 @@ class Scenario:
     start_block: int = 0
     block_check_rate: float | None = None
     needs_block_check: bool = False
+    required_assurance: str | None = None
     head_steps: list[HeadStep] = field(default_factory=list)
 
     @property
@@ -137,6 +138,23 @@ def draw_rare_scenario(seed):
     add_fault(scenario, kind, fault, indexes)
     if fault.ends_at_head:
         scenario.changes = [Change(None, index, {"log_faults": []}) for index in indexes]
+    return scenario
+
+
+def draw_verified_scenario(seed):
+    """No omission may be served at the level `proven`, or at `rechecked` beside an honest endpoint."""
+    scenario, generator = draw_honest_scenario(seed), random.Random(f"verified {seed}")
+    scenario.endpoint_count = generator.choice([1, 2])
+    scenario.required_assurance = generator.choice(["proven", "rechecked"][: scenario.endpoint_count])
+    scenario.settings |= {
+        "chain.block_count": SHORT_BLOCK_COUNT,
+        "chain.event_count": generator.choice([1_000, 20_000]),
+        "chain.child_count": generator.choice([5, 30]),
+        "provider.real_blooms": generator.random() < 0.7,
+    }
+    kind = list(VERIFIED_FAULT_KINDS)[seed % len(VERIFIED_FAULT_KINDS)]
+    fault = VERIFIED_FAULT_KINDS[kind](generator)
+    add_fault(scenario, kind, fault, [generator.randrange(scenario.endpoint_count)])
     return scenario
 
 

@@ -32,7 +32,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from fault_kinds import FAULT_KINDS
-from fault_scenarios import draw_honest_scenario, draw_rare_scenario, draw_scenario
+from fault_scenarios import draw_honest_scenario, draw_rare_scenario, draw_scenario, draw_verified_scenario
 from head_scenarios import draw_head_scenario
 
 from chainfill.runtime.errors import ChainfillError
@@ -205,6 +205,11 @@ class CampaignRun:
             path, key = self._indexer.config_path, "block_check_calls_per_second"
             table = rf"{{ url = \1, {key} = {rate} }}"
             path.write_text(re.sub(r'("http[^"]+")', table, path.read_text()))
+        if level := self._scenario.required_assurance:
+            path = self._indexer.config_path
+            path.write_text(
+                path.read_text().replace("chain_id =", f'required_assurance = "{level}"\nchain_id =')
+            )
         self._indexer.start(wait=False)
         try:
             self._apply_changes()
@@ -293,6 +298,8 @@ def parse_options():
     add("--honest", action="store_true", help="inject no faults, and check the cost of the audit")
     add("--rare", action="store_true", help="inject faults of few blocks, and wait for the block check")
     add("--head", action="store_true", help="inject forks and late logs across failovers and downtimes")
+    add("--verified", action="store_true", help="inject rare omissions and damage under required_assurance")
+    add("--no-root", action="store_true", help="simulate chains without a usable receiptsRoot")
     add("--block-check-rate", type=float, help="start the block check at once, at this many calls a second")
     add("--sudden-share", type=float, default=0.5, help="share of the runs that also have sudden faults")
     add("--timeout", type=float, default=40, help="seconds without progress that count as a stall")
@@ -312,6 +319,10 @@ def main():
         scenarios = list(map(draw_rare_scenario, seeds))
     if options.head:
         scenarios = list(map(draw_head_scenario, seeds))
+    if options.verified:
+        scenarios = list(map(draw_verified_scenario, seeds))
+    for scenario in scenarios if options.no_root else ():
+        scenario.settings["chain.receipts_root"] = "synthetic"
     for scenario in scenarios if options.block_check_rate else ():
         scenario.block_check_rate = options.block_check_rate
     compile_kernels("run", options.executable)

@@ -21,7 +21,7 @@ from chainfill.metastore.progress import PROGRESS_KEY, ChainProgress, Progress
 from chainfill.model.abi import parse_signature
 from chainfill.model.config import parse_config
 from chainfill.model.matching import Children
-from chainfill.rpc.endpoints.permits import EndpointLimits, EndpointStatus
+from chainfill.rpc.endpoints.permits import CallCount, CallPurpose, EndpointLimits, EndpointStatus
 from chainfill.storage import SegmentWriter
 from tests.model.logs.builders import Log, build_batch, format_hex, stack_bytes
 
@@ -272,6 +272,11 @@ class ScriptedLeader:
         endpoint = EndpointStatus(
             "rpc.example", not endpoint_error, endpoint_error, 250.0, 1200, 3, 1, 0, 110, EndpointLimits(2000)
         )
+        endpoint.calls = [
+            CallCount("eth_getLogs", CallPurpose.BACKFILL, 700),
+            CallCount("eth_getLogs", CallPurpose.RECHECK, 400),
+            CallCount("eth_getBlockReceipts", CallPurpose.RECHECK, 100),
+        ]
         chain = ChainProgress([(30, 44)], 1, 1234.0, 125.0, [msgspec.to_builtins(endpoint)])
         progress = Progress("node0", 1, time.time(), {"node0": 2}, {"test": chain})
         await self.store.transact({}, {PROGRESS_KEY: msgspec.msgpack.encode(progress)})

@@ -42,6 +42,17 @@ async def test_any_process_reports_the_chain_and_the_requests_of_its_node(deploy
     assert sum_samples(families, "chainfill_workers") == 2
 
 
+async def test_calls_are_shown_by_method_and_purpose(server, leader):
+    await leader.publish_progress()
+
+    async def get_counts():
+        return (await server.get("activity"))["calls_by_purpose"]
+
+    assert await wait_until_async(get_counts, timeout=30) == {"backfill": 700, "recheck": 500}
+    labels = {"method": "eth_getLogs", "purpose": "recheck"}
+    assert sum_samples(await scrape_metrics(server), "chainfill_endpoint_calls_total", **labels) == 400
+
+
 async def test_server_that_has_never_read_the_log_omits_the_chain(deployment, monkeypatch):
     monkeypatch.setattr(CommitLog, "read", AsyncMock(side_effect=MetadataUnavailableError("no quorum")))
     families = await scrape_metrics(await deployment.start_server())

@@ -59,6 +59,13 @@ def test_remaining_time_follows_the_fetched_blocks(estimator):
     assert estimator.estimate_progress(105, [lease], limits).seconds_left == pytest.approx(20, rel=0.05)
 
 
+def test_progress_of_one_block_gives_no_remaining_time(estimator):
+    limits, task = CallLimits(None, 1_000), Task("task", "test", DEFINITION.version, 0, HALF, 2 * HALF - 1, 7)
+    estimator.estimate_progress(100, [], limits)
+    lease = Lease(task, DEFINITION, TaskStatus(task.id, HALF + 1, task.last_block))
+    assert estimator.estimate_progress(105, [lease], limits).seconds_left is None
+
+
 def test_scanned_blocks_count_half_until_they_are_proven(estimator):
     limits, task = CallLimits(10, 1_000), Task("task", "test", DEFINITION.version, 0, HALF, 2 * HALF - 1, 7)
     estimator.estimate_progress(100, [], limits)

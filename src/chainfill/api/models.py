@@ -94,6 +94,7 @@ class ChainActivity(Struct):
     in_flight_ranges: list[tuple[int, int]]
     rollbacks: list[RollbackSummary]
     endpoints: list[dict[str, Any]]
+    calls_by_purpose: dict[str, int]
 
 
 class ReplicaHealth(Struct):

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import math
 import shutil
+from collections import Counter
 from collections.abc import AsyncIterator, Sequence
+from typing import Any
 
 import msgspec
 
@@ -199,14 +201,23 @@ def _describe_rollbacks(state: ChainState) -> list[models.RollbackSummary]:
     ]
 
 
+def _count_calls_by_purpose(endpoints: Sequence[dict[str, Any]]) -> dict[str, int]:
+    counts: Counter[str] = Counter()
+    for endpoint in endpoints:
+        for entry in endpoint.get("calls", ()):
+            counts[entry["purpose"]] += entry["count"]
+    return counts
+
+
 async def describe_activity(context: Context, chain: Chain) -> models.ChainActivity:
     progress = await _get_chain_progress(context, chain)
-    state = chain.reader.replica.state
+    state, endpoints = chain.reader.replica.state, progress.endpoints if progress else []
     return models.ChainActivity(
         saved_ranges=_find_saved_ranges(state, _get_stored_definition(chain)),
         in_flight_ranges=progress.in_flight_ranges if progress else [],
         rollbacks=_describe_rollbacks(state),
-        endpoints=progress.endpoints if progress else [],
+        endpoints=[item | {"calls_by_purpose": _count_calls_by_purpose([item])} for item in endpoints],
+        calls_by_purpose=_count_calls_by_purpose(endpoints),
     )
 
 

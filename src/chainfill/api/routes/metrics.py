@@ -38,7 +38,6 @@ STATUS_GAUGES = {
 ENDPOINT_METRICS = {
     "endpoint_healthy": ("is_healthy", "1 if the endpoint is in use."),
     "endpoint_budget_requests_per_second": ("requests_per_second", "Current rate budget."),
-    "endpoint_calls_total": ("call_count", "Calls sent."),
     "endpoint_refused_calls_total": ("refused_count", "Calls refused for their rate."),
     "endpoint_errors_total": ("error_count", "Calls that failed."),
     "endpoint_omissions_total": ("omission_count", "Answers that proved to lack logs."),
@@ -120,6 +119,14 @@ def _collect_cluster(cluster: models.ClusterStatus, progress: Progress | None) -
     for name, (field, description) in ENDPOINT_METRICS.items():
         samples = ((labels, item[field]) for labels, item in endpoints)
         yield _create_metric(name, description, ["chain", "endpoint"], samples)
+    calls = (
+        ([*labels, entry["method"], entry["purpose"]], entry["count"])
+        for labels, item in endpoints
+        for entry in item.get("calls", ())
+    )
+    yield _create_metric(
+        "endpoint_calls_total", "Calls sent.", ["chain", "endpoint", "method", "purpose"], calls
+    )
 
 
 def _collect_requests(processes: list[ProcessCounters]) -> Iterator[Metric]:

@@ -24,6 +24,9 @@ MIN_WINDOW_SECONDS = 10.0
 MAX_WINDOW_SECONDS = 300.0
 WINDOW_SHARE = 0.5
 """Of the time since the backfill began."""
+MIN_MEASURED_CALLS = 0.5
+MIN_MEASURED_SHARE = 0.001
+"""Progress below both of these, such as a rounding error during a stall, gives no estimate."""
 
 _Ranges = NDArray[np.int64]
 """One row of first and last block for each range."""
@@ -115,7 +118,8 @@ class BackfillEstimator:
         start_time, earlier = self._history[0]
         work_left = self._count_work(unfetched, limits)
         work_done = self._count_work(earlier, limits) - work_left
-        return (now - start_time) * work_left / work_done if work_done > 0 else None
+        is_measured = work_done > min(MIN_MEASURED_CALLS, MIN_MEASURED_SHARE * work_left)
+        return (now - start_time) * work_left / work_done if is_measured else None
 
     def _count_work(self, stages: _Stages, limits: CallLimits) -> float:
         total = 0.0
