@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from chainfill.model.chain_profile import ChainProfile
+from chainfill.model.chain_profile import ChainProfile, merge_profiles
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig
 from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, Workaround
 from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
@@ -109,10 +109,8 @@ class _Chain:
         return [address for source in self.config.definition.sources for address in source.addresses]
 
     def merge_profile(self, reported: ChainProfile) -> None:
-        """Each trait rests on positive evidence, so a report that lacks one does not refute it."""
         known = self.endpoints[0].profile
-        traits = zip(*map(msgspec.structs.astuple, (known or reported, reported)), strict=True)
-        if (merged := ChainProfile(*(old or new for old, new in traits))) != known:
+        if (merged := merge_profiles(known, reported)) != known:
             self.limits_epoch += 1
             for state in self.endpoints:
                 state.profile = merged
