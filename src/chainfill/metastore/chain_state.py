@@ -5,6 +5,7 @@ Rules:
 - Records of one kind never overlap for one source fingerprint.
 - The watermark is the end of the gap-free prefix of every source's events and children.
   That prefix ends below the source's `unchecked_blocks`.
+- The watermark also stays below the blocks that are known to be wrong, or that lack the required level.
 - `blocks` is a hash-linked run that contains `backfill_end_block`. Workers cover blocks at or below the
   base, which are finalized unless finality is unknown or stuck. The head follower covers those above it.
 - A rollback cuts records and blocks back to the ancestor and raises the branch epoch.
@@ -17,11 +18,13 @@ Rules:
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import product
 from operator import attrgetter
 
 import msgspec
 from msgspec import Struct, field
 
+from chainfill.metastore.assurance import DUE_MARK, LEVEL_MARKS, WRONG_MARK, Assurance, StoredAssurance
 from chainfill.metastore.change_feed import ChangeFeed, FeedPosition
 from chainfill.metastore.copy_origins import CopyOrigin, update_copy_origins
 from chainfill.metastore.coverage import BlockSet, Coverage
@@ -37,6 +40,7 @@ from chainfill.metastore.manifest import (
     BlockId,
     Change,
     ChangeReason,
+    ClearAssurance,
     DeactivateDefinitions,
     DiscardFetches,
     DiscardSources,
@@ -47,6 +51,7 @@ from chainfill.metastore.manifest import (
     LinkEntry,
     ManifestEntry,
     MarkRestored,
+    MarkWrongBlocks,
     Mutation,
     PrependBlocks,
     ProposeDefinition,
@@ -60,6 +65,7 @@ from chainfill.metastore.manifest import (
     ResetChildren,
     Rollback,
     SaveTimestampPage,
+    SetAssurance,
     SetBase,
     SetChildDigests,
     SetEndBlock,
@@ -77,6 +83,7 @@ from chainfill.metastore.manifest import (
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
 from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
 from chainfill.metastore.timestamps import TimestampTimeline
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.fingerprints import MatchRule
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.config.parts import divide_sources
@@ -104,7 +111,7 @@ class _Checkpoint(Struct):
     object_generation: int
     unverified_records: dict[str, int]
     end_block: BlockId | None = None
-    finality_mode: FinalityMode = FinalityMode.CONFIGURED_DEPTH
+    finality_mode: FinalityMode = FinalityMode.UNRECORDED
     fetch_epoch: int = 0
     match_rules: dict[str, MatchRule] = field(default_factory=dict)
     feed: ChangeFeed | None = None
@@ -118,6 +125,7 @@ class _Checkpoint(Struct):
     unchecked_blocks: dict[str, tuple[tuple[int, int], ...]] = field(default_factory=dict)
     history: LogHistory = LogHistory()
     last_data_entry: EntryId | None = None
+    stored_assurance: StoredAssurance = field(name="assurance", default_factory=StoredAssurance)
 
 
 class ChainState:
@@ -140,6 +148,7 @@ class ChainState:
         """By fingerprint, for the parts of `match_rules` that were copied."""
         self.unchecked_blocks: dict[str, tuple[tuple[int, int], ...]] = {}
         """By fingerprint, the ascending saved ranges that must be repaired before they are read or copied."""
+        self.assurance = Assurance()
         self.header_chain = HeaderChain()
         self.backfill_end_block: int | None = None
         self.finalized_block: int | None = None
@@ -168,6 +177,8 @@ class ChainState:
         self.inline_bytes = 0
         self.partitions: dict[PartitionKey, list[ManifestEntry]] = {}
         self._row_counts: dict[PartitionKey, Counter[int]] = {}
+        self._removed_records: list[ManifestEntry] = []
+        """By the entry that is being applied."""
         self._snapshots: dict[tuple[str, str], Snapshot] = {}
 
     @property
@@ -202,6 +213,10 @@ class ChainState:
     @property
     def object_history(self) -> ObjectHistory:
         return self.objects.history
+
+    @property
+    def stored_assurance(self) -> StoredAssurance:
+        return self.assurance.export_state()
 
     @property
     def tip(self) -> BlockId | None:
@@ -283,16 +298,69 @@ class ChainState:
         """Return the end of the gap-free prefix, which may have blocks that are known to lack logs."""
         return self._get_prefix_end(definition, RecordKind)
 
+    def get_servable_block(
+        self, definition: ChainDefinition, level: AssuranceLevel = AssuranceLevel.FETCHED
+    ) -> int | None:
+        """Return the part of `get_saved_block` that has `level` and the level that `definition` requires."""
+        saved_block = self.get_saved_block(definition)
+        if (mark := LEVEL_MARKS.get(max(level, definition.required_level))) is None:
+            return saved_block
+        end = self.assurance.get_prefix_end(mark, definition.parts.sources)
+        return _exclude_blocks(saved_block, end + 1, _get_start_block(definition))
+
+    def get_first_incomplete_block(self, definition: ChainDefinition | None = None) -> int:
+        """Return the lowest block known to be wrong, or `MAX_BLOCK`. The default is the active one."""
+        definition = definition or self.query_definition
+        fingerprints = [part.fingerprint for part in definition.parts.sources] if definition else []
+        return min(
+            self.suspect_ranges.first_pending_block, self.assurance.get_first_wrong_block(fingerprints)
+        )
+
+    def list_incomplete_ranges(self) -> list[tuple[int, int]]:
+        """Return the blocks of the active definition that are known to be wrong."""
+        first_block = self.suspect_ranges.first_pending_block
+        suspect = [
+            (max(blocks.first_block, first_block), blocks.last_block)
+            for blocks in self.suspect_ranges.ranges
+            if blocks.is_incomplete and blocks.last_block >= first_block
+        ]
+        sources = self.definition.sources if self.definition else ()
+        return [*suspect, *self.assurance.collect_blocks(WRONG_MARK, sources)]
+
     def exclude_incomplete_blocks(self, block_number: int | None, start_block: int) -> int | None:
         """Lower `block_number` below the blocks that are known to lack logs."""
-        first_block = self.suspect_ranges.first_pending_block
-        if block_number is None or block_number < first_block:
-            return block_number
-        return first_block - 1 if first_block > start_block else None
+        return _exclude_blocks(block_number, self.get_first_incomplete_block(), start_block)
+
+    def get_assured_block(self, definition: ChainDefinition, level: AssuranceLevel) -> int | None:
+        """Return the part of the watermark in which every block has at least `level`."""
+        block_number, first_block = (
+            self.get_servable_block(definition, level),
+            self.get_first_incomplete_block(definition),
+        )
+        return _exclude_blocks(block_number, first_block, _get_start_block(definition))
 
     def get_watermark(self, definition: ChainDefinition) -> int | None:
-        start_block = min(source.start_block for source in definition.sources)
-        return self.exclude_incomplete_blocks(self.get_saved_block(definition), start_block)
+        """A cursor of a previous `definition` reads no block below the level that the active one requires."""
+        is_current = any(item.parts.version == definition.parts.version for item in self.query_definitions)
+        active = definition if is_current else self.query_definition or definition
+        return self.get_assured_block(definition, active.required_level)
+
+    def list_due_head_ranges(self, definition: ChainDefinition) -> list[tuple[int, int]]:
+        """Return the saved blocks that the head follower has to read again.
+
+        It has saved them without evidence, or they lie above the base and lack the required level.
+        """
+        sources = definition.parts.sources
+        ranges = list(self.assurance.collect_blocks(DUE_MARK, sources))
+        mark, saved_block = LEVEL_MARKS.get(definition.required_level), self.get_saved_block(definition)
+        if mark is not None and saved_block is not None:
+            assured, blocks = (
+                self.assurance.get_coverage(mark),
+                ((self.backfill_end_block or 0) + 1, saved_block),
+            )
+            for kind, source in product(RecordKind, sources):
+                ranges += assured.list_missing_blocks(kind, source, *blocks)
+        return list(BlockSet(ranges))
 
     def get_watermark_hash(self, watermark: int) -> bytes | None:
         if self.end_block is not None and self.end_block.number == watermark:
@@ -311,7 +379,7 @@ class ChainState:
             return None
         number = self.finalized_block or 0
         lag = self.head_report.head_block - number
-        if number == 0 and self.finality_mode is FinalityMode.CONFIGURED_DEPTH:
+        if number == 0 and self.finality_mode <= FinalityMode.UNRECORDED:
             cause = "no endpoint has reported a finalized block"
         elif lag > MAX_UNFINALIZED_BLOCKS and number < (self.backfill_end_block or 0):
             cause = f"finality stays at block {number}, {lag} blocks below the head"
@@ -363,6 +431,9 @@ class ChainState:
             self._apply_mutation(mutation)
             if not isinstance(mutation, ReportHead | LinkEntry):
                 self._snapshots.clear()
+        if self._removed_records:
+            self.assurance.clear_unsaved_blocks(sequence, self._removed_records, self.coverage)
+            self._removed_records = []
         if self.feed is not previous_feed or any(isinstance(item, AddRecord) for item in mutations):
             self.last_data_entry = self.last_entry
 
@@ -389,6 +460,14 @@ class ChainState:
             case SetUncheckedBlocks(fingerprints, first_block, last_block, is_unchecked):
                 update_blocks = self._mark_unchecked_blocks if is_unchecked else self._clear_unchecked_blocks
                 update_blocks(fingerprints, first_block, last_block)
+            case SetAssurance():
+                self.assurance.add_evidence(mutation)
+            case ClearAssurance():
+                self.assurance.clear_changed_blocks(self.sequence, mutation)
+            case MarkWrongBlocks():
+                first_block = self.get_first_incomplete_block()
+                self.assurance.mark_wrong_blocks(mutation)
+                self._raise_epoch_after_fall(first_block)
             case ResetChildren():
                 self._raise_branch_epoch(mutation)
             case AppendBlocks(hashes):
@@ -452,11 +531,9 @@ class ChainState:
                 self.query_definition, self.pending_query_definition = self.pending_query_definition, None
             case SetStallReason(reason):
                 self.stall_reason = reason
-            case SetSuspectRanges(_, first_pending_block):
-                if first_pending_block < self.suspect_ranges.first_pending_block:
-                    # The watermark falls only with a new epoch. No row has changed yet, so cursors continue.
-                    self.feed = self.feed.append_changes([], self.finalized_block)
-                self.suspect_ranges = mutation
+            case SetSuspectRanges():
+                first_block, self.suspect_ranges = self.get_first_incomplete_block(), mutation
+                self._raise_epoch_after_fall(first_block)
             case RaiseObjectGeneration(unix_time):
                 self.objects.raise_generation(unix_time)
             case SetReplication(copy_count, disk_ids):
@@ -465,6 +542,11 @@ class ChainState:
                 self.objects.history.placements.update(placements)
             case SetObjectNamespace(namespace, unix_time, is_store_exclusive):
                 self.objects.set_namespace(namespace, unix_time, is_store_exclusive)
+
+    def _raise_epoch_after_fall(self, previous_incomplete_block: int) -> None:
+        """The watermark falls only with a new epoch. No row has changed yet, so cursors continue."""
+        if self.get_first_incomplete_block() < previous_incomplete_block:
+            self.feed = self.feed.append_changes([], self.finalized_block)
 
     def _set_timestamps(self, timeline: TimestampTimeline) -> None:
         if timeline.pages is not self.timestamps.pages:
@@ -518,6 +600,7 @@ class ChainState:
         definition, new_rules = self.divide_definition(definition, narrows_addresses)
         retained = {fingerprint for _, fingerprints in self.partitions for fingerprint in fingerprints}
         retained.update(part.fingerprint for item in self.definitions for part in item.sources)
+        self.assurance.forget_wrong_blocks(0, self.match_rules.keys() - retained)
         self.copy_origins = {key: item for key, item in self.copy_origins.items() if key in retained}
         self.match_rules = {key: rule for key, rule in self.match_rules.items() if key in retained}
         self.match_rules.update((rule.fingerprint, rule) for rule in new_rules)
@@ -537,6 +620,7 @@ class ChainState:
         partition = self.partitions[key]
         del partition[bisect_left(partition, record.first_block, key=_get_first_block)]
         del self.records[record.id]
+        self._removed_records.append(record)
         self.objects.remove_references(record)
         self.coverage.remove(record)
         self._update_totals(record, self._row_counts[key], -1)
@@ -580,6 +664,7 @@ class ChainState:
         ancestor = rollback.ancestor_block
         self._raise_branch_epoch(rollback)
         self._clear_unchecked_blocks(self.unchecked_blocks, ancestor + 1, MAX_BLOCK)
+        self.assurance.forget_wrong_blocks(ancestor + 1)
         for kind in RecordKind:
             for record in reversed(self.get_records(kind, ancestor + 1)):
                 self._remove_record(record)
@@ -626,6 +711,7 @@ class ChainState:
         state.sequence = sequence
         values = msgspec.structs.asdict(fields)
         state.objects = ObjectCatalog(values.pop("object_generation"), values.pop("object_history"))
+        state.assurance = Assurance(values.pop("stored_assurance"))
         vars(state).update(values)
         state.feed = fields.feed or convert_rollbacks(fields.rollbacks)
         for record in records:
@@ -633,6 +719,16 @@ class ChainState:
         for page in state.timestamps.pages:
             state.objects.add_references(page)
         return state
+
+
+def _get_start_block(definition: ChainDefinition) -> int:
+    return min(source.start_block for source in definition.sources)
+
+
+def _exclude_blocks(block_number: int | None, first_excluded_block: int, start_block: int) -> int | None:
+    if block_number is None or block_number < first_excluded_block:
+        return block_number
+    return first_excluded_block - 1 if first_excluded_block > start_block else None
 
 
 def count_blob_bytes(record: ManifestEntry) -> int:

@@ -25,8 +25,19 @@ class BlockSet:
     def __iter__(self) -> Iterator[tuple[int, int]]:
         return zip(self._firsts, self._lasts, strict=True)
 
+    def __len__(self) -> int:
+        """Return the number of ranges."""
+        return len(self._firsts)
+
     def _find_overlap(self, first_block: int, last_block: int) -> tuple[int, int]:
         return bisect_left(self._lasts, first_block), bisect_right(self._firsts, last_block)
+
+    def extend_range(self, first_block: int, last_block: int) -> tuple[int, int]:
+        """Return the union of the range with those of the set that overlap or adjoin it."""
+        start, stop = self._find_overlap(first_block - 1, last_block + 1)
+        if start >= stop:
+            return first_block, last_block
+        return min(first_block, self._firsts[start]), max(last_block, self._lasts[stop - 1])
 
     def add(self, first_block: int, last_block: int) -> None:
         start, stop = self._find_overlap(first_block - 1, last_block + 1)
@@ -79,6 +90,20 @@ class Coverage:
 
     def get_blocks(self, kind: RecordKind, fingerprint: str) -> BlockSet:
         return self._sets[kind, fingerprint]
+
+    def list_sets(self) -> list[tuple[tuple[RecordKind, str], BlockSet]]:
+        """Return the sets that have blocks, each with its kind and fingerprint."""
+        return [(key, blocks) for key, blocks in self._sets.items() if blocks]
+
+    def list_missing_blocks(
+        self, kind: RecordKind, source: Source, first_block: int, last_block: int
+    ) -> list[tuple[int, int]]:
+        """Return the ranges from `first_block` to `last_block` that `source` needs and lacks."""
+        first_block = max(first_block, source.start_block)
+        last_block = min(last_block, get_end_block(kind, source))
+        if first_block > last_block or (kind is RecordKind.CHILDREN and not source.factories):
+            return []
+        return self._sets[kind, source.fingerprint].list_gaps(first_block, last_block)
 
     def _get_record_sets(self, record: ManifestEntry) -> list[BlockSet]:
         return [self._sets[record.kind, fingerprint] for fingerprint in record.sources if fingerprint]

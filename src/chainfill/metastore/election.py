@@ -100,8 +100,12 @@ async def get_leader(store: MetadataStore) -> Leader | None:
 
 
 async def is_obsolete_leader(store: MetadataStore, leader: Leader) -> bool:
-    """A running standby of protocol version 2 can still be elected in a store that it cannot read."""
-    return leader.protocol_version < 3 and await store.get(FORMAT_VERSION_KEY) == b"3"
+    """A running standby can still be elected in a store that it cannot read.
+
+    Each format from 3 on was introduced with the protocol version of the same number.
+    """
+    version = await store.get(FORMAT_VERSION_KEY) or b""
+    return version.isdigit() and int(version) > max(2, leader.protocol_version)
 
 
 def _parse_leader(record: bytes | None) -> Leader | None:

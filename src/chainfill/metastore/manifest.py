@@ -7,9 +7,10 @@ from enum import IntEnum, StrEnum
 from msgspec import Struct
 from msgspec.structs import replace
 
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """Each version reads all earlier ones. See docs/storage-format.md."""
 REORG_REASON = "reorg"
 """`Rollback.reason` for an ordinary reorg."""
@@ -191,14 +192,16 @@ class RejectLogs(Struct, frozen=True, array_like=True, tag=60):
 class FinalityMode(IntEnum):
     """What finalizes blocks. The state keeps the highest mode that has been used."""
 
-    CONFIGURED_DEPTH = 0
+    CONFIGURED_DEPTH = -1
+    UNRECORDED = 0
+    """Formats 1 to 3 stored this for a configured depth, and format 1 for any finality."""
     DEFAULT_DEPTH = 1
     TAG = 2
 
 
 class SetFinalized(Struct, frozen=True, array_like=True, tag=4):
     block_number: int
-    mode: FinalityMode = FinalityMode.CONFIGURED_DEPTH
+    mode: FinalityMode = FinalityMode.UNRECORDED
 
 
 class Rollback(Struct, frozen=True, array_like=True, tag=5):
@@ -283,6 +286,34 @@ class SetUncheckedBlocks(Struct, frozen=True, array_like=True, tag=73):
     first_block: int
     last_block: int
     is_unchecked: bool = True
+
+
+class SetAssurance(Struct, frozen=True, array_like=True, tag=80):
+    """Raise the level of saved blocks. `FETCHED` without `passes` makes their second read due."""
+
+    fingerprints: tuple[str, ...]
+    first_block: int
+    last_block: int
+    level: AssuranceLevel
+    kinds: tuple[RecordKind, ...] = tuple(RecordKind)
+    passes: tuple[str, ...] = ()
+    """The verification passes that have compared the blocks."""
+
+
+class ClearAssurance(Struct, frozen=True, array_like=True, tag=81):
+    """A repair has changed rows in these block ranges."""
+
+    kind: RecordKind
+    fingerprints: tuple[str, ...]
+    ranges: tuple[tuple[int, int], ...]
+
+
+class MarkWrongBlocks(Struct, frozen=True, array_like=True, tag=82):
+    """Keep the watermark below blocks whose saved rows verification has refuted, or end that."""
+
+    fingerprints: tuple[str, ...]
+    block_numbers: tuple[int, ...]
+    is_wrong: bool = True
 
 
 class LinkEntry(Struct, frozen=True, array_like=True, tag=74):
@@ -475,6 +506,9 @@ Mutation = (
     | SetStallReason
     | SetSuspectRanges
     | SetUncheckedBlocks
+    | SetAssurance
+    | ClearAssurance
+    | MarkWrongBlocks
     | RaiseObjectGeneration
     | SetObjectNamespace
     | SetReplication

@@ -22,6 +22,7 @@ from chainfill.metastore.manifest import (
     BlockId,
     Change,
     ChangeReason,
+    ClearAssurance,
     DeactivateDefinitions,
     DiscardFetches,
     DiscardSources,
@@ -29,6 +30,7 @@ from chainfill.metastore.manifest import (
     DisputeBlocks,
     FinalityMode,
     ManifestEntry,
+    MarkWrongBlocks,
     Mutation,
     PrependBlocks,
     ProposeDefinition,
@@ -42,6 +44,7 @@ from chainfill.metastore.manifest import (
     ResetChildren,
     Rollback,
     SaveTimestampPage,
+    SetAssurance,
     SetBase,
     SetChildDigests,
     SetEndBlock,
@@ -60,6 +63,7 @@ from chainfill.metastore.manifest import (
 from chainfill.metastore.refetched_rows import find_proposal_changes, find_row_changes
 from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_unused_fingerprints
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 
@@ -111,6 +115,8 @@ class Append:
     context: FetchContext
     is_head: bool = False
     """The head follower fetched the rows, from blocks of the stored header chain."""
+    level: AssuranceLevel = AssuranceLevel.FETCHED
+    """At `FETCHED`, the second read of a head record is due."""
 
 
 @dataclass(frozen=True)
@@ -133,6 +139,19 @@ class Repair:
     """An operator has asked for the repair."""
     earlier_digests: frozenset[int] = frozenset()
     """Of the rows that earlier attempts have fetched for the replaced record."""
+    settled_blocks: tuple[int, ...] = ()
+    """If set, `record` has the stored rows, except for these blocks, whose logs verification has settled."""
+
+
+@dataclass(frozen=True)
+class Assure:
+    """Save the result of a comparison with the stored rows."""
+
+    evidence: SetAssurance
+    sequence: int
+    """Of the log entry as of which the rows were read."""
+    fetch_epoch: int | None = None
+    """None if the logs were checked against stored block hashes."""
 
 
 @dataclass(frozen=True)
@@ -252,6 +271,7 @@ Bookkeeping = (
     | SetStallReason
     | SetSuspectRanges
     | SetUncheckedBlocks
+    | MarkWrongBlocks
     | RaiseObjectGeneration
     | SetObjectNamespace
     | SetReplication
@@ -265,6 +285,7 @@ Operation = (
     Append
     | Compact
     | Repair
+    | Assure
     | InvalidateSources
     | Prune
     | ActivateConfig
@@ -303,7 +324,9 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
     match operation:
         case Append(record, context):
             added = AddRecord(record, context.input_fingerprints)
-            return [added, *_require_timestamps(state, record, context)]
+            return [added, *_assure_record(operation), *_require_timestamps(state, record, context)]
+        case Assure(evidence):
+            return [evidence]
         case AppendTimestamps() | CompactTimestamps() | InvalidateTimestamps():
             return _build_timestamp_mutations(state, operation)
         case Compact(record, replaced_ids):
@@ -336,6 +359,23 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [SetFinalized(number, mode)]
         case _:
             return [operation]
+
+
+def _assure_record(append: Append) -> list[Mutation]:
+    record, fingerprints = append.record, tuple(filter(None, append.record.sources))
+    if append.level is AssuranceLevel.FETCHED and not append.is_head:
+        return []
+    return [SetAssurance(fingerprints, record.first_block, record.last_block, append.level, (record.kind,))]
+
+
+def _clear_assurance(repair: Repair) -> list[Mutation]:
+    """Rows that have compared equal keep their evidence."""
+    record, changes = repair.record, repair.difference.changes
+    ranges = [(number, number) for number in repair.settled_blocks] or [
+        (change.ancestor_block + 1, change.last_block) for change in changes
+    ]
+    fingerprints = tuple(filter(None, record.sources))
+    return [ClearAssurance(record.kind, fingerprints, tuple(BlockSet(ranges)))] if changes else []
 
 
 def _publish_changes(changes: Iterable[Change], max_count: int = MAX_PUBLISHED_CHANGES) -> list[Mutation]:
@@ -377,7 +417,7 @@ def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]
     if repair.difference.is_presumed:
         blocks = repair.record.first_block, repair.record.last_block
         mutations += _mark_unchecked_blocks(find_unused_fingerprints(state), *blocks)
-    mutations += _publish_changes(changes)
+    mutations += _clear_assurance(repair) + _publish_changes(changes)
     return mutations + _require_timestamps(state, repair.record, repair.context)
 
 

@@ -15,6 +15,7 @@ from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
     AppendTimestamps,
+    Assure,
     Bookkeeping,
     Compact,
     CompactTimestamps,
@@ -26,7 +27,7 @@ from chainfill.metastore.operations import (
     Reorg,
     Repair,
 )
-from chainfill.metastore.preconditions import branch, placement, records, sources, timestamps
+from chainfill.metastore.preconditions import assurance, branch, placement, records, sources, timestamps
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 
 __all__ = ["PendingEntry", "Rejection", "add_operation", "build_entry"]
@@ -68,6 +69,8 @@ def _check_operation(entry: PendingEntry, operation: Operation) -> Rejection | N
             return records.check_compact(entry, operation)
         case Repair():
             return records.check_repair(entry, operation)
+        case Assure():
+            return assurance.check_assurance(entry, operation)
         case InvalidateSources():
             return sources.check_invalidation(entry.state, operation)
         case Prune():

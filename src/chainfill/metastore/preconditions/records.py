@@ -146,13 +146,14 @@ def check_repaired_rows(entry: PendingEntry, repair: Repair) -> Rejection | None
         if fingerprint not in replaced.sources:
             return Rejection(f"the replaced record does not cover source {fingerprint}")
         expected, found = replaced.count_source_rows(fingerprint), record.count_source_rows(fingerprint)
-        if found < expected and not repair.may_remove_rows:
+        if found < expected and not (repair.may_remove_rows or repair.settled_blocks):
             return Rejection(
                 f"the provider returns {found} events where {expected} were saved; apply a config with a "
                 f"complete endpoint, or accept its answer with `{_format_repair_command(entry, record)}`",
                 stalls_chain=True,
             )
-    if repair.difference.changes and record.content_digest not in repair.earlier_digests:
+    is_confirmed = repair.settled_blocks or record.content_digest in repair.earlier_digests
+    if repair.difference.changes and not is_confirmed:
         # A transient fault of the provider must not overwrite rows that were right.
         return Rejection("no second fetch has returned the same changed events")
     return None if repair.difference.child_set_change is None else CHANGED_CHILDREN

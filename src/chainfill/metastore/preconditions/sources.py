@@ -58,7 +58,7 @@ def check_activation(state: ChainState) -> Rejection | None:
     active, pending = state.query_definition, state.pending_query_definition
     if active is None or pending is None:
         return Rejection("no config is pending")
-    required, reached = state.get_saved_block(active), state.get_saved_block(pending)
+    required, reached = state.get_servable_block(active), state.get_servable_block(pending)
     if required is None or (reached is not None and (reached >= required or reached == pending.end_block)):
         return None
     return Rejection(f"the pending config's watermark {reached} is below the active one's, {required}")
