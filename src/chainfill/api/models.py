@@ -27,6 +27,8 @@ class ChainStatus(Struct):
     watermark: int | None
     watermark_hash: str | None
     finalized_block: int | None
+    rechecked_block: int | None
+    proven_block: int | None
     branch_epoch: int
     rollback_count: int
     event_count: int | None

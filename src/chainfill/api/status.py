@@ -19,6 +19,7 @@ from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.abi import get_parameter
 from chainfill.model.abi.model import Parameter
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 from chainfill.query.errors import UnavailableError
 from chainfill.query.event_counter import OutdatedSnapshotError
@@ -172,6 +173,8 @@ def _build_chain_status(
         watermark=watermark,
         watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
         finalized_block=state.get_finalized_block(watermark),
+        rechecked_block=snapshot and state.get_assured_block(snapshot.definition, AssuranceLevel.RECHECKED),
+        proven_block=snapshot and state.get_assured_block(snapshot.definition, AssuranceLevel.PROVEN),
         branch_epoch=state.feed.epoch,
         rollback_count=state.feed.change_count,
         event_count=None,

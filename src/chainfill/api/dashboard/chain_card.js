@@ -26,6 +26,8 @@ function createFigures(status) {
   const figures = {
     Watermark: formatCount(status.watermark),
     Finalized: formatCount(status.finalized_block),
+    Rechecked: formatCount(status.rechecked_block),
+    Proven: formatCount(status.proven_block),
     "Discovery frontier": formatCount(status.discovery_frontier),
     Head: formatCount(status.head_block),
     "Saved events": formatCount(status.saved_event_count),

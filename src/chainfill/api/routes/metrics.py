@@ -27,6 +27,8 @@ STATUS_GAUGES = {
     "head_block": ("head_block", "Latest block that a provider reported."),
     "watermark_block": ("watermark", "Block through which all events are saved."),
     "finalized_block": ("finalized_block", "Finalized part of the watermark."),
+    "rechecked_block": ("rechecked_block", "Every block through this one is rechecked or proven."),
+    "proven_block": ("proven_block", "Every block through this one is proven by its receiptsRoot."),
     "discovery_frontier_block": ("discovery_frontier", "Block through which all children are known."),
     "timestamp_frontier_block": ("timestamp_frontier", "Every event through this block has its timestamp."),
     "events": ("event_count", "Events at or below the watermark."),
