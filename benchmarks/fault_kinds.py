@@ -46,6 +46,8 @@ class Fault:
     ends_at_head: bool = False
     start_block: int = 0
     """Of the factories in the indexer's config."""
+    history_start_block: int | None = None
+    """Of the endpoints in the indexer's config, where no evidence can show that they have the old logs."""
 
 
 def draw_history_block(generator):
@@ -204,7 +206,9 @@ def draw_failing_finality(generator):
 
 def draw_pruned_headers(generator):
     block = draw_history_block(generator)
-    with_logs = Fault({"headers_pruned_before": block}, reserved_fields=("timestamp_form",))
+    with_logs = Fault(
+        {"headers_pruned_before": block}, reserved_fields=("timestamp_form",), history_start_block=0
+    )
     # The other endpoint has only the old blocks, so the pruned one must serve the rest.
     lag = {"lag_share": 1, "lag_blocks": BLOCK_COUNT - block - 1_500}
     pruning = {"headers_pruned_before": block, "pruned_before": block}

@@ -46,6 +46,8 @@ class Scenario:
     blocked_endpoints: list[int] = field(default_factory=list)
     compares_indexes: bool = True
     start_block: int = 0
+    history_start_blocks: dict[int, int] = field(default_factory=dict)
+    """By endpoint index."""
     block_check_rate: float | None = None
     needs_block_check: bool = False
     required_assurance: str | None = None
@@ -171,6 +173,8 @@ def add_fault(scenario, kind, fault, endpoint_indexes):
             scenario.changes.append(Change(None, index, fault.provider))
         else:
             scenario.initial_changes.append(Change(0, index, fault.provider))
+        if fault.history_start_block is not None:
+            scenario.history_start_blocks[index] = fault.history_start_block
         if fault.blocks_endpoint:
             scenario.blocked_endpoints.append(index)
 
@@ -202,4 +206,13 @@ def draw_scenario(seed, kinds=tuple(FAULT_KINDS), sudden_share=0.5):
     scenario.changes[:0] = [
         change for change in sudden_changes if reserved_fields.isdisjoint(change.settings)
     ]
+    # The operator's word would be false for an endpoint that also prunes logs.
+    pruned_endpoints = {
+        change.endpoint_index
+        for change in (*scenario.initial_changes, *scenario.changes)
+        if change.settings.get("pruned_before")
+    }
+    for index in scenario.history_start_blocks.keys() & {*pruned_endpoints, *scenario.blocked_endpoints}:
+        del scenario.history_start_blocks[index]
+        scenario.blocked_endpoints.append(index)
     return scenario

@@ -17,7 +17,6 @@ start during the backfill and at the head. A sudden fault of all backends ends a
 
 import argparse
 import json
-import re
 import secrets
 import shutil
 import statistics
@@ -31,6 +30,7 @@ from functools import partial
 from http.client import HTTPException
 from pathlib import Path
 
+import tomlkit
 from fault_kinds import FAULT_KINDS
 from fault_scenarios import draw_honest_scenario, draw_rare_scenario, draw_scenario, draw_verified_scenario
 from head_scenarios import draw_head_scenario
@@ -191,25 +191,30 @@ class CampaignRun:
             f"{stall}; exact without the provider's faults",
         )
 
+    def _edit_config(self):
+        scenario, path = self._scenario, self._indexer.config_path
+        text = path.read_text()
+        if scenario.start_block:
+            text = text.replace("{ addresses", f"{{ start_block = {scenario.start_block}, addresses")
+        config = tomlkit.parse(text)
+        chain = config["chains"]["sim"]
+        if scenario.required_assurance:
+            chain["required_assurance"] = scenario.required_assurance
+        for index, url in enumerate(chain["rpc_urls"]):
+            options = {
+                "url": url,
+                "block_check_calls_per_second": scenario.block_check_rate,
+                "history_start_block": scenario.history_start_blocks.get(index),
+            }
+            chain["rpc_urls"][index] = {key: value for key, value in options.items() if value is not None}
+        path.write_text(tomlkit.dumps(config))
+
     def execute(self):
         """Return the outcome and its description."""
         healthy_settings = self._change_provider(0, {})
         for change in self._scenario.initial_changes:
             self._change_provider(change.endpoint_index, change.settings)
-        if start_block := self._scenario.start_block:
-            path = self._indexer.config_path
-            path.write_text(
-                path.read_text().replace("{ addresses", f"{{ start_block = {start_block}, addresses")
-            )
-        if rate := self._scenario.block_check_rate:
-            path, key = self._indexer.config_path, "block_check_calls_per_second"
-            table = rf"{{ url = \1, {key} = {rate} }}"
-            path.write_text(re.sub(r'("http[^"]+")', table, path.read_text()))
-        if level := self._scenario.required_assurance:
-            path = self._indexer.config_path
-            path.write_text(
-                path.read_text().replace("chain_id =", f'required_assurance = "{level}"\nchain_id =')
-            )
+        self._edit_config()
         self._indexer.start(wait=False)
         try:
             self._apply_changes()
