@@ -19,7 +19,13 @@ from chainfill.coordinator.head.commands import (
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
-from chainfill.metastore.manifest import ActivateDefinition, AppendBlocks, DisputeBlocks, ProposeDefinition
+from chainfill.metastore.manifest import (
+    ActivateDefinition,
+    AppendBlocks,
+    DisputeBlocks,
+    FinalityMode,
+    ProposeDefinition,
+)
 from chainfill.model.config import parse_config
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK
 from chainfill.rpc.headers import build_skipped_header
@@ -970,7 +976,22 @@ def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):
     assert f"finalized block {finalized_block};" in poller.state.rollbacks[-1].reason
 
 
-def test_depth_replaces_a_finalized_tag_only_if_it_has_never_worked(poller):
+def test_new_store_finalizes_nothing_without_the_tag_or_a_depth_but_raises_its_base(poller):
+    poller.world.commit(
+        [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
+    )
+    poller.state.finalized_block, poller.is_tag_unsupported = 0, True
+    blocks = poller.fork(poller.world.chain.blocks, 0, DEFAULT_FINALITY_DEPTH + 100)
+    for endpoint_index in (0, 1) * 20:
+        poller.poll(endpoint_index, blocks, seconds=3)
+    assert poller.state.finalized_block == 0
+    assert poller.state.backfill_end_block == len(blocks) - 1 - DEFAULT_FINALITY_DEPTH
+    assert "finality_depth" in poller.state.get_finality_warning()
+
+
+@pytest.mark.parametrize("stored_mode", [FinalityMode.UNRECORDED, FinalityMode.DEFAULT_DEPTH])
+def test_default_depth_of_an_older_store_applies_only_until_the_tag_has_worked(poller, stored_mode):
+    poller.state.finality_mode = stored_mode
     poller.world.commit(
         [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
     )
@@ -1021,6 +1042,7 @@ def test_pending_definition_catches_up_although_every_poll_finds_new_blocks(poll
 
 
 def test_one_refusal_of_the_finalized_tag_does_not_finalize_by_depth(poller):
+    poller.state.finality_mode = FinalityMode.DEFAULT_DEPTH
     poller.world.commit(
         [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
     )

@@ -29,11 +29,6 @@ def check_answer(actual, expected):
         raise WrongAnswerError(f"expected {expected}, got {actual}")
 
 
-@pytest.mark.xfail(
-    reason="Without the finalized tag, blocks 256 below the head count as finalized",
-    raises=WrongAnswerError,
-    strict=True,
-)
 def test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag(testbed):
     chain = IrregularChain(finalized_answer="invalid block tag")
     indexer = start_irregular_indexer(testbed, {"main": chain})
@@ -47,10 +42,10 @@ def test_no_finalized_event_is_abandoned_on_a_chain_without_the_finalized_tag(te
 
 
 @pytest.mark.parametrize("is_accepted", [True, False], ids=["accepted", "reverted"])
-def test_blocks_finalized_by_the_default_depth_are_refused_while_a_deep_reorg_awaits_acceptance(
+def test_backfilled_blocks_without_finality_are_refused_while_a_deep_reorg_awaits_acceptance(
     testbed, is_accepted
 ):
-    chain = IrregularChain(finalized_answer="invalid block tag")
+    chain = IrregularChain(15_000, finalized_answer="invalid block tag")
     indexer = start_irregular_indexer(testbed, {"main": chain})
     assert_follows_chain(indexer, "main", chain)
     original = copy_chain(chain)
@@ -61,7 +56,7 @@ def test_blocks_finalized_by_the_default_depth_are_refused_while_a_deep_reorg_aw
         lambda status: "accept-reorg" in (status["stall_reason"] or ""), "a stall"
     )
     with pytest.raises(HttpError, match="reorg"):
-        indexer.api.get("events", to_block="finalized", timeout=0)
+        indexer.api.get("events", to_block=2_000, timeout=0)
     if is_accepted:
         arguments = re.search(r"`chainfill (accept-reorg .*?)`", status["stall_reason"])[1].split()
         assert CliRunner().invoke(app, [*arguments, "--data-dir", str(indexer.data_directory)]).exit_code == 0

@@ -85,7 +85,8 @@ def test_stopped_node_keeps_no_replaced_finalized_block_readable(testbed):
     indexer = start_irregular_indexer(testbed, chains)
     for name, (chain, *_) in chains.items():
         assert_follows_chain(indexer, name, chain)
-        indexer.wait_for_status(lambda status: (status["finalized_block"] or 0) > 2_700, "finality", 40, name)
+    indexer.wait_for_status(lambda status: (status["finalized_block"] or 0) > 2_700, "finality", 40, "tag")
+    assert all(is_readable(indexer, name, 2_700) for name in chains)
     [gateway], counter = chains["backend"], itertools.count()
 
     def is_routed(request):
@@ -142,7 +143,6 @@ def test_idle_chain_stays_readable_beside_an_endpoint_with_another_genesis_block
     chain, other = (IrregularChain(finalized_answer=UNSUPPORTED_TAG) for _ in range(2))
     indexer = start_irregular_indexer(testbed, {"main": [chain, other]})
     assert_follows_chain(indexer, "main", chain)
-    indexer.wait_for_status(lambda status: (status["finalized_block"] or 0) > 2_000, "finality", 40)
 
     other.replace_branch(-1, other.head_block + 1)
 

@@ -1,7 +1,9 @@
 """Chains whose `finalized` tag fails, is unsupported or is stuck."""
 
 import pytest
+from typer.testing import CliRunner
 
+from chainfill.cli.main import app
 from tests.harness.irregular_chain import (
     IrregularChain,
     assert_follows_chain,
@@ -16,6 +18,7 @@ FAILURES = {
     "lagging": "invalid block height: 5",
     "unknown": "something went wrong",
     "null": "null",
+    "rejected": UNSUPPORTED,
 }
 
 pytestmark = pytest.mark.xdist_group("finality")
@@ -51,10 +54,12 @@ def test_failing_tag_finalizes_nothing_and_delays_nothing(deployment, name):
     assert assert_follows_chain(indexer, name, chain)["last_error"] is None
 
 
-def test_unsupported_tag_is_replaced_by_the_default_depth(deployment):
+def test_export_of_finalized_blocks_names_the_setting_if_nothing_is_finalized(deployment, tmp_path):
     indexer, chain = deployment[0], deployment[1]["unsupported"]
-    assert_follows_chain(indexer, "unsupported", chain)
-    assert wait_for_finalized_block(indexer, "unsupported", 3_000 - 256)["finality_warning"] is None
+    assert assert_follows_chain(indexer, "unsupported", chain)["finalized_block"] == 0
+    arguments = ["export", str(tmp_path / "events.csv"), "--chain", "unsupported", "--to-block", "finalized"]
+    result = CliRunner().invoke(app, [*arguments, "--data-dir", str(indexer.data_directory)])
+    assert "Set finality_depth" in result.stderr
 
 
 @pytest.mark.parametrize("name", ["zero", "stuck"])

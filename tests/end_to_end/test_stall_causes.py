@@ -1,8 +1,11 @@
 """A backfill that saves nothing is stalled with the real cause, and recovers without it."""
 
 import signal
+import time
 
+from tests.harness.balanced_chain import LoadBalancer
 from tests.harness.ground_truth import assert_matches_ground_truth
+from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 
 
 def start_slow_backfill(testbed):
@@ -39,3 +42,17 @@ def test_missing_workers_are_named(testbed):
         indexer.signal_processes("worker", signal_number=signal.SIGCONT)
     chain.post("provider", requests_per_second=None)
     assert_matches_ground_truth(indexer, chain)
+
+
+def test_head_that_has_fallen_and_polls_that_do_not_finish_are_named(testbed):
+    chains = {"fallen": IrregularChain(), "slow": IrregularChain()}
+    indexer = start_irregular_indexer(testbed, chains)
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+
+    chains["fallen"].head_block -= 5
+    LoadBalancer(chains["slow"], None, lambda request: time.sleep(30 * ("latest" in str(request))))
+
+    for name, causes in {"fallen": ["has fallen to block 2995"], "slow": ["not finish", "time"]}.items():
+        status = indexer.wait_for_status(lambda status: status["state"] == "stalled", "a stall", 60, name)
+        assert any(cause in status["stall_reason"] for cause in causes), status["stall_reason"]

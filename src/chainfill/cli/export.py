@@ -23,7 +23,7 @@ from chainfill.api_requests import (
     request_json,
 )
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
-from chainfill.cli.sql import ToBlockOption, create_query_body
+from chainfill.cli.sql import ToBlockOption, create_query_body, print_finality_warnings
 from chainfill.runtime.errors import ChainfillError
 
 COPY_BYTES = 1 << 20
@@ -68,6 +68,7 @@ def export_events(
     }
     if query is not None and any(filters.values()):
         raise ChainfillError("With --sql, write --source, --event, --address and --from-block in the query.")
+    print_finality_warnings(url, api_key, to_block, chain)
     with _create_atomically(output, overwrite) as file:
         if query is not None:
             body = create_query_body(query, to_block) | {"chain": chain, "format": file_format}

@@ -25,6 +25,7 @@ def run_sql(
 ) -> None:
     """Run a read-only SQL query and print the result as a table. Start with SHOW TABLES."""
     url, api_key = resolve_api_access(url, api_key, data_directory)
+    print_finality_warnings(url, api_key, to_block)
     result = request_json(url, api_key, "/v1/sql", create_query_body(query, to_block))
     if as_json:
         print(json.dumps(result))
@@ -32,6 +33,13 @@ def run_sql(
     print(format_table(result))
     ranges = "".join(f", {chain} through block {block}" for chain, block in result["to_block"].items())
     print(f"{len(result['rows']):,} row{'s' * (len(result['rows']) != 1)}{ranges}", file=sys.stderr)
+
+
+def print_finality_warnings(url: str, api_key: str | None, to_block: str, chain: str | None = None) -> None:
+    """Explain why a read through the finalized block may lack events. None selects all chains."""
+    for status in request_json(url, api_key, "/v1/chains")["chains"] if to_block == "finalized" else ():
+        if status.get("finality_warning") and chain in (None, status["chain"]):
+            print(f"Warning: chain {status['chain']}: {status['finality_warning']}", file=sys.stderr)
 
 
 def create_query_body(query: str, to_block: str) -> dict[str, Any]:

@@ -151,7 +151,8 @@ class ChainReader:
         self._scanner = scanner
         self._head_reports: deque[ReportHead] = deque(maxlen=32)
         self._report_time = time.monotonic()
-        self._live_time = float("-inf")
+        self._live_time = self._entry_time = float("-inf")
+        self._sequence = replica.state.sequence
         self._was_ready = False
         self._requested_blocks: set[tuple[int, int | None, int | None]] = set()
         self._request_expiry_time = 0.0
@@ -179,6 +180,8 @@ class ChainReader:
 
     def _observe_state(self) -> None:
         state = self.replica.state
+        if state.sequence != self._sequence:
+            self._sequence, self._entry_time = state.sequence, time.monotonic()
         if state.head_report is not None and state.head_report not in self._head_reports:
             self._head_reports.append(state.head_report)
             self._report_time = time.monotonic()
@@ -204,8 +207,11 @@ class ChainReader:
         silent_seconds = now - self._report_time
         was_following = is_near_head and self._report_time - self._live_time <= LIVE_STALL_SECONDS
         if silent_seconds > (LIVE_STALL_SECONDS if was_following else BACKFILL_STALL_SECONDS):
-            is_cut_off = self.replica.get_read_age() > MAX_REPORT_AGE_SECONDS
-            cause = "the metadata store is unreachable" if is_cut_off else "no leader or provider answers"
+            cause = "the chain has no leader, or the leader's writes to the metadata store are slow or fail"
+            if self.replica.get_read_age() > MAX_REPORT_AGE_SECONDS:
+                cause = "the metadata store is unreachable"
+            elif now - self._entry_time <= LIVE_STALL_SECONDS / 2:
+                cause = "the leader is running, but its polls of the providers do not finish"
             return "stalled", f"No head was reported for {silent_seconds:.0f} seconds: {cause}."
         was_live = now - self._live_time <= LIVE_STALL_SECONDS
         return "live" if is_settled and is_near_head and was_live else "backfilling", None

@@ -15,7 +15,8 @@ from chainfill.coordinator.head.head_history import GATEWAY_EVIDENCE_SECONDS
 from chainfill.coordinator.head.poll_schedule import CONFIRMATION_POLL_SECONDS, MAX_LIVE_POLL_SECONDS
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import BlockId, DisputeBlocks, FinalityMode
+from chainfill.metastore.manifest import BlockId, DisputeBlocks
+from chainfill.metastore.preconditions.branch import has_declared_finality
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.errors import RpcError
 
@@ -68,9 +69,9 @@ class DeepConflicts:
     ) -> Steps[None]:
         """Dispute the blocks above `ancestor`. With `is_unopposed`, no healthy endpoint has them."""
         state, index, now = self._state, observation.endpoint_index, observation.monotonic_time
-        # A URL that serves another network must not outweigh finality, unless that is only a guess.
+        # A URL that serves another network must not outweigh finality, unless that is a guess or absent.
         needs_acceptance = ancestor is None or ancestor.number < state.lowest_ancestor
-        if needs_acceptance and state.finality_mode is not FinalityMode.DEFAULT_DEPTH:
+        if needs_acceptance and has_declared_finality(state):
             return
         if now - self._other_id_times[index] < GATEWAY_EVIDENCE_SECONDS and not is_unopposed:
             return

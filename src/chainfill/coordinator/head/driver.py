@@ -70,6 +70,9 @@ SAMPLE_TIMEOUT_SECONDS = 1.0
 ANCHOR_RETRY_DELAYS = (0.5, 1.0, 2.0, 4.0)
 """A gateway may answer `latest` from a node that is seconds ahead of those that serve blocks by number."""
 STALL_SECONDS = 5.0
+LIVE_SILENCE_SECONDS = 10.0
+BACKFILL_SILENCE_SECONDS = 28.0
+"""Without a head for this long the leader names the cause, just before the API servers would guess it."""
 
 
 class StaleDecisionError(Exception):
@@ -113,6 +116,8 @@ class HeadDriver:
         self._lock = asyncio.Lock()
         self._last_error: str | None = None
         self._success_time = time.monotonic()
+        self._report_time = time.monotonic()
+        """Of the last step that has committed an endpoint's head."""
         self._poll_request_time = float("-inf")
         self._reader = HeadReader(self._client)
         self._prefetcher = HeadPrefetcher(self._state, self._client, self._reader)
@@ -143,7 +148,22 @@ class HeadDriver:
             views = (view for view in self._follower.views if view.rejection_reason)
             causes = (f"{view.label}: {view.rejection_reason}" for view in views)
             return f"cannot follow the head: {next(causes, 'a node has shown other finalized blocks')}"
-        return reason
+        return reason or self._explain_missing_heads()
+
+    def _explain_missing_heads(self) -> str | None:
+        """Return why no head has been reported for long, although no poll has failed."""
+        now, tip = time.monotonic(), self._state.tip
+        seconds = now - self._report_time
+        if seconds <= (LIVE_SILENCE_SECONDS if self._was_following else BACKFILL_SILENCE_SECONDS):
+            return None
+        causes = []
+        for view, schedule in zip(self._follower.views, self._schedules, strict=True):
+            if schedule.pending_count and now - schedule.step_time > STALL_SECONDS:
+                causes.append(f"the polls of {view.label} do not finish: it or the leader's link is slow")
+            elif view.head is not None and tip is not None and view.head.number < tip.number:
+                heights = f"block {view.head.number}, below the stored block {tip.number}"
+                causes.append(f"the head of {view.label} has fallen to {heights}")
+        return f"no head was reported for {seconds:.0f} s: {'; '.join(causes)}" if causes else None
 
     async def fetch_stored_logs(
         self, definition: ChainDefinition, first_block: int, last_block: int
@@ -666,6 +686,8 @@ class HeadDriver:
                     lambda: operations if self._state.branch_epoch == epoch else []
                 ):
                     raise StaleDecisionError
+                if any(isinstance(operation, ReportHead) for operation in operations):
+                    self._report_time = time.monotonic()
                 return None
 
     async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> list[ManifestEntry]:

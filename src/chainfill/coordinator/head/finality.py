@@ -4,8 +4,9 @@ Rules:
 
 - A configured `finality_depth` decides alone.
 - Once the `finalized` tag has worked, the log says so, and a depth never replaces it.
-- The default depth applies only if every endpoint keeps rejecting the tag as an invalid parameter. A failed
-  call, null and "block not found" are no evidence: a node that knows the tag sends those too.
+- With neither, nothing is finalized. Only a store that an earlier release has finalized by the default depth
+  goes on with it, while every endpoint keeps rejecting the tag as an invalid parameter. A failed call, null
+  and "block not found" are no evidence: a node that knows the tag sends those too.
 - Where finality is unknown or stuck, workers still fetch all but the newest blocks, which stay unfinalized.
 """
 
@@ -14,6 +15,7 @@ from typing import NamedTuple
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS
 from chainfill.metastore.manifest import FinalityMode
+from chainfill.metastore.preconditions.branch import may_use_default_depth
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
 from chainfill.rpc.headers import BlockHeader
 
@@ -50,7 +52,8 @@ class FinalityResolver:
 
     def is_undecided(self, endpoint_index: int) -> bool:
         """Whether a few more checks of this endpoint may start finality by depth."""
-        return 0 < self._rejection_counts[endpoint_index] < MIN_FAILED_CHECKS
+        count = self._rejection_counts[endpoint_index]
+        return may_use_default_depth(self._state) and 0 < count < MIN_FAILED_CHECKS
 
     def record_check(self, endpoint_index: int, check: FinalityCheck) -> None:
         counts = self._rejection_counts
@@ -91,7 +94,7 @@ class FinalityResolver:
                 header = earlier
             is_reached = header.number <= head_block
             return FinalizedBlock(header.number, header.hash, FinalityMode.TAG) if is_reached else None
-        if self._state.finality_mode is FinalityMode.TAG or min(self._rejection_counts) < MIN_FAILED_CHECKS:
+        if not may_use_default_depth(self._state) or min(self._rejection_counts) < MIN_FAILED_CHECKS:
             return None
         return FinalizedBlock(max(0, head_block - DEFAULT_FINALITY_DEPTH), None, FinalityMode.DEFAULT_DEPTH)
 

@@ -14,6 +14,19 @@ def is_deep_reorg(state: ChainState, ancestor_block: int) -> bool:
     return ancestor_block < max(state.finalized_block or 0, state.backfill_end_block or 0)
 
 
+def may_use_default_depth(state: ChainState) -> bool:
+    """Tell whether an earlier release may have finalized the store's blocks by `DEFAULT_FINALITY_DEPTH`."""
+    is_unrecorded = state.finality_mode is FinalityMode.UNRECORDED and bool(state.finalized_block)
+    return is_unrecorded or state.finality_mode is FinalityMode.DEFAULT_DEPTH
+
+
+def has_declared_finality(state: ChainState) -> bool:
+    """Tell whether the stored blocks owe their finality to the `finalized` tag or to `finality_depth`."""
+    has_source = bool(state.finalized_block) or state.definitions[-1].finality_depth is not None
+    mode = state.finality_mode
+    return mode is FinalityMode.TAG or (has_source and mode is not FinalityMode.DEFAULT_DEPTH)
+
+
 def check_reorg(state: ChainState, reorg: Reorg) -> Rejection | None:
     number = reorg.ancestor.number
     if state.tip is None or number >= state.tip.number:
@@ -56,6 +69,8 @@ def check_finalize(entry: PendingEntry, finalize: Finalize) -> Rejection | None:
     if finalize.mode is FinalityMode.DEFAULT_DEPTH:
         if state.finality_mode is FinalityMode.TAG:
             return Rejection("the default depth cannot replace the finalized tag, which has worked")
+        if not may_use_default_depth(state):
+            return Rejection("this store finalizes only by the finalized tag or by finality_depth")
         depth = DEFAULT_FINALITY_DEPTH
     if depth is not None and number > max(finalize.head_block - depth, state.finalized_block or 0):
         return Rejection(f"block {number} is not {depth} blocks below the head {finalize.head_block}")
