@@ -112,6 +112,14 @@ class ProcessSettings:
     """Decrypts the stored provider URLs. Only for coordinators and workers."""
     local_api_key: str | None = field(default=None, repr=False)
     """The API key of the commands on this node. Only for API servers."""
+    config_warning_path: Path | None = None
+    """Where the supervisor says how the node's file differs from the stored config."""
+
+    def read_config_warning(self) -> str | None:
+        try:
+            return self.config_warning_path.read_text("utf-8") or None if self.config_warning_path else None
+        except OSError:
+            return None
 
 
 def get_replica_timeout(storage_node_count: int) -> float:

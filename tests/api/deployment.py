@@ -14,8 +14,8 @@ from chainfill.metastore.connect import open_metadata_store
 from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
 from chainfill.storage import BlobStore, ObjectStore
+from chainfill.supervisor.config_publishing import StartingNode, publish_file
 from chainfill.supervisor.credentials import derive_config_key
-from chainfill.supervisor.joining import publish_file
 from tests.api.scripted_leader import ScriptedLeader, build_config
 from tests.harness.waiting import wait_until_async
 
@@ -167,7 +167,7 @@ class Deployment:
         )
         settings.scratch_directory.mkdir()
         config = config or build_config()
-        await publish_file(self.store, SECRET, settings.node, config.chains)
+        await publish_file(self.store, StartingNode([settings.node], SECRET, config.chains, 0.0))
         task = asyncio.create_task(run_api(settings, config))
 
         async def stop_server():

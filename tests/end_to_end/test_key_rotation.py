@@ -3,6 +3,8 @@
 import os
 import subprocess
 
+import pytest
+
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from tests.end_to_end.test_apply import apply_config
 from tests.harness.scripted_chain import build_address, build_log
@@ -11,7 +13,8 @@ CONTRACT = build_address("contract")
 SOURCE = '[sources.{0}]\nevents = ["{0}()"]\nchains.main = {{ addresses = ["' + CONTRACT + '"] }}\n'
 
 
-def test_restart_with_a_rotated_url_keeps_the_applied_sources(testbed):
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_rotated_url_loses_no_source(testbed, is_applied):
     revoked, rotated = (
         testbed.start_scripted_chain(head_block=head_block, finality_depth=10) for head_block in (100, 200)
     )
@@ -20,14 +23,21 @@ def test_restart_with_a_rotated_url_keeps_the_applied_sources(testbed):
         chain.add_log(30, build_log(CONTRACT, "Pong()"))
     rotated.add_log(150, build_log(CONTRACT, "Pong()"))
     config = revoked.format_config("main") + SOURCE.format("Ping")
-    path = testbed.write_config(config.replace(revoked.url, "${RPC_URL}"))
+    full_config = config + SOURCE.format("Pong")
+    path = testbed.write_config((config if is_applied else full_config).replace(revoked.url, "${RPC_URL}"))
     indexer = testbed.start_indexer(path, environment={"RPC_URL": revoked.url})
     indexer.wait_for_head()
-    apply_config(testbed, indexer, config + SOURCE.format("Pong"), "--wait")
+    if is_applied:
+        apply_config(testbed, indexer, full_config, "--wait")
 
     assert indexer.stop() == 0
     indexer.environment["RPC_URL"] = rotated.url
-    indexer.start().wait_for_watermark(200)
+    indexer.start()
+    if is_applied:
+        # The file lacks the applied source, so nothing of it counts.
+        assert "rpc_urls changed" in indexer.wait_for_watermark(100)["config_warning"]
+        apply_config(testbed, indexer, full_config.replace(revoked.url, rotated.url))
+    indexer.wait_for_watermark(200)
 
     assert [event["block_number"] for event in indexer.api.list_events(to_block=190)] == [20, 30, 150]
 

@@ -12,5 +12,5 @@ async def test_secrets_of_an_applied_config_are_removed_from_the_log(store):
         "https://host/applied-path", "host", headers=(("Authorization", "Bearer applied-token"),)
     )
     await apply_config(store, bytes(32), Config({"test": ChainConfig(DEFINITION, (endpoint,))}))
-    await ActiveConfig.open(store, SimpleNamespace(config_key=bytes(32)), Config({}))
+    await ActiveConfig.open(store, SimpleNamespace(config_key=bytes(32), node="a"), Config({}))
     assert redact_text(f"{endpoint.url} refused applied-token") == "host refused ***"

@@ -25,7 +25,7 @@ async def test_later_attempt_discards_and_fences_the_earlier_one(store):
     await restore_backup(store, Backup(2, {"api_keys/second": b"key"}))
 
     keys = [key for key, _ in await store.get_range("\0", "\U0010ffff") if "/" in key]
-    assert keys == ["api_keys/second", "storage/nodes/a"]
+    assert keys == ["api_keys/second", "config/restored", "storage/nodes/a"]
 
 
 async def test_deployment_with_a_nested_prefix_is_neither_saved_nor_changed(store):

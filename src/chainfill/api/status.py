@@ -173,8 +173,12 @@ def _build_chain_status(
         watermark=watermark,
         watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
         finalized_block=state.get_finalized_block(watermark),
-        rechecked_block=snapshot and state.get_assured_block(snapshot.definition, AssuranceLevel.RECHECKED),
-        proven_block=snapshot and state.get_assured_block(snapshot.definition, AssuranceLevel.PROVEN),
+        rechecked_block=state.get_assured_block(snapshot.definition, AssuranceLevel.RECHECKED)
+        if snapshot
+        else None,
+        proven_block=state.get_assured_block(snapshot.definition, AssuranceLevel.PROVEN)
+        if snapshot
+        else None,
         branch_epoch=state.feed.epoch,
         rollback_count=state.feed.change_count,
         event_count=None,
@@ -188,6 +192,7 @@ def _build_chain_status(
         estimated_seconds_left=progress.estimated_seconds_left if progress else None,
         config_version=active_version,
         pending_config_version=None if newest.version == active_version else newest.version,
+        config_warning=context.settings.read_config_warning(),
         last_error=last_error.reason if last_error else None,
         last_error_time=last_error.unix_time if last_error else None,
         finality_warning=state.get_finality_warning(),

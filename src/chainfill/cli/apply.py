@@ -27,9 +27,8 @@ def apply_config_file(
     from chainfill.model.config import load_config
     from chainfill.model.config.changes import describe_changes
     from chainfill.rpc.preflight import check_endpoints
-    from chainfill.supervisor.data_directory import hash_config_file, read_config_key
+    from chainfill.supervisor.data_directory import read_config_key
 
-    file_digest = hash_config_file(config_path)
     config = load_config(config_path)
     config_key = read_config_key(data_directory)
 
@@ -38,7 +37,7 @@ def apply_config_file(
         replicas = {name: ChainReplica(store, chain.definition.key) for name, chain in config.chains.items()}
         for replica in replicas.values():
             await replica.synchronize()
-        previous_chains = await apply_config(store, config_key, config, file_digest)
+        previous_chains = await apply_config(store, config_key, config)
         changes = list(describe_changes(previous_chains, config.chains))
         for change in changes:
             print(f"{change}.", flush=True)

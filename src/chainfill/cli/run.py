@@ -54,6 +54,14 @@ StoresOnlyOption = Annotated[
     bool,
     typer.Option("--stores-only", help="Start only etcd and the storage nodes, for `chainfill restore`."),
 ]
+ReplaceSecretOption = Annotated[
+    bool,
+    typer.Option(
+        "--replace-secret",
+        help="Accept a store with another secret, and replace its rpc_urls with those of CONFIG. "
+        "Give it for one start only.",
+    ),
+]
 
 
 def run_embedded(
@@ -65,6 +73,7 @@ def run_embedded(
     api_bind_host: ApiBindOption = LOOPBACK_HOST,
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
+    replaces_secret: ReplaceSecretOption = False,
 ) -> None:
     """Index and serve on one machine, with SQLite and a directory as the stores."""
     from chainfill.supervisor.plans import CommonOptions, plan_embedded
@@ -72,7 +81,9 @@ def run_embedded(
     options = CommonOptions(
         data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
     )
-    _supervise_deployment(config_path, options, lambda: plan_embedded(options), log_format, stores_only=False)
+    _supervise_deployment(
+        config_path, options, lambda: plan_embedded(options), log_format, replaces_secret, stores_only=False
+    )
 
 
 def run_cluster(
@@ -87,6 +98,7 @@ def run_cluster(
     api_bind_host: ApiBindOption = LOOPBACK_HOST,
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
+    replaces_secret: ReplaceSecretOption = False,
     stores_only: StoresOnlyOption = False,
 ) -> None:
     """Run a whole replicated cluster on this machine."""
@@ -96,7 +108,12 @@ def run_cluster(
         data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
     )
     _supervise_deployment(
-        config_path, options, lambda: plan_local_cluster(options, node_count), log_format, stores_only
+        config_path,
+        options,
+        lambda: plan_local_cluster(options, node_count),
+        log_format,
+        replaces_secret,
+        stores_only,
     )
 
 
@@ -154,6 +171,7 @@ def run_node(
     ] = None,
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
+    replaces_secret: ReplaceSecretOption = False,
     stores_only: StoresOnlyOption = False,
     zone: Annotated[
         str,
@@ -244,7 +262,7 @@ def run_node(
         cache_gib,
     )
     deployment = plan_node(options, node)
-    _supervise_deployment(config_path, options, lambda: deployment, log_format, stores_only)
+    _supervise_deployment(config_path, options, lambda: deployment, log_format, replaces_secret, stores_only)
 
 
 def _supervise_deployment(
@@ -252,6 +270,7 @@ def _supervise_deployment(
     options: "CommonOptions",
     plan_deployment: Callable[[], "Deployment"],
     log_format: LogFormat,
+    replaces_secret: bool,
     stores_only: bool,
 ) -> None:
     from chainfill.supervisor.supervisor import SupervisorOptions, run_supervisor
@@ -264,6 +283,8 @@ def _supervise_deployment(
 
     is_json_log = log_format == LogFormat.JSON
     run_supervisor(
-        SupervisorOptions(config_path, options.data_directory, is_json_log, stores_only, show_progress),
+        SupervisorOptions(
+            config_path, options.data_directory, is_json_log, stores_only, replaces_secret, show_progress
+        ),
         plan_deployment,
     )

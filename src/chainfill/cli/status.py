@@ -71,3 +71,5 @@ def show_status(
             print(f"  warning: {status['finality_warning']}")
         for label, field in fields.items():
             print(f"  {label:<10}{format_count(status[field]):>16}")
+    if statuses and statuses[0].get("config_warning"):
+        print(f"warning: {statuses[0]['config_warning']}")

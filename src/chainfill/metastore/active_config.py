@@ -1,34 +1,28 @@
 """The cluster's config, which lives in the metadata store so that it can change while the cluster runs.
 
-`chainfill apply` replaces it, and a node that restarts with an edited file contributes those edits.
+`chainfill apply` replaces it, and a node that restarts with an edited file may fast-forward it.
 """
 
 import asyncio
 import contextlib
 import dataclasses
 import hmac
-import logging
-from collections.abc import Mapping
 
-import msgspec
-
-from chainfill.metastore.config_merge import normalize_endpoints
-from chainfill.metastore.endpoint_layouts import find_layout
+from chainfill.metastore.node_config import NODE_START_PREFIX, NodeStart, build_node_chains
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.metastore.stored_config import (
     CONFIG_KEY,
-    ProviderConfig,
     StoredConfig,
+    WrongSecretError,
     decode_config,
+    decrypt_value,
+    encode_identity,
     get_host,
-    get_identity,
 )
 from chainfill.model.config.endpoints import build_log_redactions
 from chainfill.model.config.model import ChainConfig, Config
 from chainfill.runtime.redaction import register_secrets
 from chainfill.settings import ProcessSettings
-
-logger = logging.getLogger(__name__)
 
 WATCH_SECONDS = 15.0
 RETRY_SECONDS = 0.2
@@ -52,19 +46,18 @@ class ActiveConfig:
 
     async def refresh(self) -> bool:
         """Read the stored config. Return whether it differs from the previous `config`."""
-        self._value = await self._store.get(CONFIG_KEY)
-        stored = decode_config(self._settings.config_key, self._value)
-        previous = self.config
-        if stored is None and (stored := decode_config(None, self._value)) is not None:
-            logger.warning("The stored rpc_urls have another secret, so this process keeps its own.")
-            stored.add_missing_endpoints(previous.chains)
-        if stored is not None:
-            chains = {
-                name: _add_stored_labels(chain, stored.chains[name], self._settings.config_key or b"")
-                for name, chain in build_node_chains(stored, self._file_config.chains).items()
-            }
+        key, previous = self._settings.config_key, self.config
+        value = await self._store.get(CONFIG_KEY)
+        if value is not None:
+            if (stored := decode_config(key, value)) is None:
+                raise WrongSecretError
+            chains = stored.chains
+            if key is not None:
+                in_use = await read_node_chains(self._store, key, self._settings.node, stored)
+                chains = {name: _add_stored_labels(in_use[name], chains[name], key) for name in chains}
             self.config = dataclasses.replace(self._file_config, chains=chains)
             register_secrets(build_log_redactions(self.config))
+        self._value = value
         return self.config != previous or _list_stored_labels(self.config) != _list_stored_labels(previous)
 
     async def wait_for_change(self) -> Config:
@@ -76,34 +69,19 @@ class ActiveConfig:
             await asyncio.sleep(RETRY_SECONDS)
 
 
-def build_node_chains(stored: StoredConfig, file_chains: Mapping[str, ChainConfig]) -> dict[str, ChainConfig]:
-    """Return the chains that are in use on a node whose file has `file_chains`."""
-    return {
-        name: _choose_endpoints(chain, file_chains.get(name), stored.providers)
-        for name, chain in stored.chains.items()
-    }
-
-
-def _choose_endpoints(
-    chain: ChainConfig, local: ChainConfig | None, providers: ProviderConfig
-) -> ChainConfig:
-    """Each machine may reach the same endpoints under its own URLs, such as a local proxy's."""
-    name = chain.definition.name
-    if name in providers.applied_chains or local is None or local.definition.key != chain.definition.key:
-        return chain
-    layout = find_layout(providers, name, local.endpoints)
-    endpoints = [
-        stored if index is None else local.endpoints[index]
-        for index, stored in zip(layout, chain.endpoints, strict=True)
-    ]
-    return ChainConfig(chain.definition, normalize_endpoints(endpoints))
+async def read_node_chains(
+    store: MetadataStore, key: bytes, node: str, stored: StoredConfig
+) -> dict[str, ChainConfig]:
+    """Return the chains of `stored` with the URLs that `node` uses."""
+    start = decrypt_value(key, await store.get(NODE_START_PREFIX + node), NodeStart)
+    return build_node_chains(stored, start.chains if start else {})
 
 
 def _add_stored_labels(chain: ChainConfig, stored: ChainConfig, config_key: bytes) -> ChainConfig:
     """The labels are saved unencrypted, so their digest is keyed: it cannot confirm a guessed password."""
     endpoints, label_key = [], hmac.digest(config_key, b"endpoint label", "sha256")
     for endpoint, original in zip(chain.endpoints, stored.endpoints, strict=True):
-        digest = hmac.digest(label_key, msgspec.msgpack.encode(get_identity(original)), "sha256")
+        digest = hmac.digest(label_key, encode_identity(original), "sha256")
         label = f"{get_host(original)}#{digest[:12].hex()}"
         endpoints.append(dataclasses.replace(endpoint, stored_label=label))
     return ChainConfig(chain.definition, tuple(endpoints))

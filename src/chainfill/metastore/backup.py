@@ -15,7 +15,6 @@ from chainfill.metastore.connect import RESTORED_KEY, RESTORING
 from chainfill.metastore.coordinators import COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
 from chainfill.metastore.key_leases import KEY_LEASE_PREFIX
-from chainfill.metastore.legacy_config import LEGACY_DIGEST_PREFIX
 from chainfill.metastore.log_identity import draw_epoch_gap
 from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored, Mutation, SetObjectNamespace
 from chainfill.metastore.object_keys import create_deployment_id
@@ -30,7 +29,7 @@ from chainfill.metastore.store import (
     get_key_range,
     get_prefix_range,
 )
-from chainfill.metastore.stored_config import FILE_KEY_PREFIX, RESTORED_NODE_PREFIX
+from chainfill.metastore.stored_config import RESTORED_CONFIG_KEY
 from chainfill.runtime.errors import ChainfillError
 
 BATCH_BYTES = 1 << 20
@@ -160,10 +159,8 @@ def _mark_restored(store: MetadataStore, backup: Backup, namespaces: Mapping[str
     marker = MarkRestored(time.time_ns() // 1_000_000, draw_epoch_gap())
     # The id is written first, so a process that outlived the previous store applies no restored entry.
     store_id = {STORE_ID_KEY: create_store_id()}
-    items = {**store_id, **_exclude_nested_items(backup.items), **store_id, RESTORED_KEY: b"1"}
-    prefixes = FILE_KEY_PREFIX, LEGACY_DIGEST_PREFIX
-    nodes = [key.removeprefix(prefix) for key in items for prefix in prefixes if key.startswith(prefix)]
-    items |= {RESTORED_NODE_PREFIX + node: b"1" for node in nodes}
+    items = {**store_id, **_exclude_nested_items(backup.items), **store_id}
+    items |= {RESTORED_KEY: b"1", RESTORED_CONFIG_KEY: b"1"}
     for name in {key.split("/")[1] for key in backup.items if key.startswith(LOG_PREFIX)}:
         mutations: list[Mutation] = [marker]
         if name in namespaces:

@@ -13,8 +13,7 @@ CHECKED_RECORD_PREFIXES = ("log/", "config/current")
 CHECKED_ITEM_PREFIXES = (
     "api_keys/records/",
     "config/files/",
-    "config_observed/",
-    "config_revisions/",
+    "config/starts/",
     "endpoints",
     "prunes/",
     "repairs/",

@@ -1,16 +1,29 @@
-"""Reads the config records of chainfill 0.1.0, in a store or a restored backup, for their migration."""
+"""Reads the config records of earlier store formats, in a store or a restored backup, for their migration."""
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from chainfill.metastore.config_merge import pair_endpoints, summarize_file
-from chainfill.metastore.stored_config import FileChain, StoredConfig
-from chainfill.model.config.model import ChainConfig, Endpoint
+from chainfill.metastore.commit_log import list_log_names
+from chainfill.metastore.node_config import FileChain, NodeStart, bind_endpoints, summarize_file
+from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.stored_config import StoredConfig, decrypt_value
+from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.runtime.key_derivation import derive_key
 
 LEGACY_CONFIG_KEY = "config/active"
 LEGACY_DIGEST_PREFIX = "config/nodes/"
+"""Format 1: by node, a digest of the file of its last start."""
+LEGACY_FILE_PREFIX = "config/files/"
+"""Formats 2 and 3: by node, the chains of that file."""
+_NODE_PREFIXES = (
+    LEGACY_DIGEST_PREFIX,
+    LEGACY_FILE_PREFIX,
+    "config_observed/",
+    "config_restored/",
+    "config_revisions/",
+)
 
 
 class _LegacyConfig(msgspec.Struct):
@@ -31,14 +44,47 @@ def decode_legacy_config(secret: str, content: bytes | None) -> StoredConfig | N
     return StoredConfig.from_chains(legacy.chains, legacy.is_applied)
 
 
-def infer_previous_file(
-    secret: str, digest: bytes, stored: StoredConfig, chains: dict[str, ChainConfig]
-) -> dict[str, FileChain]:
-    """Return the base for merging `chains`, the file of a node whose last start was with 0.1.0.
+async def recover_legacy_definitions(store: MetadataStore) -> StoredConfig | None:
+    """Format 1 encrypted the definitions too, but each commit log has its own."""
+    definitions: dict[str, ChainDefinition] = {}
+    for chain_key in await list_log_names(store):
+        await (replica := ChainReplica(store, chain_key)).synchronize()
+        definitions |= {definition.name: definition for definition in replica.state.query_definitions[-1:]}
+    return StoredConfig(definitions) if definitions else None
 
-    That version kept only a `digest` of the whole file. If it differs after an `apply`, only the URLs and
-    headers of the stored hosts count as edited, since any other difference may be that `apply`.
-    """
+
+def list_legacy_node_keys(node: str) -> list[str]:
+    return [prefix + node for prefix in _NODE_PREFIXES]
+
+
+async def read_legacy_start(
+    store: MetadataStore,
+    secret: str,
+    key: bytes,
+    node: str,
+    stored: StoredConfig,
+    chains: dict[str, ChainConfig],
+) -> NodeStart | None:
+    """Return the last start of `node` with an earlier release, if any. Its file now has `chains`."""
+    file = decrypt_value(key, await store.get(LEGACY_FILE_PREFIX + node), dict[str, FileChain])
+    if file is not None:
+        for name, chain in file.items():
+            endpoint_ids = bind_endpoints(chain.endpoints, stored.providers.index_endpoints(name), None)
+            is_stored = name in stored.definitions and stored.definitions[name].version == chain.version
+            known = (stored.chains if is_stored else chains).get(name)
+            chain_key = known.definition.key if known else ""
+            file[name] = msgspec.structs.replace(chain, endpoint_ids=endpoint_ids, key=chain_key)
+        return NodeStart(file, applied_time=stored.applied_time)
+    if (digest := await store.get(LEGACY_DIGEST_PREFIX + node)) is None:
+        return None
+    previous_chains = _infer_previous_file(secret, digest, stored, chains)
+    return NodeStart(summarize_file(previous_chains, stored, {}), applied_time=stored.applied_time)
+
+
+def _infer_previous_file(
+    secret: str, digest: bytes, stored: StoredConfig, chains: dict[str, ChainConfig]
+) -> dict[str, ChainConfig]:
+    """If `digest` is not that of `chains`, the file was edited, and 0.1.0 would have published it."""
     fields = ("url", "label", "max_requests_per_second", "account")
     legacy_file = {
         name: {
@@ -49,18 +95,8 @@ def infer_previous_file(
     }
     encoded_file = msgspec.msgpack.encode(legacy_file)
     if digest == _derive_legacy_key(secret, f"config file {encoded_file.hex()}"):
-        return summarize_file(msgspec.msgpack.decode(encoded_file, type=dict[str, ChainConfig]))
-    if not stored.providers.applied_chains:
-        return summarize_file(stored.chains)
-    previous_file = {}
-    for name, chain in chains.items():
-        pairs = pair_endpoints(chain.endpoints, stored.providers.endpoints.get(name, ()))
-        endpoints = (
-            Endpoint(pairs.get(item, item).url, item.label, item.max_requests_per_second, item.account)
-            for item in chain.endpoints
-        )
-        previous_file[name] = FileChain(chain.definition.version, tuple(endpoints))
-    return previous_file
+        return msgspec.msgpack.decode(encoded_file, type=dict[str, ChainConfig])
+    return stored.chains
 
 
 def _derive_legacy_key(secret: str, purpose: str) -> bytes:

@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import fcntl
 import functools
-import hashlib
 import os
 import secrets
 from collections.abc import Iterator, Mapping
@@ -27,11 +26,12 @@ SECRET_FILE = "secret"
 STORES_FILE = "stores.json"
 OBJECTS_DIRECTORY = "objects"
 PEERS_OPTION = "--peers named"
+SECRET_OPTION = "a secret with fingerprint"
 NEW_DIRECTORY_FILE = "is_new"
-"""Exists from the first start until the node has merged its config file. Empty, except for a restore."""
+"""Exists from the first start until the node has joined the store. Empty, except for a restore."""
 METADATA_MARKER_FILE = "has_metadata"
 """Exists once `metadata/` has held a store."""
-MAX_OBSERVED_FILE_BYTES = 64 << 20
+CONFIG_WARNING_FILE = "config_warning"
 
 
 class DataDirectoryError(ChainfillError):
@@ -76,6 +76,8 @@ def check_identity(directory: Path, identity: Mapping[str, str], is_restore: boo
             raise DataDirectoryError(
                 f"Data directory {directory} was created with {option} {stored[option]}, not {value}. "
                 "Start it as before, or use another --data-dir."
+                + " To change the secret, stop all nodes and start them once with --replace-secret."
+                * (option == SECRET_OPTION)
             )
     return stored is not None
 
@@ -96,20 +98,12 @@ def is_first_start(directory: Path) -> bool:
         return False
 
 
-def read_config_file(path: Path) -> bytes | None:
-    """Return None for an unreadable or oversized file, and for a pipe, which can be read only once."""
-    with contextlib.suppress(OSError):
-        if path.is_file() and path.stat().st_size <= MAX_OBSERVED_FILE_BYTES:
-            return path.read_bytes()
-    return None
-
-
-def hash_config_content(content: bytes) -> bytes:
-    return hashlib.sha256(content).digest()
-
-
-def hash_config_file(path: Path) -> bytes | None:
-    return None if (content := read_config_file(path)) is None else hash_config_content(content)
+def get_modification_time(path: Path) -> float:
+    """Return 0 for a missing file."""
+    try:
+        return path.stat().st_mtime
+    except OSError:
+        return 0.0
 
 
 def record_metadata(directory: Path) -> None:

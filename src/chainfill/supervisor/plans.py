@@ -13,7 +13,12 @@ from chainfill.runtime.key_derivation import derive_key
 from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import EtcdLocation, ReplicatedLocation, S3Location, count_usable_cores
 from chainfill.supervisor.credentials import derive_s3_credentials
-from chainfill.supervisor.data_directory import PEERS_OPTION, get_embedded_locations, load_local_secret
+from chainfill.supervisor.data_directory import (
+    PEERS_OPTION,
+    SECRET_OPTION,
+    get_embedded_locations,
+    load_local_secret,
+)
 from chainfill.supervisor.topology import (
     DISK_REPORT,
     LOOPBACK_HOST,
@@ -207,7 +212,7 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
         identity[PEERS_OPTION] = ",".join(peer.name for peer in metadata_peers)
     if plan.stores_copies:
         identity["a replication factor of"] = str(stores.replication_factor)
-        identity["a secret with fingerprint"] = derive_key(node.secret, "fingerprint")[:4].hex()
+        identity[SECRET_OPTION] = derive_key(node.secret, "fingerprint")[:4].hex()
     return Deployment((plan,), identity, is_self_contained=False)
 
 

@@ -20,13 +20,16 @@ from chainfill.runtime.files import raise_open_file_limit, sync_path
 from chainfill.settings import ProcessSettings, S3Location, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
+    CONFIG_WARNING_FILE,
     METADATA_MARKER_FILE,
     NEW_DIRECTORY_FILE,
+    SECRET_FILE,
+    SECRET_OPTION,
     DataDirectoryError,
     check_embedded_metadata,
     check_identity,
     describe_lost_metadata,
-    hash_config_file,
+    get_modification_time,
     is_first_start,
     lock_data_directory,
     mark_new_directory,
@@ -45,8 +48,7 @@ from chainfill.supervisor.topology import NodePlan, ProcessRole, Role, ScanRole,
 from chainfill.supervisor.waiting import Waiter
 
 if TYPE_CHECKING:
-    from chainfill.model.config.model import Config
-    from chainfill.supervisor.file_observer import ObservedFile
+    from chainfill.supervisor.config_publishing import StartingNode
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +66,7 @@ class SupervisorOptions:
     data_directory: Path
     is_json_log: bool
     stores_only: bool
+    replaces_secret: bool
     show_progress: ProgressDisplay
     """Runs beside the processes, with the URL of a local API server and a key for it."""
 
@@ -97,10 +100,16 @@ async def _run_until_signal(main: Coroutine[Any, Any, None]) -> None:
 async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[[], Deployment]) -> None:
     directory = options.data_directory
     with _explain_os_errors(directory):
+        has_secret_file = (directory / SECRET_FILE).exists()
         deployment = plan_deployment()
     plans = deployment.nodes
     _exclude_peers_from_proxy(plans[0])
-    is_resumed = check_identity(directory, deployment.identity, options.stores_only)
+    identity = {
+        option: value
+        for option, value in deployment.identity.items()
+        if option != SECRET_OPTION or not options.replaces_secret
+    }
+    is_resumed = check_identity(directory, identity, options.stores_only)
     metadata = plans[0].stores.metadata
     if isinstance(metadata, SqliteLocation):
         await check_embedded_metadata(directory, metadata)
@@ -110,8 +119,8 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     registry = ProcessRegistry(directory)
     roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
     requires_endpoint = deployment.is_self_contained and not is_resumed
-    # Before the file is loaded, so that an edit in between cannot pass as the loaded content.
-    file_digest = hash_config_file(options.config_path)
+    # Before the file is loaded, so that the loaded content is at least this new.
+    file_time = get_modification_time(options.config_path)
     forks = ForkClient(
         Initialize(options.config_path, roles, options.is_json_log, requires_endpoint, is_resumed)
     )
@@ -157,10 +166,20 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
             checks = await cleanup.enter_async_context(asyncio.TaskGroup())
             checks.create_task(check_replication_factor(plans[0]))
-        from chainfill.supervisor.file_observer import load_observed_file, run_file_observer
+        from chainfill.supervisor.config_publishing import StartingNode
+        from chainfill.supervisor.config_warning import report_config_differences
 
-        observed_file = load_observed_file(directory, options.config_path)
-        await _join_cluster(deployment, forks.config, observed_file, new_marker, empty_store_reason)
+        names, chains = [plan.name for plan in plans], forks.config.chains
+        node = StartingNode(
+            names,
+            plans[0].secret,
+            chains,
+            file_time,
+            is_new_directory=new_marker.exists(),
+            replaces_secret=options.replaces_secret,
+            has_generated_secret=deployment.is_self_contained and not has_secret_file,
+        )
+        await _join_cluster(deployment, node, new_marker, empty_store_reason)
         record_metadata(plans[0].directory)
         if isinstance(bucket := plans[0].stores.objects, S3Location) and roles != {Role.METADATA}:
             from chainfill.supervisor.bucket_marker import check_bucket
@@ -168,12 +187,14 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             await asyncio.wait(
                 [checks.create_task(check_bucket(plans[0], bucket))], timeout=BUCKET_CHECK_SECONDS
             )
-        if file_digest is not None:
-            await cleanup.enter_async_context(
-                run_file_observer(plans, directory, options.config_path, file_digest)
-            )
+        (directory / "observed_config.toml").unlink(missing_ok=True)  # Format 3 kept this copy of the file.
+        await cleanup.enter_async_context(
+            report_config_differences(plans[0], options.config_path, directory, chains)
+        )
         local_api = create_local_api(directory, plans)
-        specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks, local_api.key)]
+        specs = [
+            spec for plan in plans for spec in _list_indexer_processes(plan, forks, local_api.key, directory)
+        ]
         specs.sort(key=lambda spec: spec.role not in (Role.COORDINATOR, Role.WORKER))
         specs = stagger_starts(specs, len(plans[0].storage_peers))
         await cleanup.enter_async_context(_run_processes(specs, registry))
@@ -275,23 +296,19 @@ def _explain_empty_store(plans: Sequence[NodePlan], directory: Path) -> str | No
 
 
 async def _join_cluster(
-    deployment: Deployment,
-    config: "Config",
-    observed_file: "ObservedFile | None",
-    new_marker: Path,
-    empty_store_reason: str | None,
+    deployment: Deployment, node: "StartingNode", new_marker: Path, empty_store_reason: str | None
 ) -> None:
-    """Wait until the store answers, refuse another format version, and publish the edits in `config`."""
+    """Wait until the store answers, refuse another format version or secret, and publish the file."""
     from chainfill.metastore.connect import create_metadata_store, ensure_store_id, open_metadata_store
+    from chainfill.supervisor.config_publishing import publish_file
     from chainfill.supervisor.joining import (
-        publish_file,
+        check_secret,
         wait_for_compatible_leader,
         wait_for_config_migration,
-        wait_for_config_secret,
         wait_for_initialization,
     )
 
-    location, secret = deployment.nodes[0].stores.metadata, deployment.nodes[0].secret
+    location, can_lead = deployment.nodes[0].stores.metadata, Role.COORDINATOR in deployment.nodes[0].roles
     waiter = Waiter()
     while True:
         try:
@@ -301,16 +318,16 @@ async def _join_cluster(
             if not deployment.is_self_contained:
                 # Opening the store may upgrade its format, which must not happen under an older leader.
                 async with create_metadata_store(location) as store:
-                    await wait_for_compatible_leader(store, secret)
-                    if Role.COORDINATOR not in deployment.nodes[0].roles:
+                    if not node.replaces_secret:
+                        await check_secret(store, node.secret, can_lead)
+                    await wait_for_compatible_leader(store, node.secret)
+                    if not can_lead:
                         await wait_for_config_migration(store)
-                        await wait_for_config_secret(store, secret)
             async with await open_metadata_store(location, empty_store_reason is not None) as store:
-                for plan in deployment.nodes:
-                    await publish_file(
-                        store, secret, plan.name, config.chains, new_marker.exists(), observed_file
-                    )
                 await ensure_store_id(store)
+            # Another client, since the first takes a new store id for a replaced store.
+            async with await open_metadata_store(location, must_exist=True) as store:
+                await publish_file(store, node)
             if new_marker.exists():
                 new_marker.unlink()
                 sync_path(new_marker.parent)
@@ -321,7 +338,9 @@ async def _join_cluster(
             await waiter.sleep(f"Waiting for the metadata store: {error}")
 
 
-def _list_indexer_processes(plan: NodePlan, forks: ForkClient, local_api_key: str) -> Iterator[ProcessSpec]:
+def _list_indexer_processes(
+    plan: NodePlan, forks: ForkClient, local_api_key: str, data_directory: Path
+) -> Iterator[ProcessSpec]:
     names = {
         Role.COORDINATOR: ["coordinator"],
         Role.WORKER: [f"worker{index}" for index in range(plan.worker_count)],
@@ -329,7 +348,9 @@ def _list_indexer_processes(plan: NodePlan, forks: ForkClient, local_api_key: st
     }
     for role in names:
         for name in names[role] if role in plan.roles else ():
-            yield _create_indexer_spec(plan, role, name, forks, local_api_key)
+            yield _create_indexer_spec(
+                plan, role, name, forks, local_api_key, data_directory / CONFIG_WARNING_FILE
+            )
     if Role.API in plan.roles:
         yield _create_indexer_spec(plan, ScanRole.INDEX, "index", forks, "")
     if Role.STORAGE in plan.roles:
@@ -339,7 +360,12 @@ def _list_indexer_processes(plan: NodePlan, forks: ForkClient, local_api_key: st
 
 
 def _create_indexer_spec(
-    plan: NodePlan, role: ProcessRole, name: str, forks: ForkClient, local_api_key: str
+    plan: NodePlan,
+    role: ProcessRole,
+    name: str,
+    forks: ForkClient,
+    local_api_key: str,
+    config_warning_path: Path | None = None,
 ) -> ProcessSpec:
     ports: dict[ProcessRole, int] = {
         Role.API: plan.peer.base_port,
@@ -366,6 +392,7 @@ def _create_indexer_spec(
         niceness=plan.worker_niceness if role == Role.WORKER else 0,
         config_key=derive_config_key(plan.secret) if role in (Role.COORDINATOR, Role.WORKER) else None,
         local_api_key=local_api_key if role == Role.API else None,
+        config_warning_path=config_warning_path,
     )
 
     async def start_process() -> Process:

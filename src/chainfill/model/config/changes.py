@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 
-from chainfill.model.config.model import MAX_BLOCK, ChainConfig, ChainDefinition, Source
+from chainfill.model.config.model import ChainConfig, ChainDefinition, Source
 
 
 def describe_changes(
@@ -20,24 +20,6 @@ def describe_changes(
 
 def _list_rules(definition: ChainDefinition, source: Source) -> list[object]:
     return [(definition.sources[rule.parent_index].name, rule.event, rule.path) for rule in source.factories]
-
-
-def is_extension(old: ChainDefinition, new: ChainDefinition) -> bool:
-    """Tell whether `new` has the options and every source of `old`, with all events, contracts and blocks."""
-    new_sources = {source.name: source for source in new.sources}
-    old_end, new_end = (MAX_BLOCK if item.end_block is None else item.end_block for item in (old, new))
-    fixed_fields = ("key", "block_timestamps", "timestamp_rules", "finality_depth", "chunk_size")
-    if any(getattr(old, name) != getattr(new, name) for name in fixed_fields) or new_end < old_end:
-        return False
-    return all(
-        (other := new_sources.get(source.name)) is not None
-        and other.start_block <= source.start_block
-        and other.matches_any_address == source.matches_any_address
-        and set(other.addresses).issuperset(source.addresses)
-        and all(event in other.events for event in source.events)
-        and all(rule in _list_rules(new, other) for rule in _list_rules(old, source))
-        for source in old.sources
-    )
 
 
 def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[str]:

@@ -28,20 +28,15 @@ _TRANSPORT_HEADERS = {
 _VARIABLE = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
 
 
-def build_endpoints(
-    entries: Sequence[object] | str, key: str, allows_unset: bool = False
-) -> tuple[Endpoint, ...]:
-    """Convert the value of `rpc_urls`. A URL that is repeated with the same headers counts once.
-
-    With `allows_unset`, a placeholder replaces each unset variable, so the result is only for comparisons.
-    """
+def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint, ...]:
+    """Convert the value of `rpc_urls`. A URL that is repeated with the same headers counts once."""
     endpoints: dict[object, Endpoint] = {}
     host_counts: Counter[str] = Counter()
     for index, entry in enumerate([entries] if isinstance(entries, str) else entries):
         entry_key = key if isinstance(entries, str) else f"{key}[{index}]"
         table = convert_table({"url": entry} if isinstance(entry, str) else entry, EndpointTable, entry_key)
-        url = _expand_variables(table.url, entry_key, allows_unset).strip()
-        headers = _build_headers(table.headers, f"{entry_key}.headers", allows_unset)
+        url = _expand_variables(table.url, entry_key).strip()
+        headers = _build_headers(table.headers, f"{entry_key}.headers")
         if (url, headers) in endpoints:
             continue
         host = _get_host(url, entry_key)
@@ -59,16 +54,6 @@ def build_endpoints(
             history_start_block=table.history_start_block,
         )
     return tuple(endpoints.values())
-
-
-def list_variables(entries: Sequence[object] | str) -> set[str]:
-    """Return the names of the environment variables in the value of `rpc_urls`."""
-    return set(_VARIABLE.findall(str(entries)))
-
-
-def get_variable(name: str) -> str:
-    """Return an empty string for an unset variable."""
-    return os.environ.get(name, "").strip()
 
 
 def build_log_redactions(config: Config) -> dict[str, str]:
@@ -97,27 +82,25 @@ def list_header_secrets(endpoint: Endpoint) -> list[str]:
     return [part for part in values + words if len(part) >= MIN_SECRET_LENGTH]
 
 
-def _build_headers(table: dict[str, str], key: str, allows_unset: bool) -> tuple[tuple[str, str], ...]:
+def _build_headers(table: dict[str, str], key: str) -> tuple[tuple[str, str], ...]:
     headers: dict[str, tuple[str, str]] = {}
     for name, template in table.items():
         if not _HEADER_NAME.fullmatch(name):
             raise ConfigError(f"{key}: a header name is empty or has a character that HTTP does not allow")
         if name.lower() in headers.keys() | _TRANSPORT_HEADERS:
             raise ConfigError(f"{key}.{name}: this header is repeated, or is one that chainfill sets")
-        value = _expand_variables(template, f"{key}.{name}", allows_unset).strip()
+        value = _expand_variables(template, f"{key}.{name}").strip()
         if not (value.isascii() and value.isprintable()):
             raise ConfigError(f"{key}.{name}: the value has a character that is not printable ASCII")
         headers[name.lower()] = name, value
     return tuple(sorted(headers.values()))
 
 
-def _expand_variables(text: str, key: str, allows_unset: bool) -> str:
+def _expand_variables(text: str, key: str) -> str:
     def read_variable(match: re.Match[str]) -> str:
-        if value := get_variable(match[1]):
+        if value := os.environ.get(match[1], "").strip():
             return value
-        if not allows_unset:
-            raise ConfigError(f"{key}: the environment variable {match[1]} is not set, or is empty")
-        return "0" if match.start() else "https://unset.invalid"
+        raise ConfigError(f"{key}: the environment variable {match[1]} is not set, or is empty")
 
     if "${" in _VARIABLE.sub("", text):
         raise ConfigError(f"{key}: expected ${{NAME}}, with only letters, digits and underscores in NAME")

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import msgspec
 
-from chainfill.model.config.endpoints import build_endpoints, list_variables
+from chainfill.model.config.endpoints import build_endpoints
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.graph import build_definition
-from chainfill.model.config.model import ApiConfig, ChainConfig, Config, Endpoint
+from chainfill.model.config.model import ApiConfig, ChainConfig, Config
 from chainfill.model.config.schema import ChainTable, RootTable, convert_table
 from chainfill.model.config.sources import declare_sources
 
@@ -50,7 +50,7 @@ def parse_config(text: str, base_directory: Path, reads_endpoints: bool = True) 
         raise ConfigError("chains: two names differ only in letter case, which SQL ignores")
     for name in root.sources:
         check_name(name, "sources")
-    tables = _convert_chain_tables(root)
+    tables = {name: convert_table(value, ChainTable, f"chains.{name}") for name, value in root.chains.items()}
     sources = declare_sources(root.sources, list(tables), base_directory)
     chains = {
         name: ChainConfig(
@@ -66,29 +66,11 @@ def parse_config(text: str, base_directory: Path, reads_endpoints: bool = True) 
     return Config(chains, api)
 
 
-def parse_endpoints(text: str) -> dict[str, tuple[Endpoint, ...]]:
-    """Return the endpoints by chain, for comparisons. No ABI is read, and variables need not be set."""
-    return {
-        name: build_endpoints(table.rpc_urls, f"chains.{name}.rpc_urls", allows_unset=True)
-        for name, table in _convert_chain_tables(_parse_root(text)).items()
-    }
-
-
-def parse_variables(text: str) -> dict[str, set[str]]:
-    """Return the names of the environment variables in each chain's `rpc_urls`."""
-    tables = _convert_chain_tables(_parse_root(text))
-    return {name: list_variables(table.rpc_urls) for name, table in tables.items()}
-
-
 def _parse_root(text: str) -> RootTable:
     try:
         return convert_table(tomllib.loads(text), RootTable, "")
     except (ValueError, RecursionError) as error:
         raise ConfigError(f"invalid TOML: {error}{_describe_character(text, str(error))}") from None
-
-
-def _convert_chain_tables(root: RootTable) -> dict[str, ChainTable]:
-    return {name: convert_table(value, ChainTable, f"chains.{name}") for name, value in root.chains.items()}
 
 
 def _normalize_origin(origin: str) -> str:
