@@ -1,0 +1,102 @@
+"""Runs rows of the table, each in a fork of this process, and prints their outcomes."""
+
+import argparse
+import dataclasses
+import gc
+import json
+import logging
+import multiprocessing.connection
+import random
+import re
+import resource
+import sys
+import tempfile
+import traceback
+from pathlib import Path
+
+from tests.scenarios.virtual_time import install_clock, run_in_virtual_time
+
+MAX_CPU_SECONDS = 300
+
+
+def run_case(case, options):
+    from tests.scenarios.driver import Result, ScenarioRun
+    from tests.scenarios.scenario import Outcome
+    from tests.scenarios.table import CASES
+
+    resource.setrlimit(resource.RLIMIT_CPU, (MAX_CPU_SECONDS, MAX_CPU_SECONDS))
+    random.seed(options.seed)
+    scenario, variant = CASES[case]
+    with tempfile.TemporaryDirectory() as directory:
+        try:
+            run = ScenarioRun(scenario, variant, Path(directory), options.seed, options.hold)
+            result = run_in_virtual_time(run.run())
+        except Exception:
+            result = Result(Outcome.CRASHED, traceback.format_exc())
+    return dataclasses.asdict(result) | {
+        "case": case,
+        "is_expected": result.outcome in scenario.get_expected(variant),
+        "cpu_seconds": sum(resource.getrusage(resource.RUSAGE_SELF)[:2]),
+    }
+
+
+def print_result(case, options):
+    result = run_case(case, options)
+    line = (
+        f"{'ok  ' if result['is_expected'] else 'FAIL'} {case}: {result['outcome']} "
+        f"({result['call_count']} calls, {result['seconds']:.0f} s, {result['cpu_seconds']:.1f} s of CPU) "
+        f"{result['details']}"
+    )
+    sys.stdout.write(f"{json.dumps(result) if options.json else line}\n")
+    sys.stdout.flush()
+
+
+def run_cases(cases, options):
+    processes = {}
+    for case in cases:
+        process = multiprocessing.get_context("fork").Process(target=print_result, args=(case, options))
+        process.start()
+        processes[process.sentinel] = case, process
+        wait_for_processes(processes, options.jobs - 1)
+    wait_for_processes(processes, 0)
+
+
+def wait_for_processes(processes, max_count):
+    while len(processes) > max_count:
+        for sentinel in multiprocessing.connection.wait(list(processes)):
+            case, process = processes.pop(sentinel)
+            process.join()
+            if process.exitcode:
+                details = f"the process has exited with {process.exitcode}"
+                result = {"case": case, "is_expected": False, "outcome": "crashed", "details": details}
+                print(json.dumps(result), flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.scenarios", description=__doc__)
+    parser.add_argument(
+        "pattern", nargs="?", default="", help="a regular expression, or - for names on stdin"
+    )
+    parser.add_argument("--jobs", "-j", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=1, help="of the chain, the faults and the indexer")
+    parser.add_argument("--hold", type=float, default=0, help="virtual seconds that each outcome must last")
+    parser.add_argument("--log", action="store_true", help="write the indexer's log to stderr")
+    parser.add_argument("--json", action="store_true")
+    options = parser.parse_args()
+    install_clock()
+    from tests.scenarios import driver  # noqa: F401
+    from tests.scenarios.deployment import prepare_process
+    from tests.scenarios.table import CASES
+
+    prepare_process()
+    gc.freeze()
+    logging.basicConfig(format="%(asctime)s %(name)s: %(message)s", datefmt="%M:%S")
+    logging.getLogger().setLevel(logging.INFO if options.log else logging.CRITICAL)
+    if options.pattern == "-":
+        run_cases(map(str.strip, sys.stdin), options)
+    else:
+        run_cases([case for case in CASES if re.search(options.pattern, case)], options)
+
+
+if __name__ == "__main__":
+    main()

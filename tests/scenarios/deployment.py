@@ -1,0 +1,91 @@
+"""`chainfill run` on one event loop: the supervisor's coordinator, worker and API processes are tasks."""
+
+import asyncio
+import contextlib
+import os
+import sqlite3
+
+from chainfill.api import server
+from chainfill.coordinator import service
+from chainfill.coordinator.election_thread import ElectionThread
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.model.config import load_config
+from chainfill.query import warm_up as query_warm_up
+from chainfill.runtime.files import clear_directory, create_directory
+from chainfill.supervisor import file_observer, supervisor  # noqa: F401 - Imported once for all forks.
+from chainfill.supervisor.plans import CommonOptions, plan_embedded
+from chainfill.supervisor.topology import LOOPBACK_HOST, Role
+from chainfill.worker import warm_up as worker_warm_up
+from chainfill.worker.service import run_worker
+
+ENTRY_POINTS = {Role.COORDINATOR: service.run_coordinator, Role.WORKER: run_worker, Role.API: server.run_api}
+
+
+class _TaskProcess:
+    pid = 0
+
+    def __init__(self, coroutine):
+        self._task = asyncio.create_task(coroutine)
+
+    async def wait(self):
+        """A crash ends the deployment instead of restarting the process."""
+        await asyncio.wait([self._task])
+        return 0 if self._task.cancelled() else self._task.result()
+
+    def send_signal(self, _signal_number):
+        if not self._task.cancelling():
+            self._task.cancel()
+
+
+class _TaskLauncher:
+    """Replaces `ForkClient`."""
+
+    def __init__(self, options):
+        self.config = load_config(options.config_path)
+
+    async def connect(self):
+        pass
+
+    close = connect
+
+    async def start_process(self, role, settings):
+        create_directory(settings.cache_directory)
+        clear_directory(settings.scratch_directory)
+        run_role = ENTRY_POINTS.get(role, lambda *_: asyncio.Event().wait())
+        return _TaskProcess(run_role(settings, self.config))
+
+
+@contextlib.asynccontextmanager
+async def _start_election(location):
+    async with create_metadata_store(location) as store:
+        yield ElectionThread(asyncio.get_running_loop(), store)
+
+
+def _connect_without_sync(*arguments, connect=sqlite3.connect, **options):
+    connection = connect(*arguments, **options)
+    connection.execute("PRAGMA synchronous = OFF")
+    connection.set_authorizer(
+        lambda _, name, *__: sqlite3.SQLITE_IGNORE if name == "synchronous" else sqlite3.SQLITE_OK
+    )
+    return connection
+
+
+def prepare_process():
+    """Load the kernels, and replace what needs another process, a thread or a disk's latency."""
+    for step in worker_warm_up.WARM_UP_STEPS + query_warm_up.WARM_UP_STEPS:
+        step()
+    supervisor.ForkClient = _TaskLauncher
+    service.start_election_thread = _start_election
+    server.warm_up = lambda: None
+    sqlite3.connect = _connect_without_sync
+    os.fsync = os.fdatasync = lambda _: None
+
+
+async def run_deployment(config_path, data_directory, port):
+    """Run until cancelled."""
+    options = CommonOptions(data_directory, port, 1, 1, LOOPBACK_HOST, 0.1)
+    data_directory.mkdir(exist_ok=True)
+    await supervisor._run_deployment(
+        supervisor.SupervisorOptions(config_path, data_directory, False, False, lambda *_: asyncio.sleep(0)),
+        lambda: plan_embedded(options),
+    )

@@ -1,0 +1,83 @@
+"""A row of the table, and the ways in which its run can end."""
+
+import enum
+from dataclasses import dataclass, field
+
+from tests.scenarios.chain import Chain
+
+
+class Outcome(enum.StrEnum):
+    EXACT = "exact"
+    """The watermark is at the head, and no read was wrong."""
+    STALLED = "stalled"
+    """No read was wrong, and `stall_reason` names a remedy."""
+    REPAIRED = "repaired"
+    """As `EXACT`, after wrong reads."""
+    WITHDRAWN = "withdrawn"
+    """As `STALLED`, after wrong reads: the watermark has fallen below them."""
+    NO_REMEDY = "no-remedy"
+    """As `STALLED` or `WITHDRAWN`, with a `stall_reason` that names no remedy."""
+    NO_REASON = "no-reason"
+    """The watermark is below the head without a `stall_reason`."""
+    WRONG = "wrong"
+    """The last read is wrong."""
+    OVERSTATED = "overstated"
+    """A read was wrong at or below `proven_block`."""
+    RUNAWAY = "runaway"
+    """The calls have exceeded the row's bound."""
+    CRASHED = "crashed"
+
+
+EXACT = frozenset({Outcome.EXACT})
+STALLED = EXACT | {Outcome.STALLED}
+"""Never wrong. A stall is allowed, and is the only way out if no route has the logs."""
+RECHECKED = EXACT | {Outcome.REPAIRED}
+DETECTED = STALLED | RECHECKED | {Outcome.WITHDRAWN}
+"""Wrong at most until the default verification has reached the blocks."""
+UNDECIDABLE = DETECTED | {Outcome.WRONG}
+"""The row's `journal` has an honest provider that answers alike."""
+
+BOTH_VARIANTS, WITH_ROOT, WITHOUT_ROOT = ("root", "no_root"), ("root",), ("no_root",)
+
+
+class Endpoint:
+    """`options` are keys of its entry in `rpc_urls`. With `is_added`, the config has it after the restart."""
+
+    def __init__(self, *faults, is_added=False, **options):
+        self.faults, self.is_added, self.options = faults, is_added, options
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    expected: frozenset[Outcome]
+    faults: list = field(default_factory=list)
+    """Of the first endpoint."""
+    chain: Chain = field(default_factory=Chain)
+    report: str | None = None
+    """Where a real provider is reported to behave like this. None for an invented row."""
+    expected_without_root: frozenset[Outcome] | None = None
+    variants: tuple[str, ...] = BOTH_VARIANTS
+    journal: str | None = None
+    endpoint_options: dict = field(default_factory=dict)
+    other_endpoints: list[Endpoint] = field(default_factory=list)
+    chain_options: dict = field(default_factory=dict)
+    start_block: int = 0
+    address_count: int = 1
+    topic_count: int = 1
+    """The source lists that many. Those with logs come last in a sorted filter."""
+    restart_block: int | None = None
+    """The head of the first run. The chain grows while the indexer is down, which then catches up."""
+    new_block_count: int = 0
+    """The last blocks of the chain, which arrive while the indexer follows the head."""
+    max_lag_blocks: int | None = None
+    """A watermark that trails those by more counts as a stall."""
+    timeout_seconds: float = 300
+    """Of virtual time, for each stage."""
+    max_call_count: int = 60_000
+
+    def get_expected(self, variant):
+        return (variant == "no_root" and self.expected_without_root) or self.expected
+
+    def list_endpoints(self):
+        return [Endpoint(*self.faults, **self.endpoint_options), *self.other_endpoints]

@@ -1,0 +1,22 @@
+"""The table. Each module has the rows of one subject."""
+
+from tests.scenarios.table import (
+    caps,
+    catch_up,
+    head,
+    honest,
+    omissions,
+    pruning,
+    reported,
+    verification,
+)
+
+_MODULES = (reported, honest, pruning, omissions, caps, catch_up, head, verification)
+_CASES = [
+    (f"{module.__name__.rpartition('.')[2]}/{row.name}/{variant}", (row, variant))
+    for module in _MODULES
+    for row in module.ROWS
+    for variant in row.variants
+]
+CASES = dict(_CASES)
+assert len(CASES) == len(_CASES), "two rows of a module have the same name"

@@ -1,0 +1,123 @@
+"""Responses that are cut at a hidden count, and counts that only look like one."""
+
+from dataclasses import replace
+
+from tests.scenarios.chain import OWN, Chain, Scattered
+from tests.scenarios.faults import (
+    CAP_ORDERS,
+    NO_RECEIPTS,
+    Backend,
+    Cycle,
+    EditLogs,
+    Route,
+    Since,
+    Stage,
+    cap_range,
+    cap_silently,
+)
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, Scenario
+
+BURST_CHAIN = Chain(
+    4_000, own=[*range(20, 4_000, 20), *[*range(2_300, 2_340)] * 30, *[3_100] * 240], other=()
+)
+DENSE_CHAIN = Chain(2_000, own=Scattered(0.5), other=())
+CONSTANT_CHAIN = Chain(70, own=[*range(1, 71)] * 50, second=range(3, 71, 5), other=())
+
+
+def cap_by_address(count):
+    """The rare contract's logs are dropped first."""
+
+    def cut_logs(logs, _):
+        return sorted(sorted(logs, key=lambda log: log.address != OWN)[:count], key=lambda log: log.row)
+
+    return EditLogs(cut_logs, Route.RANGE)
+
+
+def build_round_chain(round_block):
+    return Chain(440, own=[*range(20, 441, 20), *[round_block] * 50], other=())
+
+
+ROWS = [
+    *(Scenario(f"{order}_of_199", EXACT, [cap_silently(199, order)], BURST_CHAIN) for order in CAP_ORDERS),
+    Scenario(
+        "partition_of_500_on_half_of_the_backends",
+        EXACT,
+        [Backend(0.5, cap_silently(500, "partition"))],
+        BURST_CHAIN,
+    ),
+    Scenario("inner_of_500_on_a_dense_chain", EXACT, [cap_silently(500, "inner")], DENSE_CHAIN),
+    Scenario(
+        "partition_of_77_begins_after_larger_responses",
+        RECHECKED,
+        [Since(Stage.RESTART, cap_silently(77, "partition"))],
+        DENSE_CHAIN,
+        restart_block=1_000,
+    ),
+    Scenario(
+        "partition_of_77_on_a_sparse_chain",
+        EXACT,
+        [cap_silently(77, "partition")],
+        replace(BURST_CHAIN, own=[*range(20, 4_000, 20), *[*range(2_300, 2_340)] * 20]),
+        max_call_count=10_000,
+    ),
+    Scenario(
+        "two_backends_differ_by_a_block",
+        EXACT,
+        [cap_by_address(1_050), Cycle([0, 1], cap_by_address(1_000))],
+        CONSTANT_CHAIN,
+    ),
+    Scenario(
+        "three_backends_differ_by_a_block",
+        RECHECKED,
+        [cap_by_address(1_000), Cycle([0, 1, 1], cap_by_address(950)), Cycle([0, 0, 1], cap_by_address(900))],
+        CONSTANT_CHAIN,
+    ),
+    Scenario(
+        "round_counts_without_receipts",
+        EXACT,
+        [NO_RECEIPTS],
+        replace(BURST_CHAIN, own=[*range(20, 4_000, 20), *[*range(2_301, 2_307)] * 50]),
+    ),
+    Scenario(
+        "round_count_without_receipts_near_a_log", EXACT, [NO_RECEIPTS, cap_range(10)], build_round_chain(115)
+    ),
+    Scenario(
+        "round_count_without_receipts_far_from_any_log",
+        STALLED,
+        [NO_RECEIPTS, cap_range(10)],
+        build_round_chain(110),
+    ),
+    Scenario(
+        "random_prefix",
+        EXACT,
+        [
+            Backend(0.3, EditLogs(lambda logs, call: logs[: call.random.randint(0, len(logs))], Route.RANGE)),
+            cap_range(500),
+        ],
+    ),
+    Scenario(
+        "logs_from_beyond_the_cut",
+        EXACT,
+        [EditLogs(lambda logs, _: logs[:333] + logs[-2:] if len(logs) > 400 else logs)],
+        DENSE_CHAIN,
+    ),
+    Scenario(
+        "suffix_with_the_logs_of_the_first_block",
+        EXACT,
+        [
+            EditLogs(
+                lambda logs, call: [log for log in logs[:-100] if log.block == call.block] + logs[-100:],
+                Route.RANGE,
+            ),
+            cap_range(4),
+        ],
+        Chain(150, own=[*range(2, 150, 2)] * 60, other=()),
+    ),
+    Scenario(
+        "new_cap_is_below_the_logs_of_one_block",
+        EXACT,
+        [Since(Stage.RESTART, cap_silently(37))],
+        Chain(2_000, own=[*range(1, 1_000), *[1_500] * 60, 1_600], other=()),
+        restart_block=1_000,
+    ),
+]
