@@ -12,7 +12,7 @@ from chainfill.metastore.connect import create_metadata_store
 from chainfill.model.config import load_config
 from chainfill.query import warm_up as query_warm_up
 from chainfill.runtime.files import clear_directory, create_directory
-from chainfill.supervisor import file_observer, supervisor  # noqa: F401 - Imported once for all forks.
+from chainfill.supervisor import supervisor
 from chainfill.supervisor.plans import CommonOptions, plan_embedded
 from chainfill.supervisor.topology import LOOPBACK_HOST, Role
 from chainfill.worker import warm_up as worker_warm_up
