@@ -17,6 +17,7 @@ from pathlib import Path
 from tests.scenarios.virtual_time import install_clock, run_in_virtual_time
 
 MAX_CPU_SECONDS = 300
+UNEXPECTED_EXIT_CODE = 3
 
 
 def run_case(case, options):
@@ -49,24 +50,28 @@ def print_result(case, options):
     )
     sys.stdout.write(f"{json.dumps(result) if options.json else line}\n")
     sys.stdout.flush()
+    sys.exit(0 if result["is_expected"] else UNEXPECTED_EXIT_CODE)
 
 
 def run_cases(cases, options):
-    processes = {}
+    """Return whether all outcomes are expected."""
+    processes, exit_codes = {}, []
     for case in cases:
         process = multiprocessing.get_context("fork").Process(target=print_result, args=(case, options))
         process.start()
         processes[process.sentinel] = case, process
-        wait_for_processes(processes, options.jobs - 1)
-    wait_for_processes(processes, 0)
+        exit_codes += wait_for_processes(processes, options.jobs - 1)
+    return not any([*exit_codes, *wait_for_processes(processes, 0)])
 
 
 def wait_for_processes(processes, max_count):
+    """Yield exit codes until at most `max_count` processes run."""
     while len(processes) > max_count:
         for sentinel in multiprocessing.connection.wait(list(processes)):
             case, process = processes.pop(sentinel)
             process.join()
-            if process.exitcode:
+            yield process.exitcode
+            if process.exitcode not in (0, UNEXPECTED_EXIT_CODE):
                 details = f"the process has exited with {process.exitcode}"
                 result = {"case": case, "is_expected": False, "outcome": "crashed", "details": details}
                 print(json.dumps(result), flush=True)
@@ -93,9 +98,10 @@ def main():
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s", datefmt="%M:%S")
     logging.getLogger().setLevel(logging.INFO if options.log else logging.CRITICAL)
     if options.pattern == "-":
-        run_cases(map(str.strip, sys.stdin), options)
+        cases = map(str.strip, sys.stdin)
     else:
-        run_cases([case for case in CASES if re.search(options.pattern, case)], options)
+        cases = [case for case in CASES if re.search(options.pattern, case)]
+    sys.exit(0 if run_cases(cases, options) else 1)
 
 
 if __name__ == "__main__":

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import os
 import sqlite3
+from unittest import mock
 
 from chainfill.api import server
+from chainfill.cli.run import run_embedded
 from chainfill.coordinator import service
 from chainfill.coordinator.election_thread import ElectionThread
 from chainfill.metastore.connect import create_metadata_store
@@ -13,8 +16,7 @@ from chainfill.model.config import load_config
 from chainfill.query import warm_up as query_warm_up
 from chainfill.runtime.files import clear_directory, create_directory
 from chainfill.supervisor import supervisor
-from chainfill.supervisor.plans import CommonOptions, plan_embedded
-from chainfill.supervisor.topology import LOOPBACK_HOST, Role
+from chainfill.supervisor.topology import Role
 from chainfill.worker import warm_up as worker_warm_up
 from chainfill.worker.service import run_worker
 
@@ -83,9 +85,9 @@ def prepare_process():
 
 async def run_deployment(config_path, data_directory, port):
     """Run until cancelled."""
-    options = CommonOptions(data_directory, port, 1, 1, LOOPBACK_HOST, 0.1)
     data_directory.mkdir(exist_ok=True)
-    await supervisor._run_deployment(
-        supervisor.SupervisorOptions(config_path, data_directory, False, False, lambda *_: asyncio.sleep(0)),
-        lambda: plan_embedded(options),
-    )
+    with mock.patch.object(supervisor, "run_supervisor") as run_supervisor:
+        run_embedded(config_path, data_directory, port, worker_count=1, api_process_count=1, cache_gib=0.1)
+    options, plan_deployment = run_supervisor.call_args.args
+    options = dataclasses.replace(options, show_progress=lambda *_: asyncio.sleep(0))
+    await supervisor._run_deployment(options, plan_deployment)

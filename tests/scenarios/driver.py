@@ -164,6 +164,7 @@ class ScenarioRun:
         self._ports = PortRange()
         self._max_lag_blocks = 0
         self._seconds = 0.0
+        self._bounded_call_count = 0
 
     def _count_calls(self):
         return sum(provider.call_counts.total() for provider in self._providers)
@@ -177,10 +178,13 @@ class ScenarioRun:
         return run_in_background(run_deployment(path, self._directory / "data", self._ports.first_port))
 
     async def _poll_outcome(self):
+        observer, call_count = self._observer, self._count_calls()
+        is_behind = observer.watermark < self._timeline.head_block
         await asyncio.sleep(POLL_SECONDS)
-        await self._observer.poll()
+        await observer.poll()
         self._seconds += POLL_SECONDS
-        if self._count_calls() > self._scenario.max_call_count:
+        self._bounded_call_count += (self._count_calls() - call_count) * is_behind
+        if self._bounded_call_count > self._scenario.max_call_count:
             return Outcome.RUNAWAY
         return self._observer.get_outcome(self._timeline.head_block)
 

@@ -75,6 +75,7 @@ class Scenario:
     timeout_seconds: float = 300
     """Of virtual time, for each stage."""
     max_call_count: int = 60_000
+    """While the watermark is below the head."""
 
     def get_expected(self, variant):
         return (variant == "no_root" and self.expected_without_root) or self.expected
