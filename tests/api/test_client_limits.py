@@ -9,11 +9,10 @@ import psutil
 import pytest
 import uvloop
 
-from chainfill.api import middleware, responses
+from chainfill.api import follower, middleware, responses
 from chainfill.api import server as api_server
 from chainfill.api.admission.connection_monitor import ConnectionMonitor
 from chainfill.api.auth import access
-from chainfill.api.routes import stream
 from chainfill.query.scan import scanner, segment_reads
 from tests.api.test_admission import build_request, open_connection, read_head
 from tests.api.test_rpc import SWAP_FILTER, get_logs
@@ -86,8 +85,8 @@ async def test_client_reads_two_large_pages_at_a_time(deployment, leader, monkey
 
 @pytest.mark.parametrize("max_shared_blocks", [0, 128])
 async def test_stream_messages_have_limited_data(server, leader, monkeypatch, max_shared_blocks):
-    monkeypatch.setattr(stream, "MAX_SHARED_BLOCKS", max_shared_blocks)
-    monkeypatch.setattr(stream, "MAX_MESSAGE_DATA_BYTES", 100)  # Three swaps, and less than a creation.
+    monkeypatch.setattr(follower, "MAX_SHARED_BLOCKS", max_shared_blocks)
+    monkeypatch.setattr(follower, "MAX_MESSAGE_DATA_BYTES", 100)  # Three swaps, and less than a creation.
     subscriber = await server.subscribe(from_block=0)
     await subscriber.read_until("events", to_block=110)
     assert subscriber.events == leader.list_events()

@@ -49,7 +49,7 @@ async def test_described_parameters_are_accepted_and_responses_match(server, lea
     await leader.reorganize(108, length=2)
     description = await server.get("/openapi.json")
     for path, item in description["paths"].items():
-        if "get" not in item:
+        if "200" not in item.get("get", {}).get("responses", ()):
             continue
         responses = item["get"]["responses"]
         cases = [{}] + [

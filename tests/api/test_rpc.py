@@ -7,7 +7,7 @@ import pytest
 from web3 import Web3
 from web3.exceptions import Web3RPCError
 
-from chainfill.api.jsonrpc import routes as rpc_routes
+from chainfill.api.jsonrpc import calls
 from chainfill.api.jsonrpc.coverage import RpcFilter, UncoveredFilterError, check_coverage
 from tests.api.scripted_leader import (
     CREATED_TOPIC,
@@ -161,14 +161,14 @@ async def test_tags_are_refused_during_a_backfill(deployment, leader):
 
 
 async def test_too_many_results_suggest_a_range_that_fits(server, monkeypatch):
-    monkeypatch.setattr(rpc_routes, "MAX_RESULTS", 4)
+    monkeypatch.setattr(calls, "MAX_RESULTS", 4)
     error = (await get_logs(server, **SWAP_FILTER))["error"]
     assert (error["code"], error["message"][-11:]) == (-32005, "[0xa, 0xe].")
     assert len((await get_logs(server, **SWAP_FILTER, toBlock="0xe"))["result"]) == 4
 
 
 async def test_too_much_data_suggests_a_range_that_fits(server, monkeypatch):
-    monkeypatch.setattr(rpc_routes, "MAX_DATA_BYTES", 4 * 32)
+    monkeypatch.setattr(calls, "MAX_DATA_BYTES", 4 * 32)
     error = (await get_logs(server, **SWAP_FILTER))["error"]
     assert (error["code"], error["message"][-11:]) == (-32005, "[0xa, 0xe].")
     call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs", "params": [{**SWAP_FILTER, "toBlock": "0xe"}]}

@@ -5,8 +5,7 @@ from unittest.mock import AsyncMock
 import aiohttp
 import pytest
 
-from chainfill.api import live_feed, responses
-from chainfill.api.routes import stream as stream_routes
+from chainfill.api import follower, live_feed, responses
 from chainfill.metastore import manifest as records
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.store import MetadataUnavailableError
@@ -16,8 +15,8 @@ from tests.model.logs.builders import format_hex
 
 
 async def test_stream_runs_from_history_into_the_head_through_reorgs(server, leader, monkeypatch):
-    monkeypatch.setattr(stream_routes, "HISTORY_PAGE_ROWS", 7)
-    monkeypatch.setattr(stream_routes, "MAX_SHARED_BLOCKS", 4)
+    monkeypatch.setattr(follower, "HISTORY_PAGE_ROWS", 7)
+    monkeypatch.setattr(follower, "MAX_SHARED_BLOCKS", 4)
     pool, wallet = format_hex(POOL_B), format_hex(WALLETS[0])
     cases = [
         ({}, lambda event: True),
@@ -78,8 +77,8 @@ async def test_cut_off_server_is_stale_even_if_its_watermark_is_finalized(deploy
 
 
 async def test_resuming_inside_a_block_neither_skips_nor_repeats(server, leader, monkeypatch):
-    monkeypatch.setattr(stream_routes, "HISTORY_PAGE_ROWS", 5)
-    monkeypatch.setattr(stream_routes, "MAX_SHARED_BLOCKS", 0)
+    monkeypatch.setattr(follower, "HISTORY_PAGE_ROWS", 5)
+    monkeypatch.setattr(follower, "MAX_SHARED_BLOCKS", 0)
     events, headers = [], {}
     while len(events) < len(leader.list_events(95)):
         subscriber = await server.subscribe(from_block=95, headers=headers)

@@ -15,7 +15,13 @@ from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import BackgroundProcess
 from chainfill.testbed.waiting import wait_until
 
-NPM_PACKAGES = ("@foundry-rs/anvil@1.7.1", "@uniswap/v2-core@1.0.1", "@uniswap/v3-core@1.0.1", "viem@2.58.15")
+NPM_PACKAGES = (
+    "@foundry-rs/anvil@1.7.1",
+    "@uniswap/v2-core@1.0.1",
+    "@uniswap/v3-core@1.0.1",
+    "viem@2.58.15",
+    "ethers@6.18.0",
+)
 NPM_DIRECTORY = Path(__file__).resolve().parents[2] / "build" / "npm"
 ARTIFACT_PATHS = {
     "ERC20": "@uniswap/v2-core/build/ERC20.json",

@@ -10,6 +10,8 @@ from aiohttp import web
 
 from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth.access import AccessControl, Client, OpenRequest
+from chainfill.api.jsonrpc.filter_store import FilterStore
+from chainfill.api.jsonrpc.sent_logs import MemoryBudget
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
@@ -153,6 +155,8 @@ class Context:
         self.access = AccessControl(settings, config, self.shared_directory / "quotas")
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.admission = AdmissionControl(self.shared_directory, settings.api_process_count)
+        self.filters = FilterStore(self.shared_directory / "filters")
+        self.subscription_memory = MemoryBudget()
         self.bulk_launcher = BulkLauncher(settings, config)
         self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config), self.holders)
 

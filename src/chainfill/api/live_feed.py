@@ -1,11 +1,12 @@
-"""Wakes a chain's stream subscribers, and reads each new block once for all of them."""
+"""Wakes a chain's subscribers, and reads each new block once for all of them."""
 
 import asyncio
 import math
 import time
 from collections import OrderedDict, deque
+from collections.abc import Hashable, Sized
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.metastore.snapshot import Snapshot
@@ -29,8 +30,12 @@ WAKES_PER_ITERATION = 16
 """Waking all subscribers at once would hold up the lookups for as long as the whole fan-out takes."""
 
 
-class RenderedEvents(NamedTuple):
-    content: bytes
+ContentT = TypeVar("ContentT", bound=Sized)
+"""Its length is in bytes."""
+
+
+class RenderedEvents(NamedTuple, Generic[ContentT]):
+    content: ContentT
     resume: Position | None
     is_truncated: bool
     """`content` has fewer logs than were read."""
@@ -42,14 +47,14 @@ class SharedRead:
 
     logs: LogBatch
     resume: Position | None
-    rendered: dict[tuple[str, int], RenderedEvents] = field(default_factory=dict)
+    rendered: dict[Hashable, RenderedEvents[Any]] = field(default_factory=dict)
     """JSON by filter and finalized block, so subscribers with equal filters share the work."""
     rendered_byte_count: int = 0
 
-    def cache_events(self, key: tuple[str, int], events: RenderedEvents) -> None:
+    def cache_events(self, key: Hashable, events: RenderedEvents[Any]) -> None:
         if self.rendered_byte_count < MAX_RENDERED_BYTES:
             self.rendered[key] = events
-            self.rendered_byte_count += len(events.content) + len(key[0]) + RENDERED_ENTRY_BYTES
+            self.rendered_byte_count += len(events.content) + RENDERED_ENTRY_BYTES
 
 
 class LiveFeed:

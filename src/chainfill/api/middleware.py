@@ -18,6 +18,7 @@ from chainfill.api.responses import (
     RateLimitedError,
     create_error_response,
     create_query_error_response,
+    is_client_connected,
     reset_connection,
 )
 from chainfill.model.abi import ArgumentError
@@ -37,6 +38,7 @@ QUERY_ROUTES = frozenset(
 """The others wait under overload: monitoring is needed most then, and `EventSource` gives up at a 503."""
 REJECTION_CODES = (RateLimitedError.code, UnavailableError.code)
 STREAM_ROUTE = "/v1/chains/{chain}/stream"
+RPC_ROUTE = "/v1/chains/{chain}/rpc"
 EXPOSED_HEADERS = (
     "Retry-After, Chainfill-To-Block, Chainfill-To-Blocks, Chainfill-Watermark, Chainfill-Config-Version"
 )
@@ -66,6 +68,8 @@ async def _call_handler(request: web.Request, handler: Handler) -> web.StreamRes
     if request.method == hdrs.METH_POST:
         await _read_body(request)
     response = await handler(request)
+    if response.prepared:
+        return response
     byte_count = response.content_length or 0
     request[OPEN_REQUEST].hold_response(byte_count)
     charge_bytes(byte_count)
@@ -83,19 +87,19 @@ async def _call_handler(request: web.Request, handler: Handler) -> web.StreamRes
 
 async def _admit_request(request: web.Request, handler: Handler, route: str) -> web.StreamResponse:
     access, admission = request.app[CONTEXT].access, request.app[CONTEXT].admission
-    query_token = request.query.get("access_token", "") if route == STREAM_ROUTE else ""
+    query_token = request.query.get("access_token", "") if route in (STREAM_ROUTE, RPC_ROUTE) else ""
+    is_stream = route == STREAM_ROUTE or (route, request.method) == (RPC_ROUTE, hdrs.METH_GET)
+    can_reject = route in QUERY_ROUTES and not is_stream
     request[CLIENT] = client = await access.authenticate_with_lease(request, query_token)
     admission.ledger.count_request(client.slot)
     try:
         access.charge(client)
-        if route in QUERY_ROUTES and admission.is_overloaded(client):
+        if can_reject and admission.is_overloaded(client):
             raise OverloadedError
-        async with access.open_request(client, route == STREAM_ROUTE) as request[OPEN_REQUEST]:
+        async with access.open_request(client, is_stream) as request[OPEN_REQUEST]:
             current_pacer.set(admission.transfer_pacer)
             account = LedgerAccount(admission.ledger, client)
-            return await admission.scheduler.run(
-                account, _call_handler(request, handler), route in QUERY_ROUTES
-            )
+            return await admission.scheduler.run(account, _call_handler(request, handler), can_reject)
     except (QueryError, OverloadedError) as error:
         if isinstance(error.__cause__ or error, RateLimitedError | OverloadedError):
             admission.ledger.count_rejection(client.slot)
@@ -128,9 +132,7 @@ async def _run_handler(request: web.Request, handler: Handler, route: str) -> tu
             response.headers[hdrs.ALLOW] = error.headers[hdrs.ALLOW]
         return response, code
     except Exception as error:
-        if isinstance(error, ConnectionError) and (
-            request.transport is None or request.transport.is_closing()
-        ):
+        if isinstance(error, ConnectionError) and not is_client_connected(request):
             return web.Response(status=web.HTTPBadRequest.status_code), "disconnected"
         logger.exception("%s %s failed", request.method, route)
         return create_error_response(500, "internal", "The server failed. Its log has the cause."), "internal"

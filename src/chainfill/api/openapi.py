@@ -78,6 +78,10 @@ def _describe_filters(names: Sequence[str]) -> list[Json]:
     return [*_describe_parameters(names), ARGUMENT_FILTERS]
 
 
+def _describe_errors() -> Json:
+    return {status: {"$ref": f"#/components/responses/{status}"} for status in ERROR_RESPONSES}
+
+
 def _describe_path(
     path: str,
     name: str,
@@ -93,7 +97,7 @@ def _describe_path(
         "parameters": [*([chain] if "{chain}" in path else []), *parameters],
         "responses": {
             "200": {"description": "Success.", "content": content},
-            **{status: {"$ref": f"#/components/responses/{status}"} for status in ERROR_RESPONSES},
+            **_describe_errors(),
         },
     }
     if path in OPEN_ROUTES:
@@ -156,8 +160,9 @@ def _describe_paths() -> Json:
         _describe_path(
             f"{chain}/rpc",
             "callRpc",
-            "JSON-RPC: eth_getLogs, eth_blockNumber and eth_chainId",
+            "JSON-RPC: eth_getLogs, log filters, eth_blockNumber and eth_chainId",
             _describe_json(rpc_message),
+            _describe_parameters(["access_token"]),
             body=rpc_message,
         ),
         _describe_path(
@@ -181,7 +186,15 @@ def _describe_paths() -> Json:
         _describe_path("/readyz", "getReadiness", "Readiness probe", any_object),
         _describe_path("/openapi.json", "getOpenApi", "This description", any_object),
     ]
-    return dict(paths)
+    operations = dict(paths)
+    rpc = operations[f"{chain}/rpc"]
+    rpc["get"] = {
+        "operationId": "openRpcSocket",
+        "summary": "JSON-RPC over WebSocket, also eth_subscribe for logs",
+        "parameters": rpc["post"]["parameters"],
+        "responses": {"101": {"description": "The connection is a WebSocket."}, **_describe_errors()},
+    }
+    return operations
 
 
 @functools.cache

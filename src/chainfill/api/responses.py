@@ -22,6 +22,7 @@ IDLE_TIMEOUT_SECONDS = 50.0
 """For the head of a connection's next request, and then for its body."""
 LARGE_RESPONSE_BYTES = 128 << 10
 """The kernel may not take more at once, and the rest stays in this process until the client reads."""
+TCP_ESTABLISHED = 1
 COMMON_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 """A cached answer could outlive its branch."""
 
@@ -106,6 +107,14 @@ def write_chunk(request: web.Request, data: bytes | memoryview) -> None:
 async def drain_connection(request: web.Request) -> None:
     if request.transport is not None and request.transport.get_write_buffer_size():
         await request.writer.drain()
+
+
+def is_client_connected(request: web.Request) -> bool:
+    """Ask the kernel, since a busy or paused process has not seen yet that its client has given up."""
+    if request.transport is None or request.transport.is_closing():
+        return False
+    info = request.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+    return bool(info[0] == TCP_ESTABLISHED)
 
 
 def _set_reset_on_close(request: web.Request, is_enabled: bool) -> None:

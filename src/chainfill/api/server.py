@@ -15,6 +15,7 @@ from chainfill.api.auth.lease_holder import LeaseHolder
 from chainfill.api.bulk_service import run_bulk_service
 from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.jsonrpc import routes as rpc_routes
+from chainfill.api.jsonrpc import websocket as websocket_routes
 from chainfill.api.middleware import add_common_headers, handle_request, is_server_error
 from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
 from chainfill.api.responses import IDLE_TIMEOUT_SECONDS
@@ -57,6 +58,7 @@ def create_application(context: Context) -> web.Application:
     application.add_routes(status_routes.routes)
     application.add_routes(stream_routes.routes)
     application.add_routes(rpc_routes.routes)
+    application.add_routes(websocket_routes.routes)
     application.add_routes(sql_routes.routes)
     application.add_routes(metrics_routes.routes)
     application.add_routes(openapi.routes)
@@ -160,6 +162,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                 tasks.create_task(
                     FaultBoundary("The merged index").run_with_restarts(context.scanner.follow_indexes)
                 )
+                tasks.create_task(context.filters.run())
                 tasks.create_task(_publish_metrics(context))
                 tasks.create_task(context.progress.run())
                 ledger = context.admission.ledger

@@ -23,6 +23,17 @@ _TCP_INFO = struct.Struct("=120xQ")
 """`struct tcp_info` through `tcpi_bytes_acked`."""
 
 
+def count_queued_bytes(connection: socket.socket) -> int:
+    """Count the bytes that the kernel has taken and the peer has not acknowledged."""
+    return int.from_bytes(fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+
+
+def count_acknowledged_bytes(connection: socket.socket) -> int:
+    return int(
+        _TCP_INFO.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))[0]
+    )
+
+
 class ConnectionMonitor:
     def __init__(self, transport: asyncio.Transport) -> None:
         self._transport = transport
@@ -39,13 +50,11 @@ class ConnectionMonitor:
 
     def _count_unsent_bytes(self) -> int:
         """Include the kernel's buffer, which takes more only after the client has read a large part of it."""
-        reply = fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4))
-        return self._transport.get_write_buffer_size() + int.from_bytes(reply, sys.byteorder)
+        return self._transport.get_write_buffer_size() + count_queued_bytes(self._socket)
 
     def _check_progress(self) -> None:
         unsent_count = self._count_unsent_bytes()
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        (acknowledged_count,) = _TCP_INFO.unpack(info)
+        acknowledged_count = count_acknowledged_bytes(self._socket)
         is_stalled = (
             0 < self._unsent_byte_count <= unsent_count
             and acknowledged_count == self._acknowledged_byte_count

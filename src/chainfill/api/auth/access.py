@@ -254,7 +254,7 @@ class AccessControl:
         return not self.is_local_only or _is_loopback_url(origin)
 
     @contextlib.contextmanager
-    def _count_stream(self, client: Client) -> Iterator[None]:
+    def count_stream(self, client: Client) -> Iterator[None]:
         if client.key is not None and self._stream_counts[client.name] >= client.key.max_streams:
             raise RateLimitedError(f"The key's quota is {client.key.max_streams} open streams.")
         if self.stream_count >= MAX_STREAMS_PER_PROCESS:
@@ -288,7 +288,7 @@ class AccessControl:
         timeout = asyncio.timeout(None)
         request = OpenRequest(client, self._unsent_byte_counts, timeout)
         try:
-            with self._count_stream(client) if is_stream else self._count_request(client):
+            with self.count_stream(client) if is_stream else self._count_request(client):
                 async with timeout:
                     self._open_requests.add(request)
                     yield request

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from chainfill.model.config.model import ChainDefinition, Source
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.model.logs import MAX_TOPIC_COUNT
 from chainfill.model.matching import ChildSet
 from chainfill.query.errors import InvalidRequestError
@@ -15,6 +15,14 @@ class UncoveredFilterError(InvalidRequestError):
     """A node could have matching logs that the index does not."""
 
     code = "uncovered_filter"
+
+
+class MissingTopicsError(UncoveredFilterError):
+    """The filter admits any event."""
+
+
+class UnknownChildError(UncoveredFilterError):
+    """The filter would be covered if a factory had created its address."""
 
 
 @dataclass(frozen=True)
@@ -48,7 +56,7 @@ def _find_source_starts(
 ) -> dict[bytes, int]:
     """Return the block from which `source` matches each of `addresses` that it matches at all."""
     starts = {}
-    if source.factories and addresses:
+    if source.fingerprint in child_sets and addresses:
         column = np.frombuffer(bytearray(b"".join(addresses)), np.uint8).reshape(-1, 20)
         blocks = child_sets[source.fingerprint].get_creation_blocks(column).tolist()
         starts = {
@@ -59,13 +67,31 @@ def _find_source_starts(
     return starts | dict.fromkeys(set(addresses).intersection(source.addresses), source.start_block)
 
 
+def check_topics(log_filter: RpcFilter) -> None:
+    if not log_filter.topics or not log_filter.topics[0]:
+        raise MissingTopicsError(
+            "Only the declared events are indexed, so topics[0] must list the event signature hashes. "
+            "In viem, pass eventName, event or events."
+        )
+
+
+def _declares_topic(source: Source, topic0: bytes) -> bool:
+    return any(event.topic0 == topic0 and not event.anonymous for event in source.events)
+
+
+def can_cover(definition: ChainDefinition, log_filter: RpcFilter) -> bool:
+    """Tell whether `definition` covers the filter from some block on, or would for unknown children."""
+    try:
+        check_coverage(definition, {}, log_filter, MAX_BLOCK)
+    except UncoveredFilterError as error:
+        return isinstance(error, UnknownChildError)
+    return True
+
+
 def check_coverage(
     definition: ChainDefinition, child_sets: Mapping[str, ChildSet], log_filter: RpcFilter, first_block: int
 ) -> None:
-    if not log_filter.topics or not log_filter.topics[0]:
-        raise UncoveredFilterError(
-            "Only the declared events are indexed, so topics[0] must list the event signature hashes."
-        )
+    check_topics(log_filter)
     addresses = log_filter.addresses
     source_starts = [_find_source_starts(item, addresses, child_sets) for item in definition.sources]
     for topic0 in dict.fromkeys(log_filter.topics[0]):
@@ -73,7 +99,7 @@ def check_coverage(
         declaring_starts = [
             starts
             for source, starts in zip(definition.sources, source_starts, strict=True)
-            if any(event.topic0 == topic0 and not event.anonymous for event in source.events)
+            if _declares_topic(source, topic0)
         ]
         for address in addresses or [b""]:
             candidates = [wildcard_start, *(starts.get(address) for starts in declaring_starts)]
@@ -82,7 +108,11 @@ def check_coverage(
                 continue
             emitter = f"address 0x{address.hex()}" if address else "every address and topic count"
             if start_block is None:
-                raise UncoveredFilterError(f"The config does not index topic 0x{topic0.hex()} for {emitter}.")
+                factories = any(
+                    item.factories and _declares_topic(item, topic0) for item in definition.sources
+                )
+                error_type = UnknownChildError if address and factories else UncoveredFilterError
+                raise error_type(f"The config does not index topic 0x{topic0.hex()} for {emitter}.")
             raise UncoveredFilterError(
                 f"Topic 0x{topic0.hex()} is indexed for {emitter} from block {start_block}, "
                 f"and fromBlock is {first_block}.",

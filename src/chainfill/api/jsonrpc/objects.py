@@ -1,4 +1,4 @@
-"""The filter object and the log objects of `eth_getLogs`."""
+"""The filter object and the log objects of `eth_getLogs`, filters and subscriptions."""
 
 from collections.abc import Iterable
 from itertools import pairwise
@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.model.logs import LogBatch
+from chainfill.query.errors import InvalidRequestError
 
 _Address = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{40}\Z")]
 _Hash = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{64}\Z")]
@@ -42,12 +43,15 @@ class _Log(Struct, rename="camel", gc=False):
 
 
 def decode_filter_object(params: object) -> FilterObject:
-    """Like geth, ignore unknown fields and the letter case of field names. Raises `ValidationError`."""
-    (values,) = msgspec.convert(params, tuple[dict[str, Any]])
+    """Like geth, ignore unknown fields and the letter case of field names."""
     names = {name.lower(): name for name in FilterObject.__struct_encode_fields__}
-    fields = msgspec.convert(
-        {names.get(key.lower(), key): value for key, value in values.items()}, FilterObject
-    )
+    try:
+        (values,) = msgspec.convert(params, tuple[dict[str, Any]])
+        fields = msgspec.convert(
+            {names.get(key.lower(), key): value for key, value in values.items()}, FilterObject
+        )
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"Invalid filter: {error}") from None
     # The finalized block is the highest one that is known to be safe.
     fields.from_block, fields.to_block = (
         "finalized" if block == "safe" else block for block in (fields.from_block, fields.to_block)
@@ -55,9 +59,26 @@ def decode_filter_object(params: object) -> FilterObject:
     return fields
 
 
+def decode_id(params: object) -> str:
+    """Of a filter or a subscription."""
+    try:
+        return msgspec.convert(params, tuple[str])[0].lower()
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"params must be a list of one id: {error}") from None
+
+
 def decode_alternatives(value: str | list[str] | list[str | None] | None) -> list[bytes]:
     texts = value if isinstance(value, list) else [value]
     return [] if None in texts else [bytes.fromhex(text[2:]) for text in texts if text is not None]
+
+
+def parse_block_number(block: str | None) -> int | None:
+    """Return None for a tag that moves."""
+    return 0 if block == "earliest" else int(block, 16) if block and block.startswith("0x") else None
+
+
+def encode_logs(logs: LogBatch) -> list[bytes]:
+    return list(map(msgspec.json.encode, format_logs(logs))) if len(logs) else []
 
 
 def format_logs(logs: LogBatch) -> list[_Log]:

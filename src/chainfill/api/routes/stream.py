@@ -1,18 +1,14 @@
-"""Server-sent events, from any past block into the live head.
-
-A subscription is a cursor. Each step takes a new snapshot, rolls the cursor back if its events have
-changed, and otherwise sends what follows it. History and the live head are the same loop, so there
-is no handover at which an event could be lost or repeated.
-"""
+"""Server-sent events, from any past block into the live head."""
 
 import asyncio
 import contextlib
+import hashlib
 
 import msgspec
 from aiohttp import web
 
 from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain
-from chainfill.api.live_feed import MAX_SHARED_BLOCKS, RenderedEvents
+from chainfill.api.follower import Follower, Renderer, create_cursor
 from chainfill.api.parameters import STREAM_PARAMETERS, Query
 from chainfill.api.responses import abort_connection, join_json_array, send_chunk
 from chainfill.metastore.chain_state import ChainState
@@ -20,29 +16,17 @@ from chainfill.metastore.change_feed import find_deepest_change
 from chainfill.metastore.manifest import Change, ChangeReason
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
-from chainfill.query.cursor_checks import find_cursor_change, get_covered_scope
+from chainfill.query.cursor_checks import get_covered_scope
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.errors import InvalidRequestError, QueryError
 from chainfill.query.filters import EventFilter, InvalidFilterError
 from chainfill.query.positions import (
-    AFTER_LAST,
-    Position,
-    ScanRange,
     get_block_end,
-    get_position,
 )
-from chainfill.query.scan.data_limits import split_by_data_size
-from chainfill.query.scan.row_filter import filter_logs
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest
 from chainfill.runtime.fairness.accounts import start_next_message
 
-HISTORY_PAGE_ROWS = 1000
-FIRST_PAGE_ROWS = 16
-PAGE_GROWTH_FACTOR = 4
-"""Pages grow from a small one, since the size of the logs is unknown before they are read."""
-MAX_MESSAGE_DATA_BYTES = 512 << 10
-"""Of the logs of one message, unless it has a single one. It stays in memory until the client reads it."""
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
 
 routes = web.RouteTableDef()
@@ -56,19 +40,12 @@ def _create_first_cursor(
         start_block = range_request.first_block
     else:
         start_block = reader.resolve_to_block(snapshot, range_request) + 1
-    pinned = PinnedRange(snapshot, ScanRange(range_request.first_block, start_block - 1), selection)
-    cursor = pinned.create_cursor(query.digest, get_block_end(start_block - 1), follows_chain=True)
-    return msgspec.structs.replace(cursor, first_covered_block=start_block)
+    return create_cursor(snapshot, selection, query.digest, range_request.first_block, start_block)
 
 
 def _list_incomplete_blocks(state: ChainState) -> list[Change]:
     """No row of them has changed yet, but each `to_block` above them would claim that they are complete."""
-    first_block = state.suspect_ranges.first_pending_block
-    return [
-        Change(ChangeReason.REPAIR, max(blocks.first_block, first_block) - 1, blocks.last_block)
-        for blocks in state.suspect_ranges.ranges
-        if blocks.is_incomplete and blocks.last_block >= first_block
-    ]
+    return [Change(ChangeReason.REPAIR, first - 1, last) for first, last in state.list_incomplete_ranges()]
 
 
 class _Subscription:
@@ -83,86 +60,48 @@ class _Subscription:
     ) -> None:
         self.response = web.StreamResponse(headers=STREAM_HEADERS)
         self._request = request
-        self._context = request.app[CONTEXT]
         self._chain = chain
-        self._filter_key = query.filter_key
         self._selection = selection
-        self._cursor = cursor
+        renderer = Renderer(
+            ("events", hashlib.sha256(query.filter_key.encode()).digest()), self._render_events
+        )
+        self._follower = Follower(request.app[CONTEXT], chain, selection, cursor, renderer)
         self._finalized_only = finalized_only
         self._finalized_block = -1
         self._heartbeat_count = -1
         self._is_stale = False
-        self._page_rows = FIRST_PAGE_ROWS
-        self._has_large_logs = False
-        """Until the subscriber has caught up. Each of its messages would repeat a whole shared read."""
         self._messages: list[bytes] = []
 
-    @property
-    def _complete_block(self) -> int:
-        """The block through which the subscriber has every event."""
-        block_number, transaction_index, _, _ = self._cursor.after
-        return block_number if transaction_index == AFTER_LAST else block_number - 1
-
     def _add_message(self, name: bytes, **fields: object) -> None:
-        event_id, data = encode_cursor(self._cursor).encode(), msgspec.json.encode(fields)
+        event_id, data = encode_cursor(self._follower.cursor).encode(), msgspec.json.encode(fields)
         self._messages.append(b"event: %b\nid: %b\ndata: %b\n\n" % (name, event_id, data))
 
     def _follow_changes(self, snapshot: Snapshot) -> None:
-        cursor, state = self._cursor, self._chain.reader.replica.state
-        change = find_cursor_change(state, cursor, self._selection, snapshot.definition)
+        follower, state = self._follower, self._chain.reader.replica.state
+        cursor, change = follower.cursor, follower.find_change(snapshot)
         if incomplete_blocks := _list_incomplete_blocks(state):
             scope = get_covered_scope(state, cursor, self._selection, snapshot.definition)
             change = find_deepest_change([*filter(None, [change]), *incomplete_blocks], scope)
-        self._selection.config_changes.clear()
-        position = cursor.position if change is None else get_block_end(change.ancestor_block)
-        moved = cursor.move(position, snapshot, self._selection)
+        follower.move_cursor(
+            cursor.position if change is None else get_block_end(change.ancestor_block), snapshot
+        )
         if change is not None:
             # A client that resumes from the id of the rollback must still get the `config` message.
-            self._cursor = msgspec.structs.replace(
+            moved = follower.cursor
+            follower.cursor = msgspec.structs.replace(
                 moved, config_version=cursor.config_version, source_digest=cursor.source_digest
             )
             self._finalized_block = min(self._finalized_block, change.ancestor_block)
             self._add_message(b"rollback", ancestor_block=change.ancestor_block, reason=change.reason)
-        self._cursor = moved
+            follower.cursor = moved
         if cursor.config_version != snapshot.definition.version:
             self._add_message(
-                b"config", config_version=snapshot.definition.version, to_block=self._complete_block
+                b"config", config_version=snapshot.definition.version, to_block=self._follower.complete_block
             )
 
-    def _render_events(self, pinned: PinnedRange, logs: LogBatch, resume: Position | None) -> RenderedEvents:
-        prefix = next(split_by_data_size(logs, MAX_MESSAGE_DATA_BYTES, descending=False))
-        if is_truncated := len(prefix) < len(logs):
-            resume = get_position(prefix, len(prefix) - 1)
+    def _render_events(self, pinned: PinnedRange, logs: LogBatch) -> bytes | memoryview:
         renderer = self._chain.get_renderer(pinned.snapshot.definition)
-        content = renderer.render_json(prefix, pinned.finalized_block, b",") if len(prefix) else b""
-        return RenderedEvents(content, resume, is_truncated)
-
-    async def _read_events(self, pinned: PinnedRange) -> RenderedEvents:
-        snapshot, scan_range = pinned.snapshot, pinned.scan_range
-        event_filter = self._selection.get_filter(snapshot.definition)
-        if scan_range.last_block - scan_range.first_block < MAX_SHARED_BLOCKS and not self._has_large_logs:
-            shared = await self._chain.feed.read_shared(snapshot, scan_range)
-            key = (self._filter_key, pinned.finalized_block)
-            if (events := shared.rendered.get(key)) is None:
-                events = self._render_events(pinned, filter_logs(shared.logs, event_filter), shared.resume)
-                shared.cache_events(key, events)
-            return events
-        async with self._context.admission.admit_lookup() as slot, self._chain.reader.guard_reads():
-            logs, resume = await self._context.scanner.read_page(
-                snapshot,
-                event_filter,
-                scan_range,
-                self._page_rows,
-                allows_short_page=True,
-                admit_large_page=slot.acquire,
-            )
-            fitting_rows = (
-                len(logs) * MAX_MESSAGE_DATA_BYTES // logs.data_size if logs.data_size else HISTORY_PAGE_ROWS
-            )
-            self._page_rows = max(
-                1, min(fitting_rows, PAGE_GROWTH_FACTOR * self._page_rows, HISTORY_PAGE_ROWS)
-            )
-            return self._render_events(pinned, logs, resume)
+        return renderer.render_json(logs, pinned.finalized_block, b",") if len(logs) else b""
 
     async def _advance(self, snapshot: Snapshot) -> bool:
         """Add the next events to the messages. Return False if there is nothing to read yet."""
@@ -170,22 +109,16 @@ class _Subscription:
         last_block = (
             snapshot.finalized_block if self._finalized_only else reader.get_confirmed_block(snapshot)
         )
-        first_block = max(self._complete_block + 1, self._cursor.first_block)
-        if last_block is None or last_block < first_block:
+        if last_block is None or last_block < self._follower.next_block:
             return False
-        after = self._cursor.position if self._cursor.covered_block == first_block else None
-        pinned = PinnedRange(snapshot, ScanRange(first_block, last_block, after=after), self._selection)
-        events, resume, is_truncated = await self._read_events(pinned)
-        self._has_large_logs = is_truncated or (self._has_large_logs and resume is not None)
-        position = resume or get_block_end(last_block)
-        reader.check_block(pinned, position.block_number)
+        events, position = await self._follower.read_next_page(snapshot, last_block)
         self._request[OPEN_REQUEST].hold_response(len(events))
-        self._cursor = self._cursor.move(position, snapshot, self._selection)
+        self._follower.move_cursor(position, snapshot)
         if events:
             self._add_message(
                 b"events",
                 events=join_json_array(events),
-                to_block=self._complete_block,
+                to_block=self._follower.complete_block,
                 finalized_block=snapshot.finalized_block,
             )
         return True
@@ -193,11 +126,11 @@ class _Subscription:
     def _add_status_messages(self, snapshot: Snapshot) -> None:
         feed = self._chain.feed
         if snapshot.finalized_block is not None:
-            finalized_block = min(snapshot.finalized_block, self._complete_block)
+            finalized_block = min(snapshot.finalized_block, self._follower.complete_block)
             if finalized_block > self._finalized_block:
                 self._finalized_block = finalized_block
                 self._add_message(b"finalized", finalized_block=finalized_block)
-        cursor, was_stale = self._cursor, self._is_stale
+        cursor, was_stale = self._follower.cursor, self._is_stale
         has_blocks = cursor.covered_block >= max(cursor.first_block, cursor.first_covered_block)
         self._is_stale = feed.is_block_stale(cursor.covered_block) if has_blocks else feed.is_stale
         if self._is_stale and not was_stale:
@@ -206,7 +139,7 @@ class _Subscription:
             self._heartbeat_count = feed.heartbeat_count
             self._add_message(
                 b"heartbeat",
-                to_block=self._complete_block,
+                to_block=self._follower.complete_block,
                 watermark=snapshot.watermark,
                 stale=self._is_stale,
             )
@@ -223,8 +156,8 @@ class _Subscription:
             version = self._chain.feed.version
             # Without it, a rollback after a config change is only deeper than needed.
             with contextlib.suppress(QueryError):
-                await reader.load_config_changes(self._cursor, self._selection)
-            snapshot = reader.select_snapshot(self._selection, self._cursor)
+                await reader.load_config_changes(self._follower.cursor, self._selection)
+            snapshot = reader.select_snapshot(self._selection, self._follower.cursor)
             self._follow_changes(snapshot)
             if self._messages:
                 await self._flush_messages()
@@ -239,7 +172,7 @@ class _Subscription:
             if not has_advanced:
                 start_next_message()
                 await self._chain.feed.wait_for_update(version)
-            elif self._complete_block < (snapshot.finalized_block or 0):
+            elif self._follower.complete_block < (snapshot.finalized_block or 0):
                 await asyncio.sleep(0)  # Reading history need not suspend, so it would keep the event loop.
 
 

@@ -1,0 +1,260 @@
+"""The filters of a node, in files that all its API processes use.
+
+Rules:
+
+- One poll at a time has a filter, by `flock`. A killed process releases the lock, and a paused one delays
+  only the filters that it has.
+- From before a poll's changes are written until the kernel has its whole response, the file is marked as
+  pending. Nobody can tell what the client of such a file has received, so its filter is deleted.
+- The lock is kept until the client's machine has acknowledged that response. If it never does, the filter is
+  deleted too. If the process is killed meanwhile, the kernel goes on sending.
+- Files are not synced. They are valid only until the machine restarts, and a copy of them is never valid.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import re
+import secrets
+import shutil
+import struct
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from chainfill.api.auth.access import KEY_SLOT_COUNT, Client
+from chainfill.api.jsonrpc.delivery import Delivery
+from chainfill.api.jsonrpc.errors import FilterNotFoundError
+from chainfill.api.jsonrpc.sent_logs import LogChunk, SentLogs, compute_history_limit
+from chainfill.api.jsonrpc.watch_state import WatchState
+from chainfill.api.responses import RateLimitedError
+from chainfill.query.errors import UnavailableError
+
+EXPIRY_SECONDS = 3600.0
+"""Since the last poll. ethers polls only after a new block, and never creates a filter again."""
+REPLACEABLE_SECONDS = 300.0
+"""A client at its quota loses the filters that it has not polled for this long, which is geth's expiry."""
+SWEEP_INTERVAL_SECONDS = 10.0
+LOCK_TIMEOUT_SECONDS = 2.0
+LOCK_RETRY_SECONDS = 0.005
+MAX_FILTERS_PER_ADDRESS = 10_000
+MAX_FILTERS_PER_NODE = 50_000
+MAX_NODE_BYTES = 2 << 30
+HEADER_BYTES = 1024
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+_FILTER_ID = re.compile(r"0x([1-9a-f][0-9a-f]{5})([0-9a-f]{26})")
+"""The client's slot, with a leading 1 that survives a conversion to a number, and 104 random bits."""
+_SLOT_OFFSET = 0x100000
+_SIZE = struct.Struct("<I")
+_PENDING, _SETTLED = b"P", b"S"
+
+
+class _Header(msgspec.Struct, array_like=True):
+    chain_key: str
+    key_digest: bytes | None
+    criteria_size: int
+    history_size: int
+    dropped_block: int
+    state: WatchState
+
+
+def _get_key_digest(client: Client) -> bytes | None:
+    return None if client.key is None else client.key.digest
+
+
+def _encode_header(mark: bytes, header: _Header) -> bytes:
+    data = msgspec.msgpack.encode(header)
+    return mark + _SIZE.pack(len(data)) + data
+
+
+@contextlib.contextmanager
+def _convert_disk_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UnavailableError(f"Cannot use the filter's file: {error.strerror}") from None
+
+
+class FilterFile(SentLogs):
+    """A locked filter. The file has a header, the criteria, and the sent chunks, each before its size."""
+
+    def __init__(self, path: Path, descriptor: int, header: _Header, history_limit: int) -> None:
+        super().__init__(header.dropped_block)
+        self.state = header.state
+        self.criteria = os.pread(descriptor, header.criteria_size, HEADER_BYTES)
+        self._path = path
+        self._descriptor = descriptor
+        self._header = header
+        self._history_limit = history_limit
+        self._history_offset = HEADER_BYTES + header.criteria_size
+        self._unloaded_size = header.history_size
+
+    def _load_older_chunk(self) -> bool:
+        if not self._unloaded_size:
+            return False
+        size_offset = self._history_offset + self._unloaded_size - _SIZE.size
+        with _convert_disk_errors():
+            (size,) = _SIZE.unpack(os.pread(self._descriptor, _SIZE.size, size_offset))
+            self._prepend_chunk(LogChunk(os.pread(self._descriptor, size, size_offset - size).split(b"\n")))
+        self._unloaded_size -= size + _SIZE.size
+        return True
+
+    def _write_bytes(self, data: bytes, offset: int) -> None:
+        while data:
+            count = os.pwrite(self._descriptor, data, offset)
+            data, offset = data[count:], offset + count
+
+    def save_changes(self, has_logs: bool) -> None:
+        """With `has_logs`, the filter stays pending until `set_pending`."""
+        header = self._header
+        # Dropping chunks rewrites the others, so it waits until that halves the file.
+        if self._unloaded_size + self._byte_count > 2 * self._history_limit:
+            while self._byte_count <= self._history_limit and self._load_older_chunk():
+                pass
+            self.drop_oldest(self._history_limit)
+            self._unloaded_size = 0
+        with _convert_disk_errors():
+            if self._chunks or self._unloaded_size != header.history_size:
+                chunks = (b"\n".join(chunk.logs) for chunk in self._chunks)
+                data = b"".join(chunk + _SIZE.pack(len(chunk)) for chunk in chunks)
+                self._write_bytes(_PENDING, 0)
+                self._write_bytes(data, self._history_offset + self._unloaded_size)
+                if (size := self._unloaded_size + len(data)) < header.history_size:
+                    os.ftruncate(self._descriptor, self._history_offset + size)
+                header.history_size = size
+            header.dropped_block, header.state = self.dropped_block, self.state
+            self._write_bytes(_encode_header(_PENDING if has_logs else _SETTLED, header), 0)
+
+    def set_pending(self, is_pending: bool) -> None:
+        with contextlib.suppress(OSError):
+            self._write_bytes(_PENDING if is_pending else _SETTLED, 0)
+
+    def delete(self) -> None:
+        with _convert_disk_errors():
+            self._path.unlink(missing_ok=True)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def _delete_idle_files(directory: Path, max_idle_seconds: float) -> list[int]:
+    """Return the sizes of the other files."""
+    sizes = []
+    for entry in os.scandir(directory):
+        with contextlib.suppress(FileNotFoundError):
+            if time.time() - (status := entry.stat()).st_mtime > max_idle_seconds:
+                os.unlink(entry)
+            else:
+                sizes.append(status.st_size)
+    return sizes
+
+
+class FilterStore:
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(exist_ok=True)
+        self._directory = directory / f"{BOOT_ID_PATH.read_text().strip()}-{directory.stat().st_ino}"
+        self._filter_counts: dict[str, int] = {}
+        """By the name of the client's directory, as of the last sweep."""
+        self._filter_count = self._byte_count = 0
+        self._releases: set[asyncio.Task[None]] = set()
+
+    def _sweep_files(self) -> None:
+        for path in set(self._directory.parent.iterdir()) - {self._directory}:
+            shutil.rmtree(path, ignore_errors=True)
+        sizes = {path.name: _delete_idle_files(path, EXPIRY_SECONDS) for path in self._directory.glob("*")}
+        self._filter_counts = {name: len(values) for name, values in sizes.items() if values}
+        self._filter_count = sum(self._filter_counts.values())
+        self._byte_count = sum(map(sum, sizes.values()))
+
+    async def run(self) -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._sweep_files)
+            await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
+
+    async def _close_after_delivery(self, files: list[FilterFile], delivery: Delivery) -> None:
+        is_lost = False
+        try:
+            is_lost = not await delivery.wait_for_acknowledgment()
+        finally:
+            for file in files:
+                if is_lost:
+                    file.set_pending(True)
+                file.close()
+
+    def release_filters(self, files: list[FilterFile], delivery: Delivery) -> None:
+        """Take over pending files whose response the kernel has."""
+        for file in files:
+            file.set_pending(False)
+        self._releases.add(task := asyncio.create_task(self._close_after_delivery(files, delivery)))
+        task.add_done_callback(self._releases.discard)
+
+    def create_filter(self, client: Client, chain_key: str, criteria: bytes, state: WatchState) -> str:
+        """Return the id."""
+        if self._filter_count >= MAX_FILTERS_PER_NODE or self._byte_count >= 2 * MAX_NODE_BYTES:
+            raise UnavailableError("The node has its maximum number or size of filters.")
+        quota = MAX_FILTERS_PER_ADDRESS if client.key is None else client.key.max_streams
+        header = _Header(chain_key, _get_key_digest(client), len(criteria), 0, -1, state)
+        path = self._directory / f"{_SLOT_OFFSET + client.slot:x}" / secrets.token_hex(13)
+        with _convert_disk_errors():
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            is_full = len(os.listdir(path.parent)) >= quota
+            if is_full and len(_delete_idle_files(path.parent, REPLACEABLE_SECONDS)) >= quota:
+                raise RateLimitedError(f"The quota is {quota} filters. Call eth_uninstallFilter.")
+            path.write_bytes(_encode_header(_SETTLED, header).ljust(HEADER_BYTES) + criteria)
+        self._filter_count += 1
+        self._byte_count += HEADER_BYTES + len(criteria)
+        return f"0x{path.parent.name}{path.name}"
+
+    def _find_path(self, client: Client, filter_id: str) -> Path:
+        """A filter without a key works from any address."""
+        if match := _FILTER_ID.fullmatch(filter_id):
+            slot = int(match[1], 16) - _SLOT_OFFSET
+            if slot == client.slot or (client.key is None and slot >= KEY_SLOT_COUNT):
+                return self._directory / match[1] / match[2]
+        raise FilterNotFoundError
+
+    async def open_filter(self, client: Client, chain_key: str, filter_id: str) -> FilterFile:
+        path = self._find_path(client, filter_id)
+        with _convert_disk_errors(), contextlib.ExitStack() as stack:
+            try:
+                descriptor = os.open(path, os.O_RDWR)
+            except FileNotFoundError:
+                raise FilterNotFoundError from None
+            stack.callback(os.close, descriptor)
+            await _lock_file(descriptor)
+            data = os.pread(descriptor, HEADER_BYTES, 0)
+            if not os.fstat(descriptor).st_nlink:
+                raise FilterNotFoundError
+            if data[:1] != _SETTLED:
+                path.unlink(missing_ok=True)
+                raise FilterNotFoundError("The response to an earlier poll may not have been delivered.")
+            start = 1 + _SIZE.size
+            header = msgspec.msgpack.decode(data[start : start + _SIZE.unpack_from(data, 1)[0]], type=_Header)
+            if (header.chain_key, header.key_digest) != (chain_key, _get_key_digest(client)):
+                raise FilterNotFoundError
+            os.utime(descriptor)
+            counts = self._filter_counts
+            limit = compute_history_limit(
+                MAX_NODE_BYTES - self._byte_count,
+                MAX_NODE_BYTES // 2,
+                len(counts),
+                counts.get(path.parent.name, 1),
+            )
+            file = FilterFile(path, descriptor, header, limit)
+            stack.pop_all()
+            return file
+
+
+async def _lock_file(descriptor: int) -> None:
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if time.monotonic() > deadline:
+            raise UnavailableError("Another call for this filter is still running.")
+        await asyncio.sleep(LOCK_RETRY_SECONDS)

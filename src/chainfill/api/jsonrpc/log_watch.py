@@ -1,0 +1,272 @@
+"""What a log filter or a log subscription sends next.
+
+A client that appends each log, and deletes those that come again as removed, always holds the chain's logs
+in order, through some block. So a change removes all its logs from the first changed block on, newest first.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from chainfill.api.context import Chain, Context
+from chainfill.api.follower import Follower, Renderer, create_cursor
+from chainfill.api.jsonrpc.coverage import UncoveredFilterError, UnknownChildError, can_cover, check_topics
+from chainfill.api.jsonrpc.criteria import Criteria
+from chainfill.api.jsonrpc.errors import FilterNotFoundError
+from chainfill.api.jsonrpc.objects import encode_logs, parse_block_number
+from chainfill.api.jsonrpc.sent_logs import LogChunk, SentLogs, find_last_equal_block, mark_removed
+from chainfill.api.jsonrpc.watch_state import WatchState
+from chainfill.metastore.manifest import ChangeReason
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs import LogBatch
+from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
+from chainfill.query.positions import ScanRange, count_rows_through, get_block_end
+from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, ChainReader, PinnedRange, RangeRequest
+
+CREATION_TIMEOUT_SECONDS = 8.0
+"""viem gives up after 10 seconds."""
+UNKNOWN_CHILD_SECONDS = 60.0
+"""The new branch of a reorg may create a child again. A watch waits this long for that."""
+
+
+def _find_head_block(reader: ChainReader, snapshot: Snapshot, tag: str | None) -> int:
+    """Return the last known block of `tag`, even if it is stale or not indexed yet.
+
+    After any error of `eth_newFilter`, viem polls by block number for good, and ethers stops.
+    """
+    state = reader.replica.state
+    if tag == "finalized":
+        if state.finalized_block is None:
+            raise UnavailableError("No block is finalized yet.")
+        return state.finalized_block
+    try:
+        return reader.resolve_to_block(snapshot, RangeRequest())
+    except QueryError:
+        if state.head_report is None:
+            raise
+        return max(state.head_report.head_block, snapshot.watermark or 0)
+
+
+def _is_indexing(reader: ChainReader) -> bool:
+    """Tell whether children below the head may still be unknown."""
+    return reader.get_indexing_state()[0] not in ("live", "complete")
+
+
+def _can_become_covered(reader: ChainReader, criteria: Criteria, error: UncoveredFilterError) -> bool:
+    pending = reader.replica.state.pending_query_definition
+    return isinstance(error, UnknownChildError) or (
+        pending is not None and can_cover(pending, criteria.log_filter)
+    )
+
+
+async def create_watch_state(chain: Chain, criteria: Criteria) -> WatchState:
+    """Return the state before `fromBlock`, or without a number before the next block."""
+    reader, fields, selection = chain.reader, criteria.fields, criteria.create_selection()
+    if fields.block_hash is not None:
+        raise InvalidRequestError("blockHash works only with eth_getLogs.")
+
+    def create_state() -> WatchState:
+        snapshot = reader.select_snapshot(selection, None)
+        head_block = _find_head_block(reader, snapshot, fields.to_block)
+        first_block = parse_block_number(fields.from_block)
+        if fields.from_block == "finalized":
+            first_block = _find_head_block(reader, snapshot, "finalized")
+        start_block = head_block + 1 if first_block is None else first_block
+        if (to_block := parse_block_number(fields.to_block)) is not None and start_block > to_block:
+            raise InvalidRequestError(f"fromBlock ({start_block}) is above toBlock ({to_block}).")
+        cursor = create_cursor(snapshot, selection, 0, first_block or 0, start_block)
+        return WatchState(cursor, reader.replica.state.sequence, head_block)
+
+    return await reader.wait_until_accepted(create_state, time.monotonic() + CREATION_TIMEOUT_SECONDS)
+
+
+async def start_watch(chain: Chain, criteria: Criteria) -> WatchState:
+    """Refuse criteria that are not covered, unless a backfill may still cover them."""
+    check_topics(criteria.log_filter)
+    reader, selection, start_time = chain.reader, criteria.create_selection(), time.monotonic()
+    state = await create_watch_state(chain, criteria)
+    while True:
+        try:
+            async with reader.guard_reads():
+                snapshot = reader.select_snapshot(selection, None)
+                await criteria.check_coverage(chain, snapshot, state.cursor.first_covered_block)
+        except UncoveredFilterError as error:
+            if not _can_become_covered(reader, criteria, error):
+                raise
+            if not _is_indexing(reader):
+                # The client may have seen the creation on its own node first.
+                if (remaining_seconds := start_time + DEFAULT_TIMEOUT_SECONDS - time.monotonic()) <= 0:
+                    raise
+                await reader.replica.wait_for_change(remaining_seconds)
+                continue
+        except UnavailableError:
+            pass  # Each read checks the coverage again.
+        return state
+
+
+class LogChanges(NamedTuple):
+    added: Sequence[bytes] = ()
+    removed: Sequence[bytes] = ()
+
+
+def _render_logs(_: PinnedRange, logs: LogBatch) -> LogChunk:
+    return LogChunk(encode_logs(logs))
+
+
+class LogWatch:
+    """Keeps `state` and `sent_logs` equal to what it has returned, also if a method raises."""
+
+    def __init__(
+        self, context: Context, chain: Chain, criteria: Criteria, state: WatchState, sent_logs: SentLogs
+    ) -> None:
+        self._context = context
+        self._chain = chain
+        self._criteria = criteria
+        self._state = state
+        self._sent_logs = sent_logs
+        self._selection = criteria.create_selection()
+        renderer = Renderer(("logs", criteria.digest), _render_logs)
+        self._follower = Follower(context, chain, self._selection, state.cursor, renderer)
+        to_block = parse_block_number(criteria.fields.to_block)
+        self._to_block = MAX_BLOCK if to_block is None else to_block
+        self._pinned: PinnedRange | None = None
+        self.has_more = False
+        """After `read_next_logs`, whether another call can return logs before the chain changes."""
+
+    async def _select_snapshot(self) -> Snapshot:
+        reader, cursor = self._chain.reader, self._follower.cursor
+        if reader.replica.state.sequence < self._state.sequence:
+            try:
+                await asyncio.wait_for(reader.replica.synchronize(), DEFAULT_TIMEOUT_SECONDS)
+            except (MetadataUnavailableError, TimeoutError):
+                raise UnavailableError("The metadata store cannot be reached.") from None
+        await reader.load_config_changes(cursor, self._selection)
+        self._state.sequence = reader.replica.state.sequence
+        return reader.select_snapshot(self._selection, cursor)
+
+    async def _is_covered(self, snapshot: Snapshot, first_block: int) -> bool:
+        """Return False while that may still change, and otherwise end the watch."""
+        reader, state = self._chain.reader, self._state
+        try:
+            async with reader.guard_reads():
+                await self._criteria.check_coverage(self._chain, snapshot, first_block)
+        except UncoveredFilterError as error:
+            now = time.monotonic()
+            state.uncovered_time = None if _is_indexing(reader) else state.uncovered_time or now
+            is_overdue = now - (state.uncovered_time or now) > UNKNOWN_CHILD_SECONDS
+            if is_overdue or not _can_become_covered(reader, self._criteria, error):
+                raise FilterNotFoundError(str(error)) from None
+            return False
+        state.uncovered_time = None
+        return True
+
+    async def _find_last_unchanged_block(self, snapshot: Snapshot, ancestor_block: int) -> int | None:
+        """Compare the sent logs with the stored ones, since a change names a superset of its rows."""
+        cursor = self._follower.cursor
+        last_block = min(cursor.covered_block, snapshot.watermark or 0)
+        scan_range = ScanRange(ancestor_block + 1, last_block)
+        if last_block <= ancestor_block:
+            return ancestor_block
+        sent, stored = self._sent_logs.list_logs(ancestor_block), list[bytes]()
+        scan = self._context.scanner.scan(
+            snapshot, self._selection.get_filter(snapshot.definition), scan_range
+        )
+        async with (
+            self._context.admission.admit_lookup(),
+            self._chain.reader.guard_reads(),
+            contextlib.aclosing(scan),
+        ):
+            async for logs in scan:
+                count = count_rows_through(logs, cursor.position, descending=False)
+                stored += encode_logs(logs.slice(0, min(count, len(sent) + 1 - len(stored))))
+                if count < len(logs) or len(stored) > len(sent):
+                    break
+        block_number = find_last_equal_block(sent, stored)
+        if last_block < cursor.covered_block:
+            return last_block if block_number is None else min(block_number, last_block)
+        return block_number
+
+    async def _follow_changes(self, snapshot: Snapshot, hold_bytes: Callable[[int], None]) -> list[bytes]:
+        """Return the removed logs."""
+        follower, state = self._follower, self._state
+        ancestor_block = None
+        if (change := follower.find_change(snapshot)) is not None:
+            ancestor_block = change.ancestor_block
+            if ancestor_block < self._sent_logs.dropped_block:
+                raise FilterNotFoundError(
+                    f"The logs above block {ancestor_block} have changed ({change.reason.value}), and "
+                    f"only those above block {self._sent_logs.dropped_block} were kept."
+                )
+            may_lose_logs = change.reason is ChangeReason.CONFIG and state.last_log_block > ancestor_block
+            if may_lose_logs and not await self._is_covered(snapshot, ancestor_block + 1):
+                raise FilterNotFoundError("The config no longer indexes the filter's logs.")
+            if change.reason is not ChangeReason.REORG:
+                # Without the comparison, the rollback is only deeper than needed.
+                with contextlib.suppress(QueryError):
+                    ancestor_block = await self._find_last_unchanged_block(snapshot, ancestor_block)
+        if ancestor_block is None:
+            follower.move_cursor(follower.cursor.position, snapshot)
+            return []
+        removed = self._sent_logs.pop_logs(ancestor_block)
+        try:
+            hold_bytes(sum(map(len, removed)))
+        except QueryError:
+            self._sent_logs.append_chunk(LogChunk(removed))
+            raise
+        follower.move_cursor(get_block_end(ancestor_block), snapshot)
+        state.last_log_block = min(state.last_log_block, ancestor_block)
+        return [mark_removed(log) for log in reversed(removed)]
+
+    async def _read_new_logs(self, snapshot: Snapshot, hold_bytes: Callable[[int], None]) -> Sequence[bytes]:
+        follower, is_finalized_only = self._follower, self._criteria.fields.to_block == "finalized"
+        reader = self._chain.reader
+        last_block = snapshot.finalized_block if is_finalized_only else reader.get_confirmed_block(snapshot)
+        if last_block is None or (last_block := min(last_block, self._to_block)) < follower.next_block:
+            return ()
+        if not await self._is_covered(snapshot, follower.next_block):
+            return ()
+        chunk, position = await follower.read_next_page(snapshot, last_block)
+        hold_bytes(len(chunk))
+        follower.move_cursor(position, snapshot)
+        self.has_more = follower.complete_block < last_block
+        self._record_logs(chunk)
+        return chunk.logs
+
+    def _record_logs(self, chunk: LogChunk) -> None:
+        self._sent_logs.append_chunk(chunk)
+        self._state.last_log_block = max(self._state.last_log_block, chunk.last_block)
+        self._state.history_end_block = None
+
+    async def read_next_logs(self, hold_bytes: Callable[[int], None] = lambda _: None) -> LogChanges:
+        """Return added or removed logs that may be sent now. `hold_bytes` gets their size, and may refuse."""
+        snapshot = await self._select_snapshot()
+        removed = await self._follow_changes(snapshot, hold_bytes)
+        self._state.cursor, self.has_more = self._follower.cursor, bool(removed)
+        self._pinned = PinnedRange(snapshot, ScanRange(0, MAX_BLOCK), self._selection)
+        if removed:
+            return LogChanges(removed=removed)
+        added = await self._read_new_logs(snapshot, hold_bytes)
+        self._state.cursor = self._follower.cursor
+        return LogChanges(added=added)
+
+    def check_sent_logs(self) -> None:
+        """Raise unless every log that the client will hold is finalized or freshly confirmed."""
+        if self._pinned is not None and self._state.last_log_block >= 0:
+            self._chain.reader.check_block(self._pinned, self._state.last_log_block)
+
+    def skip_history(self, pinned: PinnedRange, logs: LogBatch) -> bool:
+        """Take the result of `eth_getFilterLogs`, so that the first poll does not repeat its old logs."""
+        follower, end_block = self._follower, self._state.history_end_block
+        if end_block is None or (end_block := min(end_block, pinned.last_block)) < follower.next_block:
+            return False
+        if pinned.scan_range.first_block > follower.next_block:
+            return False
+        self._record_logs(LogChunk(encode_logs(logs.slice_blocks(follower.next_block, end_block))))
+        follower.move_cursor(get_block_end(end_block), pinned.snapshot)
+        self._state.cursor, self._pinned = follower.cursor, pinned
+        self._state.sequence = self._chain.reader.replica.state.sequence
+        return True

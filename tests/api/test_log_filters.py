@@ -1,0 +1,450 @@
+"""Log filters and log subscriptions, on two API servers of one node."""
+
+import asyncio
+import contextlib
+import json
+import random
+import socket
+
+import aiohttp
+import pytest
+
+from chainfill.api import responses
+from chainfill.api.auth import keys
+from chainfill.api.jsonrpc import filter_store, filters, log_watch, sent_logs
+from chainfill.metastore import replica
+from chainfill.metastore.manifest import (
+    ActivateDefinition,
+    Change,
+    ChangeReason,
+    PublishChanges,
+    RecordKind,
+    RemoveRecords,
+    SetFinalized,
+)
+from chainfill.metastore.stored_config import apply_config
+from tests.api.deployment import CONFIG_KEY
+from tests.api.log_clients import CallError, FilterClient, SocketClient, build_call, call_rpc
+from tests.api.scripted_leader import (
+    POOL_A,
+    POOL_B,
+    POOL_C,
+    SWAP_TOPIC,
+    TOKEN,
+    TOKEN_BIT,
+    TOKEN_SOURCE_TEXT,
+    TRANSFER_TOPIC,
+    build_config,
+)
+from tests.api.test_access import build_headers, wait_for_response
+from tests.harness.waiting import wait_until_async
+from tests.model.logs.builders import format_hex
+
+SWAPS = {"address": [format_hex(POOL_A), format_hex(POOL_B)], "topics": [format_hex(SWAP_TOPIC)]}
+TRANSFERS = {"address": format_hex(TOKEN), "topics": [format_hex(TRANSFER_TOPIC)]}
+
+with_both_clients = pytest.mark.parametrize("client_type", [FilterClient, SocketClient])
+
+
+@pytest.fixture
+async def servers(deployment, server):
+    other_server = await deployment.start_server()
+    await other_server.wait_for_status(state="live")
+    return [server, other_server]
+
+
+def list_logs(leader, first_block, last_block=None, log_filter=SWAPS):
+    last_block = len(leader.branches) - 1 if last_block is None else last_block
+    return [
+        {
+            "address": format_hex(log.address),
+            "topics": [*map(format_hex, log.topics)],
+            "data": format_hex(log.data),
+            "blockNumber": hex(log.block_number),
+            "blockHash": format_hex(log.block_hash),
+            "transactionHash": format_hex(log.transaction_hash),
+            "transactionIndex": hex(log.transaction_index),
+            "logIndex": hex(log.log_index),
+            "blockTimestamp": hex(log.block_timestamp),
+            "removed": False,
+        }
+        for log, *_ in leader._generate_blocks(first_block, last_block)
+        if format_hex(log.address) in log_filter["address"]
+    ]
+
+
+def list_block_numbers(logs):
+    return [int(log["blockNumber"], 16) for log in logs]
+
+
+async def repair_blocks(leader, changed_block):
+    """Replace the record of blocks 50 to 100. The change names all of them."""
+    if changed_block is not None:
+        leader.branches[changed_block] += 1
+    (record,) = leader.state.get_snapshot(leader.definition).get_records(RecordKind.EVENTS, 50, 100)
+    addition, _ = await leader._build_records(50, 100, 3)
+    change = Change(ChangeReason.REPAIR, 49, 100)
+    await leader.commit(RemoveRecords((record.id,)), addition, PublishChanges((change,)))
+
+
+async def switch_config(deployment, text):
+    await apply_config(deployment.store, CONFIG_KEY, config := build_config(text))
+    await deployment.leader.propose_config(config)
+    if text:
+        await deployment.leader.save_blocks(0, len(deployment.leader.branches) - 1, TOKEN_BIT)
+    await deployment.leader.commit(ActivateDefinition())
+
+
+async def expect_filter_not_found(client):
+    with pytest.raises(CallError) as raised:
+        await client.wait_for_logs(None)
+    assert (raised.value.code, raised.value.message) == (-32000, "filter not found")
+
+
+@with_both_clients
+async def test_reorg_removes_exactly_the_abandoned_logs_that_were_sent(servers, leader, client_type):
+    client = await client_type.create(servers, SWAPS)
+    await leader.mine_blocks(4)
+    await client.wait_for_logs(list_logs(leader, 111))
+
+    await leader.reorganize(112, length=0)
+    await client.wait_for_logs(list_logs(leader, 111))
+    assert list_block_numbers(client.removed) == [114, 114, 113, 113]
+
+    # The client never had blocks 108 to 110, but it gets their replacements.
+    await leader.reorganize(107, length=8)
+    await client.wait_for_logs(list_logs(leader, 108))
+    assert list_block_numbers(client.removed[4:]) == [111, 111]
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_clients_follow_random_reorgs_and_repairs(servers, leader, monkeypatch, seed):
+    monkeypatch.setattr(filters, "MAX_POLL_BYTES", 1)
+    generator = random.Random(seed)
+    clients = [
+        await client_type.create(servers, SWAPS | {"fromBlock": hex(40)})
+        for client_type in (FilterClient, FilterClient, SocketClient)
+    ]
+    for _ in range(40):
+        action, head_block = generator.random(), len(leader.branches) - 1
+        if action < 0.4:
+            await leader.mine_blocks(generator.randint(1, 4))
+        elif action < 0.8:
+            await leader.reorganize(generator.randint(max(101, head_block - 6), head_block - 1), 2)
+        else:
+            await repair_blocks(leader, generator.choice([None, generator.randint(50, 99)]))
+        await generator.choice(clients).receive_logs()
+        await asyncio.sleep(generator.choice([0, 0, 0.06]))
+    for client in clients:
+        await client.wait_for_logs(list_logs(leader, 40))
+
+
+@with_both_clients
+async def test_repair_removes_logs_only_from_the_first_changed_block(servers, leader, client_type):
+    client = await client_type.create(servers, SWAPS | {"fromBlock": hex(40)})
+    await client.wait_for_logs(list_logs(leader, 40))
+
+    await repair_blocks(leader, None)
+    await leader.mine_blocks(1)
+    await client.wait_for_logs(list_logs(leader, 40))
+    assert client.removed == []
+
+    expected_removals = list_logs(leader, 95)[::-1]
+    await repair_blocks(leader, 95)
+    await client.wait_for_logs(list_logs(leader, 40))
+    assert client.removed == [{**log, "removed": True} for log in expected_removals]
+
+
+@with_both_clients
+async def test_change_below_the_kept_logs_ends_the_watch(servers, leader, monkeypatch, client_type):
+    monkeypatch.setattr(sent_logs, "MAX_HISTORY_BYTES", 5000)
+    client = await client_type.create(servers, SWAPS | {"fromBlock": hex(40)})
+    for _ in range(12):
+        await leader.mine_blocks(1)
+        await client.wait_for_logs(list_logs(leader, 40))
+    await leader.reorganize(120, length=3)
+    await client.wait_for_logs(list_logs(leader, 40))
+
+    await repair_blocks(leader, 95)
+
+    await expect_filter_not_found(client)
+    assert list_block_numbers(client.removed) == [122, 122, 121, 121]
+
+
+@with_both_clients
+async def test_config_change_ends_only_a_watch_that_it_no_longer_covers(
+    deployment, servers, leader, client_type
+):
+    swaps = await client_type.create(servers, SWAPS | {"fromBlock": hex(100)})
+    await swaps.wait_for_logs(list_logs(leader, 100))
+    await switch_config(deployment, TOKEN_SOURCE_TEXT)
+    await servers[0].wait_for_status(config_version=leader.definition.version)
+    transfers = await client_type.create(servers, TRANSFERS | {"fromBlock": hex(100)})
+    await transfers.wait_for_logs(list_logs(leader, 100, log_filter=TRANSFERS))
+
+    await switch_config(deployment, "")
+    await leader.mine_blocks(2)
+
+    await expect_filter_not_found(transfers)
+    await swaps.wait_for_logs(list_logs(leader, 100))
+    assert swaps.removed == transfers.removed == []
+
+
+@with_both_clients
+async def test_child_whose_creation_is_abandoned_loses_its_logs(servers, leader, monkeypatch, client_type):
+    monkeypatch.setattr(log_watch, "UNKNOWN_CHILD_SECONDS", 0.2)
+    log_filter = SWAPS | {"address": format_hex(POOL_C), "fromBlock": hex(104)}
+    client = await client_type.create(servers, log_filter)
+    await client.wait_for_logs(list_logs(leader, 104, log_filter=log_filter))
+
+    await leader.reorganize(103, length=8)
+
+    await expect_filter_not_found(client)
+    assert (client.logs, len(client.removed)) == ([], 6)
+
+
+@with_both_clients
+async def test_watch_can_be_created_during_a_backfill(deployment, leader, client_type):
+    await leader.save_blocks(0, 5)
+    server = await deployment.start_server()
+    await server.wait_for_status(head_block=100)
+    client = await client_type.create([server], SWAPS)
+    assert not await client.receive_logs()
+
+    await leader.save_blocks(6, 100)
+    await leader.mine_blocks(3)
+
+    await client.wait_for_logs(list_logs(leader, 101))
+
+
+@with_both_clients
+async def test_to_block_bounds_the_logs(servers, leader, client_type):
+    bounded = await client_type.create(servers, SWAPS | {"fromBlock": hex(108), "toBlock": hex(111)})
+    finalized = await client_type.create(servers, SWAPS | {"toBlock": "finalized"})
+    await leader.mine_blocks(5)
+    await leader.commit(SetFinalized(103))
+    await bounded.wait_for_logs(list_logs(leader, 108, 111))
+    await finalized.wait_for_logs(list_logs(leader, 101, 103))
+
+
+@with_both_clients
+async def test_bad_criteria_are_refused(servers, client_type):
+    for fields in [
+        TRANSFERS,
+        {"address": format_hex(TOKEN)},
+        SWAPS | {"address": format_hex(TOKEN)},
+        SWAPS | {"fromBlock": "0x70", "toBlock": "0x6f"},
+        SWAPS | {"blockHash": "0x" + "00" * 32},
+        SWAPS | {"fromBlock": "pending"},
+    ]:
+        with pytest.raises(CallError) as raised:
+            await client_type.create(servers, fields)
+        assert raised.value.code == -32602, fields
+
+
+async def test_filter_without_topics_is_refused_at_each_poll(servers):
+    client = await FilterClient.create(servers, {"address": format_hex(POOL_A)})
+    for _ in range(2):
+        with pytest.raises(CallError, match="eventName") as raised:
+            await client.receive_logs()
+        assert raised.value.code == -32602
+
+
+async def test_first_poll_does_not_repeat_the_result_of_get_filter_logs(servers, leader):
+    client = await FilterClient.create(servers, SWAPS | {"fromBlock": hex(90)})
+    assert client.apply_logs(await client.call("eth_getFilterLogs")) == list_logs(leader, 90)
+    assert await client.receive_logs() == []
+
+    await leader.reorganize(108, length=3)
+    await servers[0].wait_for_status(watermark=111, head_block=111)
+    assert (await client.call("eth_getFilterLogs"))[:-6] == list_logs(leader, 90, 108)
+    await client.wait_for_logs(list_logs(leader, 90))
+    assert len(client.removed) == 4
+
+
+async def test_concurrent_polls_return_each_log_once(servers, leader, monkeypatch):
+    monkeypatch.setattr(filters, "MAX_POLL_BYTES", 1)
+    client, logs = await FilterClient.create(servers, SWAPS | {"fromBlock": hex(10)}), []
+    batch = [build_call("eth_getFilterChanges", client.id)] * 2
+    for _ in range(3):
+        await leader.mine_blocks(2)
+        responses = await asyncio.gather(
+            *(item.get("rpc", method="POST", body=batch) for item in servers * 5)
+        )
+        logs += [log for replies in responses for reply in replies for log in reply["result"]]
+    client.logs = sorted(logs, key=lambda log: (int(log["blockNumber"], 16), log["logIndex"]))
+    await client.wait_for_logs(list_logs(leader, 10))
+
+
+async def test_poll_is_refused_while_the_sent_logs_are_not_confirmed(servers, leader, monkeypatch):
+    client = await FilterClient.create(servers, SWAPS | {"fromBlock": hex(108)})
+    await client.wait_for_logs(list_logs(leader, 108))
+    leader.is_reporting = False
+    await leader.mine_blocks(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(replica, "MAX_REPORT_AGE_SECONDS", 0)
+        with pytest.raises(CallError) as raised:
+            await client.receive_logs()
+    assert (raised.value.code, raised.value.data["code"]) == (-32002, "stale_head")
+    leader.is_reporting = True
+    await client.wait_for_logs(list_logs(leader, 108))
+
+
+def send_poll(server, filter_id):
+    """Block the event loop, so that the server reads the request only after the caller has gone on."""
+    connection = socket.socket()
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    connection.connect(("127.0.0.1", int(server.url.rpartition(":")[2])))
+    body = json.dumps(build_call("eth_getFilterChanges", filter_id))
+    head = f"POST /v1/chains/test/rpc HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
+    connection.sendall((head + body).encode())
+    return connection
+
+
+async def test_poll_that_its_client_has_given_up_consumes_no_logs(servers, leader, monkeypatch):
+    client = await FilterClient.create(servers, SWAPS | {"fromBlock": hex(108)})
+    check_results, connections = filters.OpenFilter.check_results, []
+
+    def close_connection(item):
+        while connections:
+            connections.pop().close()
+        check_results(item)
+
+    monkeypatch.setattr(filters.OpenFilter, "check_results", close_connection)
+    connections.append(send_poll(servers[0], client.id))
+
+    async def is_closed():
+        return not connections
+
+    await wait_until_async(is_closed)
+    await client.wait_for_logs(list_logs(leader, 108))
+
+
+@pytest.mark.parametrize("swaps_per_pool", [50, 5000], ids=["in the kernel", "in the process"])
+async def test_response_that_was_cut_ends_the_filter(servers, leader, swaps_per_pool):
+    client = await FilterClient.create(servers, SWAPS)
+    leader.swaps_per_pool = swaps_per_pool
+    await leader.mine_blocks(1)
+    await servers[0].get("events", to_block=111, limit=1, timeout=30)
+    with send_poll(servers[0], client.id) as connection:
+        assert await asyncio.to_thread(connection.recv, 12) == b"HTTP/1.1 200"
+    await expect_filter_not_found(client)
+    assert client.logs == []
+
+
+async def test_uninstalled_expired_and_malformed_ids_are_not_found(deployment, servers, monkeypatch):
+    uninstalled, expired = [await FilterClient.create(servers, SWAPS) for _ in range(2)]
+    assert [await uninstalled.call("eth_uninstallFilter") for _ in range(2)] == [True, False]
+    await expect_filter_not_found(uninstalled)
+    for uninstalled.id in ("0x1", "../../quotas", expired.id + "\n"):
+        await expect_filter_not_found(uninstalled)
+
+    monkeypatch.setattr(filter_store, "EXPIRY_SECONDS", -1)
+    filter_store.FilterStore(deployment.directory / "cache/api/node0/filters")._sweep_files()
+    await expect_filter_not_found(expired)
+
+
+async def test_filters_do_not_survive_a_restart_of_the_machine(deployment, server, monkeypatch, tmp_path):
+    client = await FilterClient.create([server], SWAPS)
+    (tmp_path / "boot_id").write_text("another")
+    monkeypatch.setattr(filter_store, "BOOT_ID_PATH", tmp_path / "boot_id")
+    client.servers = [await deployment.start_server()]
+    await expect_filter_not_found(client)
+
+
+async def test_filters_belong_to_their_key_and_count_against_its_quota(deployment, server, monkeypatch):
+    token, other_token = [await keys.create_key(deployment.store, name, 1000, 2) for name in "ab"]
+    await wait_for_response(server, 200, other_token)
+    first, second = [await FilterClient.create([server], SWAPS, access_token=token) for _ in range(2)]
+    with pytest.raises(CallError, match="2 filters"):
+        await FilterClient.create([server], SWAPS, access_token=token)
+    assert not await call_rpc(server, "eth_uninstallFilter", first.id, access_token=other_token)
+    assert await first.call("eth_uninstallFilter")
+    await FilterClient.create([server], SWAPS, access_token=token)
+    assert await second.receive_logs() == []
+
+    monkeypatch.setattr(filter_store, "REPLACEABLE_SECONDS", -1)
+    await FilterClient.create([server], SWAPS, access_token=token)
+    await expect_filter_not_found(second)
+
+
+async def test_socket_has_the_other_methods_and_unsubscribes(servers, leader):
+    client = await SocketClient.create(servers, SWAPS)
+    assert await client.call("eth_chainId") == hex(77)
+    filter_id = await client.call("eth_newFilter", SWAPS | {"fromBlock": hex(109)})
+    assert await client.call("eth_getFilterChanges", filter_id) == list_logs(leader, 109)
+    assert await call_rpc(servers[1], "eth_getFilterChanges", filter_id) == []
+    with pytest.raises(CallError, match="logs"):
+        await client.call("eth_subscribe", "newHeads")
+    assert [await client.call("eth_unsubscribe", client.id) for _ in range(2)] == [True, False]
+
+    await client.call("eth_subscribe", "logs", SWAPS)
+    await leader.mine_blocks(1)
+    await client.wait_for_logs(list_logs(leader, 111))
+    await client.call("eth_chainId")
+    assert len(client.logs) == 2
+
+
+async def test_socket_needs_a_key_obeys_its_quotas_and_ends_with_it(deployment, server):
+    token = await keys.create_key(deployment.store, "alice", 1000, max_streams=2)
+    slow_token = await keys.create_key(deployment.store, "bob", 0.01, max_streams=2)
+    await wait_for_response(server, 401, "")
+    await wait_for_response(server, 200, token)
+    with pytest.raises(aiohttp.WSServerHandshakeError, match="401"):
+        await SocketClient.connect(server)
+
+    async def connect_slow_client():
+        with contextlib.suppress(aiohttp.WSServerHandshakeError):
+            return await SocketClient.connect(server, headers=build_headers(slow_token))
+
+    with pytest.raises(CallError, match="requests a second"):
+        await (await wait_until_async(connect_slow_client)).call("eth_chainId")
+
+    client = await SocketClient.create([server], SWAPS, params={"access_token": token})
+    subscription_id = await client.call("eth_subscribe", "logs", SWAPS)
+    with pytest.raises(CallError, match="2 open streams"):
+        await client.call("eth_subscribe", "logs", SWAPS)
+    await client.call("eth_unsubscribe", subscription_id)
+    await client.call("eth_subscribe", "logs", SWAPS)
+
+    await keys.revoke_key(deployment.store, "alice")
+    assert (await asyncio.wait_for(client.closure, 30))[0] == aiohttp.WSCloseCode.POLICY_VIOLATION
+
+
+@pytest.mark.parametrize("text", ["", '[api]\npublic = true\ncors_origins = ["http://localhost:3000"]\n'])
+async def test_socket_is_refused_to_other_origins(deployment, leader, text):
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server(build_config(text))
+    with pytest.raises(aiohttp.WSServerHandshakeError, match="401"):
+        await SocketClient.connect(server, origin="https://other.example")
+    client = await SocketClient.connect(server, origin="http://localhost:3000")
+    assert await client.call("net_version") == "77"
+
+
+async def test_socket_that_is_not_read_is_disconnected(deployment, leader, monkeypatch):
+    monkeypatch.setattr(responses, "WRITE_TIMEOUT_SECONDS", 0.3)
+    leader.swaps_per_pool = 400
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server()
+    async with server.session.ws_connect(f"{server.chain_url}/rpc") as connection:
+        await connection.send_json(build_call("eth_subscribe", "logs", SWAPS | {"fromBlock": hex(10)}))
+
+        async def has_ended():
+            async with server.request("/metrics") as response:
+                return 'route="/v1/chains/{chain}/rpc"' in await response.text()
+
+        await wait_until_async(has_ended, timeout=30)
+
+
+def test_history_is_shared_equally_once_its_budget_is_spent(monkeypatch):
+    budget, history = sent_logs.MemoryBudget(), sent_logs.SentLogs()
+    logs = [b'{"blockNumber":"%#x","removed":false}' % number for number in range(16, 26)]
+    monkeypatch.setattr(sent_logs.LogChunk, "total_byte_count", 0)
+    monkeypatch.setattr(sent_logs, "MAX_PROCESS_BYTES", 8 * len(logs[0]))
+    with budget.count_subscription("a"), budget.count_subscription("a"), budget.count_subscription("b"):
+        assert budget.get_history_limit("a") == sent_logs.MAX_HISTORY_BYTES
+        for log in logs:
+            history.append_chunk(sent_logs.LogChunk([log]))
+        assert budget.get_history_limit("b") == 4 * len(logs[0])
+        history.drop_oldest(budget.get_history_limit("a"))
+    assert (history.dropped_block, history.pop_logs(23)) == (23, logs[-2:])
