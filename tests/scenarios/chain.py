@@ -90,17 +90,16 @@ class Log:
         return replace(self, changes=self.changes | fields)
 
 
+@cache
 def format_hash(kind, number):
     """Return a hash that looks random, and ends with `number`."""
     return f"0x{pow(number + 2, 65_537 + 2 * kind, 2**192 - 237):048x}{number:016x}"
 
 
-@cache
 def format_block_hash(number):
     return format_hash(0, number)
 
 
-@cache
 def format_transaction_hash(block_number, index):
     return format_hash(1, block_number << 24 | index)
 

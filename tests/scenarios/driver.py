@@ -24,9 +24,9 @@ POLL_SECONDS = 0.5
 REMEDY_PATTERN = re.compile(
     r"start_block|rpc_urls|required_assurance|\b(add|use) (an?|another)\b.* endpoint", re.I
 )
-HOLD_SECONDS = {Outcome.EXACT: 3, Outcome.REPAIRED: 3}
-DEFAULT_HOLD_SECONDS = 70
-"""How long an expected outcome must last. A stall has to outlast the indexer's timeouts of a minute."""
+COMPLETE_OUTCOMES = Outcome.EXACT, Outcome.REPAIRED
+COMPLETE_HOLD_SECONDS, STALL_HOLD_SECONDS, LONG_HOLD_SECONDS = 2, 15, 70
+"""How long an expected outcome must last. A stall at new blocks has to outlast timeouts of a minute."""
 RECHECK_TIMEOUT_SECONDS = 100
 
 
@@ -47,8 +47,9 @@ def format_config(scenario, entries):
     """`entries` are pairs of a URL and an `Endpoint`."""
     chain = scenario.chain
     urls = ", ".join(f'{{ url = "{url}"{_format_options(item.options, ", ")} }}' for url, item in entries)
-    addresses = [f"0x{index:040x}" for index in range(1_001, 1_000 + scenario.address_count)]
+    addresses = [f"0x{index:040x}" for index in range(1_001, 1_000 + (scenario.address_count or 1))]
     addresses += [OWN, SECOND] if chain.second else [OWN]
+    addresses = addresses if scenario.address_count else "*"
     events = (f"Other{index}()" for index in range(10_000))
     events = (event for event in events if f"0x{keccak(event.encode()).hex()}" < TOPIC)
     events = [*(next(events) for _ in range(scenario.topic_count - 1)), EVENT]
@@ -169,13 +170,17 @@ class ScenarioRun:
     def _count_calls(self):
         return sum(provider.call_counts.total() for provider in self._providers)
 
-    def _run_indexer(self):
+    async def _run_indexer(self, restart_delays=()):
         is_restarted = self._timeline.stage >= Stage.RESTART
         entries = zip(self._urls, self._endpoints, strict=True)
         entries = [(url, endpoint) for url, endpoint in entries if is_restarted or not endpoint.is_added]
         path = self._directory / "chainfill.toml"
         path.write_text(format_config(self._scenario, entries))
-        return run_in_background(run_deployment(path, self._directory / "data", self._ports.first_port))
+        arguments = path, self._directory / "data", self._ports.first_port
+        for delay in restart_delays:
+            async with run_in_background(run_deployment(*arguments)):
+                await asyncio.sleep(delay)
+        await run_deployment(*arguments)
 
     async def _poll_outcome(self):
         observer, call_count = self._observer, self._count_calls()
@@ -197,7 +202,7 @@ class ScenarioRun:
                 return
             if not self._observer.status.get("stall_reason"):
                 change_time = time.monotonic()
-            elif time.monotonic() - change_time > DEFAULT_HOLD_SECONDS:
+            elif time.monotonic() - change_time > STALL_HOLD_SECONDS:
                 return
 
     async def _mine_blocks(self):
@@ -212,6 +217,11 @@ class ScenarioRun:
             await self._poll_outcome()
             self._max_lag_blocks = max(self._max_lag_blocks, timeline.head_block - self._observer.watermark)
 
+    def _get_hold_seconds(self, outcome):
+        if outcome in COMPLETE_OUTCOMES:
+            return RECHECK_TIMEOUT_SECONDS if self._observer.is_recheck_pending() else COMPLETE_HOLD_SECONDS
+        return STALL_HOLD_SECONDS if self._timeline.stage == Stage.BACKFILL else LONG_HOLD_SECONDS
+
     async def _wait_for_outcome(self):
         """Return once an expected outcome has lasted, or at the timeout."""
         start_time = change_time = time.monotonic()
@@ -220,13 +230,11 @@ class ScenarioRun:
             outcome, now = await self._poll_outcome(), time.monotonic()
             if (state := (outcome, self._observer.watermark)) != previous:
                 previous, change_time = state, now
-            hold_seconds = HOLD_SECONDS.get(outcome, DEFAULT_HOLD_SECONDS)
-            if outcome in HOLD_SECONDS and self._observer.is_recheck_pending():
-                hold_seconds = RECHECK_TIMEOUT_SECONDS
-            is_final = outcome in HOLD_SECONDS or (
+            is_final = outcome in COMPLETE_OUTCOMES or (
                 (Outcome.STALLED if outcome == Outcome.NO_REMEDY else outcome) in self._expected
             )
-            if is_final and now - change_time >= max(hold_seconds, self._min_hold_seconds):
+            is_final = is_final and now - start_time > sum(self._scenario.restart_delays)
+            if is_final and now - change_time >= max(self._get_hold_seconds(outcome), self._min_hold_seconds):
                 return outcome
             is_overdue = now - start_time > self._scenario.timeout_seconds + self._min_hold_seconds
             if is_overdue or outcome in (Outcome.RUNAWAY, Outcome.OVERSTATED):
@@ -235,12 +243,12 @@ class ScenarioRun:
     async def _run_stages(self):
         scenario, timeline = self._scenario, self._timeline
         if scenario.restart_block is not None:
-            async with self._run_indexer():
+            async with run_in_background(self._run_indexer()):
                 await self._wait_for_head()
             Clock.seconds += (self._live_block - timeline.head_block) * scenario.chain.block_seconds
             timeline.head_block = self._live_block
             timeline.start_stage(Stage.RESTART)
-        await self._stack.enter_async_context(self._run_indexer())
+        await self._stack.enter_async_context(run_in_background(self._run_indexer(scenario.restart_delays)))
         if scenario.new_block_count:
             await self._wait_for_head()
             await self._mine_blocks()
@@ -267,7 +275,7 @@ class ScenarioRun:
             details.append(f"the watermark trailed by {self._max_lag_blocks} blocks")
         if observer.first_wrong_read and outcome != Outcome.WRONG:
             details.append(f"first wrong read: {observer.first_wrong_read}")
-        if outcome in HOLD_SECONDS and observer.is_recheck_pending():
+        if outcome in COMPLETE_OUTCOMES and observer.is_recheck_pending():
             details.append(f"rechecked_block is {observer.status['rechecked_block']}")
         details += filter(None, [observer.status.get("stall_reason"), observer.status.get("last_error")])
         had_wrong_read = bool(observer.first_wrong_read)

@@ -176,6 +176,18 @@ class Lag(Fault):
         call.head_block = min(call.head_block, self.head_block)
 
 
+@dataclass
+class Redirect(Fault):
+    """A request for the header of a number gets that of `get_number(number)`."""
+
+    get_number: Callable[[int], int]
+
+    def edit_call(self, call):
+        if call.route == Route.HEADER:
+            number = self.get_number(call.block)
+            call.blocks = range(number, number + 1)
+
+
 class IgnoreTopics(Fault):
     def edit_call(self, call):
         call.topics = ()

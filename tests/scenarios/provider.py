@@ -125,8 +125,8 @@ class Provider:
             return self._list_logs(
                 range(call.block, min(call.blocks.stop, call.head_block + 1)), call, faults
             )
-        # A tag depends on the backend.
-        number = self._resolve_block(reference, call.head_block) if call.route == Route.HEADER else call.block
+        is_tag = isinstance(reference, str) and not reference.startswith("0x")
+        number = self._resolve_block(reference, call.head_block) if is_tag else call.block
         block_hash = reference["blockHash"] if call.route == Route.HASH else reference
         is_foreign = call.is_by_hash and call.route != Route.TRANSACTION_RECEIPT
         is_foreign = is_foreign and block_hash != format_block_hash(number)

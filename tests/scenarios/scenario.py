@@ -63,13 +63,15 @@ class Scenario:
     other_endpoints: list[Endpoint] = field(default_factory=list)
     chain_options: dict = field(default_factory=dict)
     start_block: int = 0
-    address_count: int = 1
+    address_count: int | None = 1
     topic_count: int = 1
-    """The source lists that many. Those with logs come last in a sorted filter."""
+    """The source lists that many, and those with logs come last in a filter. None stands for any address."""
     restart_block: int | None = None
     """The head of the first run. The chain grows while the indexer is down, which then catches up."""
     new_block_count: int = 0
     """The last blocks of the chain, which arrive while the indexer follows the head."""
+    restart_delays: tuple[float, ...] = ()
+    """After that catch-up has begun, or else the backfill, the indexer is restarted after each of these."""
     max_lag_blocks: int | None = None
     """A watermark that trails those by more counts as a stall."""
     timeout_seconds: float = 300

@@ -266,4 +266,25 @@ ROWS = [
         Chain(1_000_000, own=Scattered(10, 1, RESTART_BLOCK), other=()),
         max_call_count=10_000,
     ),
+    Scenario(
+        "index_trails_across_restarts",
+        EXACT,
+        [During(Stage.BACKFILL, Omit(is_late), seconds=LAG_SECONDS)],
+        TRAILING_CHAIN,
+        restart_delays=(3, 6),
+    ),
+    Scenario(
+        "later_fault_reveals_a_rare_earlier_one_across_restarts",
+        RECHECKED,
+        [
+            Omit(
+                lambda log, call: (
+                    call.addresses and (log.block == 503 or (log.block > RESTART_BLOCK and log.row % 4 == 0))
+                )
+            )
+        ],
+        replace(CHAIN, own=range(3, LAST_BLOCK, 5)),
+        restart_block=RESTART_BLOCK,
+        restart_delays=(3, 3),
+    ),
 ]

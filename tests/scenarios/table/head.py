@@ -283,4 +283,19 @@ ROWS = [
         [Since(Stage.HEAD, Backend(0.4, Omit(lambda log, _: log.index == 1, Route.DATA)))],
         variants=WITH_ROOT,
     ),
+    follow(
+        "source_of_any_address_lacks_half",
+        EXACT,
+        [Omit(lambda log, call: not call.addresses and log.block > 300 and log.row % 2)],
+        HEAD_CHAIN,
+        address_count=None,
+    ),
+    follow(
+        "rejected_block_is_finalized_across_a_restart",
+        EXACT,
+        [until_block(350, lose_logs(is_late))],
+        replace(LONG_CHAIN, finality_depth=8),
+        variants=WITH_ROOT,
+        restart_delays=(45,),
+    ),
 ]

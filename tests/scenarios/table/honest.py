@@ -23,6 +23,7 @@ from tests.scenarios.faults import (
     Error,
     IgnoreTopics,
     Lag,
+    Redirect,
     Reply,
     Route,
     Since,
@@ -385,4 +386,24 @@ ROWS = [
         "second_endpoint_refuses_logs", EXACT, other_endpoints=[Endpoint(Reply(UNSUPPORTED, Route.LOGS))]
     ),
     Scenario("second_endpoint_hangs_on_logs", EXACT, other_endpoints=[Endpoint(Delay(3_600, Route.LOGS))]),
+    Scenario(
+        "skipped_numbers_have_the_previous_header",
+        EXACT,
+        [Redirect(lambda number: number - (number % 1_000 == 999)), cap_range(1_000)],
+        Chain(own=Scattered(800), other=(), skipped=range(999, 6_000, 1_000)),
+    ),
+    Scenario(
+        "numbers_below_the_first_block_have_its_header",
+        EXACT,
+        [Redirect(lambda number: max(number, BOUNDARY))],
+        LATE_CHAIN,
+    ),
+    Scenario(
+        "any_address_although_one_is_required",
+        EXACT,
+        [ADDRESS_REQUIRED],
+        Chain(300),
+        address_count=None,
+        new_block_count=5,
+    ),
 ]

@@ -14,6 +14,7 @@ from tests.scenarios.faults import (
     Backend,
     Cycle,
     Omit,
+    Redirect,
     Route,
     When,
     cap_range,
@@ -287,4 +288,17 @@ ROWS = [
         [prune_silently(700, CHILD), ADDRESS_REQUIRED],
         replace(SHORT_CHAIN, child=range(100, 1_200, 10)),
     ),
+    Scenario(
+        "numbers_below_the_first_header_have_that_header",
+        STALLED,
+        [PRUNED, Redirect(lambda number: max(number, BOUNDARY))],
+    ),
+    Scenario(
+        "contract_with_a_required_address_and_transaction_receipts",
+        STALLED,
+        [prune_silently(500, OWN), refuse_below(500, None, Route.BLOCK_RECEIPTS), ADDRESS_REQUIRED],
+        Chain(900, own=range(2, 901, 2), second=range(1, 901), other=()),
+        address_count=3,
+    ),
+    Scenario("across_restarts", STALLED, [PRUNED], restart_delays=(1, 2, 5)),
 ]

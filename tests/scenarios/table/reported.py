@@ -267,7 +267,7 @@ ROWS = [
         EXACT,
         [Omit(lambda log, _: log.is_system, Route.RANGE)],
         Chain(410, own=range(5, 400, 6), other=(), system=range(16, 401, 16)),
-        "hl-archive-node/nanoreth#78",
+        "nanoreth#78",
     ),
     Scenario(
         "one_bloom_is_zero",
@@ -379,7 +379,7 @@ ROWS = [
         EXACT,
         [],
         Chain(failed=Scattered(30, 100, 5_900)),
-        "Sei",
+        "Ethermint",
         variants=WITHOUT_ROOT,
     ),
 ]

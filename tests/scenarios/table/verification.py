@@ -144,4 +144,12 @@ ROWS = [
         other_endpoints=[Endpoint(RANGE_CAP, is_added=True)],
         restart_block=790,
     ),
+    Scenario(
+        "second_endpoint_across_restarts",
+        RECHECKED,
+        [Omit(is_rare_single), RANGE_CAP],
+        CHAIN,
+        other_endpoints=[Endpoint(RANGE_CAP)],
+        restart_delays=(3, 3, 3),
+    ),
 ]
