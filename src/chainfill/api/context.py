@@ -10,6 +10,7 @@ from aiohttp import web
 
 from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth.access import AccessControl, Client, OpenRequest
+from chainfill.api.jsonrpc.deployments import ShownDeployments
 from chainfill.api.jsonrpc.filter_store import FilterStore
 from chainfill.api.jsonrpc.sent_logs import MemoryBudget
 from chainfill.api.live_feed import LiveFeed
@@ -53,6 +54,7 @@ class Chain:
         self.name = definition.name
         self.reader = ChainReader(ChainReplica(store, definition.key), definition, scanner)
         self.children = ChildIndex(blobs)
+        self.deployments = ShownDeployments(self.reader.replica)
         self.feed = LiveFeed(self.reader, scanner)
         self.reported = reported
         self.boundary = FaultBoundary(f"Chain {self.name} on this API server")

@@ -25,6 +25,16 @@ class UnknownChildError(UncoveredFilterError):
     """The filter would be covered if a factory had created its address."""
 
 
+class LateChildError(UncoveredFilterError):
+    """The filter is covered if none of `children` has existed before its block."""
+
+    def __init__(self, message: str, **details: int) -> None:
+        super().__init__(message, **details)
+        self.children: set[tuple[bytes, int]] = set()
+        self.is_undecided = False
+        """The leader has not answered in time."""
+
+
 @dataclass(frozen=True)
 class RpcFilter:
     addresses: Sequence[bytes]
@@ -94,6 +104,10 @@ def check_coverage(
     check_topics(log_filter)
     addresses = log_filter.addresses
     source_starts = [_find_source_starts(item, addresses, child_sets) for item in definition.sources]
+    child_starts = [
+        starts for source, starts in zip(definition.sources, source_starts, strict=True) if source.factories
+    ]
+    late_error: LateChildError | None = None
     for topic0 in dict.fromkeys(log_filter.topics[0]):
         wildcard_start = _find_wildcard_start(definition, topic0, len(log_filter.topics))
         declaring_starts = [
@@ -113,8 +127,13 @@ def check_coverage(
                 )
                 error_type = UnknownChildError if address and factories else UncoveredFilterError
                 raise error_type(f"The config does not index topic 0x{topic0.hex()} for {emitter}.")
-            raise UncoveredFilterError(
+            message = (
                 f"Topic 0x{topic0.hex()} is indexed for {emitter} from block {start_block}, "
-                f"and fromBlock is {first_block}.",
-                first_covered_block=start_block,
+                f"and fromBlock is {first_block}."
             )
+            if start_block not in (starts.get(address) for starts in child_starts):
+                raise UncoveredFilterError(message, first_covered_block=start_block)
+            late_error = late_error or LateChildError(message, first_covered_block=start_block)
+            late_error.children.add((address, start_block))
+    if late_error is not None:
+        raise late_error

@@ -7,7 +7,7 @@ import hashlib
 import msgspec
 
 from chainfill.api.context import Chain
-from chainfill.api.jsonrpc.coverage import RpcFilter, UncoveredFilterError, check_coverage
+from chainfill.api.jsonrpc.coverage import LateChildError, RpcFilter, UncoveredFilterError, check_coverage
 from chainfill.api.jsonrpc.objects import FilterObject, decode_alternatives
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.children import load_children
@@ -54,7 +54,14 @@ class Criteria:
             return
         watermark = -1 if snapshot.watermark is None else snapshot.watermark
         await load_children(chain.children, snapshot, min(first_block, watermark))
-        check_coverage(definition, chain.children.get_child_sets(definition), self.log_filter, first_block)
+        try:
+            check_coverage(
+                definition, chain.children.get_child_sets(definition), self.log_filter, first_block
+            )
+        except LateChildError as error:
+            if not (is_shown := await chain.deployments.check_children(error.children)):
+                error.is_undecided = is_shown is None
+                raise
         self._covered_version, self._covered_block = version, first_block
 
 

@@ -12,7 +12,13 @@ from typing import NamedTuple
 
 from chainfill.api.context import Chain, Context
 from chainfill.api.follower import Follower, Renderer, create_cursor
-from chainfill.api.jsonrpc.coverage import UncoveredFilterError, UnknownChildError, can_cover, check_topics
+from chainfill.api.jsonrpc.coverage import (
+    LateChildError,
+    UncoveredFilterError,
+    UnknownChildError,
+    can_cover,
+    check_topics,
+)
 from chainfill.api.jsonrpc.criteria import Criteria
 from chainfill.api.jsonrpc.errors import FilterNotFoundError
 from chainfill.api.jsonrpc.objects import encode_logs, parse_block_number
@@ -57,6 +63,8 @@ def _is_indexing(reader: ChainReader) -> bool:
 
 
 def _can_become_covered(reader: ChainReader, criteria: Criteria, error: UncoveredFilterError) -> bool:
+    if isinstance(error, LateChildError):
+        return error.is_undecided
     pending = reader.replica.state.pending_query_definition
     return isinstance(error, UnknownChildError) or (
         pending is not None and can_cover(pending, criteria.log_filter)
