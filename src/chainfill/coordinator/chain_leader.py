@@ -10,6 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from chainfill.coordinator.committer import CommitCallback, Committer, PutsContext
+from chainfill.coordinator.deployment_checker import check_deployments
 from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.maintenance.block_checker import BlockChecker
@@ -182,6 +183,7 @@ class ChainLeader:
             group.create_task(self.progress.run())
             group.create_task(self.collector.run())
             group.create_task(self._scrubber.run())
+            group.create_task(check_deployments(self._store, self._client))
             for checker in self._block_checkers:
                 group.create_task(checker.run())
             group.create_task(
