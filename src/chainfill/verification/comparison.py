@@ -1,0 +1,118 @@
+"""Compares two reads of the same blocks, as multisets of transaction hash and content.
+
+Positions, block hashes and timestamps are left out, since honest routes differ in them.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.model.logs import LogBatch
+from chainfill.model.logs.columns import (
+    ADDRESS,
+    BLOCK_NUMBER,
+    DATA,
+    DATA_OFFSETS,
+    STRIDES,
+    TOPIC_COUNT,
+    TOPICS,
+    TRANSACTION_HASH,
+)
+from chainfill.model.logs.gather import get_column_address, get_row_count
+from chainfill.runtime.jit import inline_subroutine, kernel
+from chainfill.runtime.memory import WORD_SIZE, get_address, load8, load64, multiply_wrapping, shift_right
+
+_MULTIPLIER = 0x5851F42D4C957F2D
+_ADDRESS_SIZE, _TOPICS_SIZE = STRIDES[ADDRESS], STRIDES[TOPICS]
+
+
+class LogHashes(NamedTuple):
+    """One row for each log."""
+
+    block_number: NDArray[np.int64]
+    value: NDArray[np.int64]
+
+    @staticmethod
+    def merge(parts: Sequence["LogHashes"]) -> "LogHashes":
+        """Return the rows of all `parts`, in block order."""
+        empty = np.empty(0, np.int64)
+        blocks = np.concatenate([empty, *(part.block_number for part in parts)])
+        merged = LogHashes(blocks, np.concatenate([empty, *(part.value for part in parts)]))
+        return merged.take(blocks.argsort(kind="stable")) if (blocks[1:] < blocks[:-1]).any() else merged
+
+    def take(self, rows: NDArray[np.bool_] | NDArray[np.int64] | slice) -> "LogHashes":
+        return LogHashes(self.block_number[rows], self.value[rows])
+
+    def slice_blocks(self, first_block: int, last_block: int) -> "LogHashes":
+        """The rows must be in block order."""
+        return self.take(slice(*self.block_number.searchsorted((first_block, last_block + 1))))
+
+
+class BlockDifferences(NamedTuple):
+    """Ascending block numbers. A block with an altered log is in both lists."""
+
+    lacking_blocks: list[int]
+    """The fetched logs lack a stored one."""
+    extra_blocks: list[int]
+    """The fetched logs have one that is not stored."""
+
+
+@inline_subroutine
+def _mix(state: int, value: int) -> int:
+    """It is a bijection of each argument, so logs that differ in one word never collide."""
+    product = multiply_wrapping(state ^ value, _MULTIPLIER)
+    return product ^ shift_right(product, 29)
+
+
+@inline_subroutine
+def _mix_bytes(state: int, start: int, size: int) -> int:
+    for address in range(start, start + size - 7, 8):
+        state = _mix(state, load64(address))
+    for address in range(start + (size & -8), start + size):
+        state = _mix(state, load8(address))
+    return _mix(state, size)
+
+
+@kernel
+def _hash_rows(logs: bytes, seed: int, output: NDArray[np.int64]) -> None:
+    descriptor = get_address(logs)
+    blocks, addresses = get_column_address(descriptor, BLOCK_NUMBER), get_column_address(descriptor, ADDRESS)
+    topic_counts, topics = get_column_address(descriptor, TOPIC_COUNT), get_column_address(descriptor, TOPICS)
+    offsets, data = get_column_address(descriptor, DATA_OFFSETS), get_column_address(descriptor, DATA)
+    transactions = get_column_address(descriptor, TRANSACTION_HASH)
+    for row in range(get_row_count(descriptor)):
+        state = _mix(_mix(1, seed), load64(blocks + 8 * row))
+        state = _mix_bytes(state, transactions + WORD_SIZE * row, WORD_SIZE)
+        state = _mix_bytes(state, addresses + _ADDRESS_SIZE * row, _ADDRESS_SIZE)
+        state = _mix_bytes(state, topics + _TOPICS_SIZE * row, WORD_SIZE * load8(topic_counts + row))
+        start = load64(offsets + 8 * row)
+        output[row] = _mix_bytes(state, data + start, load64(offsets + 8 * row + 8) - start)
+
+
+def hash_logs(logs: LogBatch, seed: int = 0) -> LogHashes:
+    """The result does not keep `logs` alive. Equal logs match only under the same `seed`."""
+    values = np.empty(len(logs), np.int64)
+    _hash_rows(logs.descriptor, seed, values)
+    return LogHashes(logs.block_number.copy(), values)
+
+
+def compare_hashes(stored: LogHashes, fetched: LogHashes) -> BlockDifferences:
+    if np.array_equal(stored.value, fetched.value):
+        return BlockDifferences([], [])
+    values, stored_count = np.concatenate([stored.value, fetched.value]), len(stored.value)
+    _, rows, groups = np.unique(values, return_index=True, return_inverse=True)
+    balances = np.bincount(groups, np.where(np.arange(len(values)) < stored_count, -1, 1))
+    blocks = np.concatenate([stored.block_number, fetched.block_number])[rows]
+    return BlockDifferences(
+        np.unique(blocks[balances < 0]).tolist(), np.unique(blocks[balances > 0]).tolist()
+    )
+
+
+def find_differing_blocks(stored: LogBatch, fetched: LogBatch) -> BlockDifferences:
+    return compare_hashes(hash_logs(stored), hash_logs(fetched))
+
+
+def have_same_logs(first: LogBatch, second: LogBatch) -> bool:
+    return len(first) == len(second) and not any(find_differing_blocks(first, second))

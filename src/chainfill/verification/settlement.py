@@ -1,0 +1,134 @@
+"""Decides which logs a block has, when its stored rows and its reads differ. No I/O and no clock.
+
+1. Receipts that reproduce the root decide, whichever endpoint has served them.
+2. Without such receipts, a shown log beats an omission.
+3. Of two versions of one transaction's logs, one wins only if every endpoint that answers has served it.
+   Otherwise the block is undecided.
+"""
+
+from collections.abc import Sequence
+from functools import reduce
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.log_comparison import match_any_hash, merge_responses
+from chainfill.rpc.validation import sort_logs
+from chainfill.verification.comparison import have_same_logs
+from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Verdict
+
+
+class Reading(NamedTuple):
+    """The sources' logs of one block, as one endpoint has served them."""
+
+    endpoint_index: int
+    logs: LogBatch
+    verdict: Verdict | None = None
+    """Of the receipts that had them. None for `eth_getLogs`."""
+
+
+class Settled(NamedTuple):
+    logs: LogBatch
+    is_proven: bool
+
+
+class Undecided(NamedTuple):
+    reason: str
+
+
+def settle_block(
+    stored: LogBatch, readings: Sequence[Reading], has_logs_outside_root: bool
+) -> Settled | Undecided:
+    """`stored` and all `readings` must be sorted, and of the same block hash."""
+    queried = [reading for reading in readings if reading.verdict is None]
+    proven = next((reading.logs for reading in readings if isinstance(reading.verdict, Proven)), None)
+    try:
+        if proven is None:
+            logs = _settle_without_root(stored, readings)
+        else:
+            logs = _add_logs_outside_root(proven, stored, queried, has_logs_outside_root)
+    except InvalidResponseError as error:
+        return Undecided(str(error))
+    if logs is None:
+        return Undecided("its reads have different logs for one transaction, and no receiptsRoot decides")
+    if proven is None and have_same_logs(logs, stored) and _is_refuted(stored, readings):
+        return Undecided("no endpoint serves receipts that reproduce its receiptsRoot")
+    # Receipts may number logs in another way than `eth_getLogs`, which has numbered the other blocks.
+    versions = [stored, *(reading.logs for reading in queried), logs]
+    return Settled(next(item for item in versions if have_same_logs(item, logs)), proven is not None)
+
+
+def subtract_shown_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
+    """Return the rows of `logs` that `other` lacks, even under another transaction hash."""
+    return logs.take(match_any_hash(logs, other) < 0)
+
+
+def _add_logs_outside_root(
+    proven: LogBatch, stored: LogBatch, queried: Sequence[Reading], has_logs_outside_root: bool
+) -> LogBatch:
+    """Unless the chain is known to have such logs, one is only kept, and only while all queries show it."""
+
+    def select_outside_logs(logs: LogBatch) -> LogBatch:
+        logs = subtract_shown_logs(logs, proven)
+        return logs.take(~_find_shared_transactions(logs, proven))
+
+    outside = select_outside_logs(stored)
+    if has_logs_outside_root:
+        outside = reduce(merge_responses, (select_outside_logs(item.logs) for item in queried), outside)
+    elif not queried:
+        outside = LogBatch.empty()
+    for reading in () if has_logs_outside_root else queried:
+        outside = outside.take(match_any_hash(outside, reading.logs) >= 0)
+    if not outside:
+        return proven
+    expected = LogBatch.concatenate([proven, outside])
+    numbered = (item for item in (stored, *(reading.logs for reading in queried)))
+    return next((item for item in numbered if have_same_logs(item, expected)), None) or sort_logs(expected)
+
+
+def _settle_without_root(stored: LogBatch, readings: Sequence[Reading]) -> LogBatch | None:
+    readings = [reading for reading in readings if not isinstance(reading.verdict, Mismatch)]
+    versions = [stored, *(reading.logs for reading in readings)]
+    if not any(_has_altered_log(*pair) for pair in combinations(versions, 2)):
+        return _correct_transaction_hashes(reduce(merge_responses, versions), readings)
+    endpoints = {reading.endpoint_index for reading in readings}
+    for version in versions:
+        agreeing = [reading for reading in readings if have_same_logs(reading.logs, version)]
+        if {item.endpoint_index for item in agreeing} == endpoints and len(agreeing) + (
+            version is stored
+        ) > 1:
+            return version
+    return None
+
+
+def _correct_transaction_hashes(logs: LogBatch, readings: Sequence[Reading]) -> LogBatch:
+    """Consistent receipts have the header's transactions. They prevail if a query has the same hashes."""
+    for reading in readings:
+        if (
+            isinstance(reading.verdict, Consistent)
+            and len(reading.logs) == len(logs)
+            and any(item.verdict is None and have_same_logs(item.logs, reading.logs) for item in readings)
+        ):
+            return reading.logs
+    return logs
+
+
+def _is_refuted(stored: LogBatch, readings: Sequence[Reading]) -> bool:
+    """Tell whether the only witnesses of `stored` are endpoints whose receipts contradict the root."""
+    refuted = {reading.endpoint_index for reading in readings if isinstance(reading.verdict, Mismatch)}
+    return bool(refuted) and not any(
+        reading.endpoint_index not in refuted and have_same_logs(reading.logs, stored) for reading in readings
+    )
+
+
+def _has_altered_log(first: LogBatch, second: LogBatch) -> bool:
+    own, other = subtract_shown_logs(first, second), subtract_shown_logs(second, first)
+    return bool(_find_shared_transactions(own, other).any())
+
+
+def _find_shared_transactions(logs: LogBatch, other: LogBatch) -> NDArray[np.bool_]:
+    return np.isin(logs.transaction_hash.view("V32").ravel(), other.transaction_hash.view("V32").ravel())

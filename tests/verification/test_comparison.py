@@ -1,0 +1,57 @@
+"""The comparison of two reads by transaction hash and content."""
+
+import random
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from chainfill.verification.comparison import find_differing_blocks
+from tests.model.logs.builders import Log, build_batch, generate_log
+
+LOG = Log(7, 1, 2, b"a" * 20, (b"t" * 32, b"u" * 32), b"d" * 37, b"b" * 32, b"h" * 32)
+
+
+def compare_logs(stored, fetched):
+    return tuple(find_differing_blocks(build_batch(stored), build_batch(fetched)))
+
+
+def list_byte_flips(value):
+    return [value[:index] + bytes([value[index] ^ 0x80]) + value[index + 1 :] for index in range(len(value))]
+
+
+def test_every_byte_of_the_content_counts():
+    changes = [
+        *(
+            {name: item}
+            for name in ("address", "data", "transaction_hash")
+            for item in list_byte_flips(getattr(LOG, name))
+        ),
+        *({"topics": (LOG.topics[0], topic)} for topic in list_byte_flips(LOG.topics[1])),
+        {"topics": (*LOG.topics, bytes(32))},
+        {"topics": LOG.topics[::-1]},
+        {"data": LOG.data + b"\0"},
+    ]
+    for change in changes:
+        assert compare_logs([LOG], [replace(LOG, **change)]) == ([7], [7]), change
+
+
+def test_positions_hashes_of_blocks_and_timestamps_do_not_count():
+    other = replace(LOG, transaction_index=0, log_index=9, block_hash=bytes(32), block_timestamp=0)
+    assert compare_logs([LOG], [other]) == ([], [])
+
+
+def test_identical_logs_are_counted():
+    assert compare_logs([LOG] * 3, [LOG]) == ([7], [])
+    assert compare_logs([], [LOG] * 2) == ([], [7])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_result_equals_that_of_multisets(seed):
+    rng = random.Random(seed)
+    logs = [replace(generate_log(rng), block_number=rng.randrange(30)) for _ in range(60)]
+    stored, fetched = (rng.sample(logs + logs[:10], 66) for _ in range(2))
+    surpluses = Counter(stored) - Counter(fetched), Counter(fetched) - Counter(stored)
+    expected = tuple(sorted({log.block_number for log in surplus}) for surplus in surpluses)
+    batches = (build_batch([LOG, *items]).slice(1, 67) for items in (stored, fetched))
+    assert tuple(find_differing_blocks(*batches)) == expected

@@ -1,0 +1,66 @@
+"""Which side is right when the stored rows and the reads of a block differ."""
+
+from dataclasses import replace
+
+import pytest
+
+from chainfill.verification.settlement import Reading, Undecided, settle_block
+from chainfill.verification.verdicts import Consistent, Mismatch, Proven
+from tests.model.logs.builders import Log, build_batch
+
+A, B, SYSTEM = (
+    Log(5, index, index, data=b"%d" % index, transaction_hash=bytes([index]) * 32) for index in range(3)
+)
+ALTERED = replace(B, data=b"altered")
+RENUMBERED = replace(B, log_index=0)
+OTHER_HASH = replace(B, transaction_hash=b"x" * 32)
+QUERY, PROVEN, CONSISTENT, MISMATCH = None, Proven(), Consistent(False), Mismatch("root")
+
+CASES = {
+    "root_adds_a_log": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A]), (1, PROVEN, [A, B])], [A, B]),
+    "root_corrects_a_log": ([A, ALTERED], [(0, QUERY, [A, ALTERED]), (1, PROVEN, [A, B])], [A, B]),
+    "root_removes_a_log": ([A, B], [(0, QUERY, [A, B]), (1, QUERY, [A]), (1, PROVEN, [A])], [A]),
+    "root_refuses_a_new_log": ([A], [(0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])], [A]),
+    "root_keeps_a_system_log": ([A, SYSTEM], [(0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])], [A, SYSTEM]),
+    "query_numbers_the_block": ([A], [(0, QUERY, [A, RENUMBERED]), (0, PROVEN, [A, B])], [A, RENUMBERED]),
+    "refuted_witness_confirms_nothing": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A])], None),
+    "other_witness_confirms": ([A], [(0, MISMATCH, [A]), (1, QUERY, [A])], [A]),
+    "shown_log_is_added": ([A], [(0, QUERY, [A]), (0, CONSISTENT, [A]), (1, QUERY, [A, B])], [A, B]),
+    "omission_removes_nothing": ([A, B], [(0, QUERY, []), (0, CONSISTENT, [])], [A, B]),
+    "two_omissions_are_united": ([A], [(0, QUERY, [B])], [A, B]),
+    "mismatch_adds_nothing": ([A], [(0, MISMATCH, [A, B]), (1, QUERY, [A])], [A]),
+    "two_versions_are_undecided": (
+        [B],
+        [(0, QUERY, [B]), (1, QUERY, [ALTERED]), (1, CONSISTENT, [ALTERED])],
+        None,
+    ),
+    "version_of_all_endpoints_wins": (
+        [ALTERED],
+        [(0, QUERY, [ALTERED]), (0, CONSISTENT, [B]), (1, QUERY, [B])],
+        [B],
+    ),
+    "one_read_replaces_nothing": ([B], [(0, QUERY, [ALTERED])], None),
+    "other_hash_in_receipts_is_ignored": ([B], [(0, QUERY, [B]), (0, CONSISTENT, [OTHER_HASH])], [B]),
+    "receipts_and_query_correct_a_hash": ([OTHER_HASH], [(0, QUERY, [B]), (0, CONSISTENT, [B])], [B]),
+}
+
+
+def settle_logs(stored, readings, has_logs_outside_root=False):
+    readings = [Reading(index, build_batch(logs), verdict) for index, verdict, logs in readings]
+    result = settle_block(build_batch(stored), readings, has_logs_outside_root)
+    return None if isinstance(result, Undecided) else result.logs
+
+
+@pytest.mark.parametrize(("stored", "readings", "expected"), CASES.values(), ids=CASES)
+def test_settled_logs(stored, readings, expected):
+    for ordered in readings, readings[::-1]:
+        assert settle_logs(stored, ordered) == (None if expected is None else build_batch(expected))
+
+
+def test_log_outside_the_root_is_added_and_kept_where_the_chain_has_such_logs():
+    expected = build_batch([A, B, SYSTEM])
+    assert settle_logs([A], [(0, QUERY, [A, SYSTEM]), (0, PROVEN, [A, B])], True) == expected
+    assert settle_logs([A, SYSTEM], [(0, QUERY, [A]), (0, PROVEN, [A, B])], True) == expected
+    assert settle_logs([A, ALTERED], [(0, QUERY, [A, ALTERED]), (1, PROVEN, [A, B])], True) == build_batch(
+        [A, B]
+    )
