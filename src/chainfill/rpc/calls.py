@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.parser.irregular import InvalidLog
+from chainfill.rpc.parser.receipts import Receipts
 
 
 class Call(NamedTuple):
@@ -26,6 +27,7 @@ class CallResult:
     """`logs` lacks these malformed logs that no source needs, so they may not explain a block's bloom."""
     numbering_reference: LogBatch | None = None
     """All logs of the block, if `logs` were selected from them and not served for their own filter."""
+    receipts: Receipts | None = None
 
     @property
     def invalid_log_count(self) -> int:

@@ -4,7 +4,9 @@ import contextlib
 import re
 from typing import Any
 
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError
@@ -15,6 +17,8 @@ from chainfill.rpc.request_context import Call, CallResult
 BLOOM_BYTES = 256
 ZERO_HASH = bytes(32)
 
+_CHECKSUM_FACTORS = np.array([pow(0x9E3779B1, power, 1 << 32) for power in range(1, 9)], np.uint32)
+"""Odd, so that any change within 4 aligned bytes changes the checksum."""
 _INVALID_TAG = re.compile(
     r"code -32602|invalid.{0,20}(param|argument|block|tag|number|hex|digit|input|value|syntax|format)"
     r"|unsupported|not supported|unrecognized|unknown.{0,10}(tag|variant)"
@@ -40,7 +44,9 @@ class BlockHeader(Struct, frozen=True):
     is_skipped: bool = False
     """The chain has no block with this number. Both hashes are then that of the last block below it."""
     receipts_root: bytes | None = None
-    """None when it is absent or unreadable."""
+    """None when it is absent, zero or unreadable. Like the bloom, also if it is of earlier blocks."""
+    transaction_checksums: bytes | None = None
+    """Of the listed hashes, from `compute_checksums`. None when the list is absent or unreadable."""
 
 
 def build_skipped_header(number: int, parent_hash: bytes, timestamp: int) -> BlockHeader:
@@ -66,16 +72,19 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
     """The result may have another number than the requested `block`. Raises `InvalidResponseError`."""
     try:
         number = parse_quantity(value["number"])
+        # With Avalanche's deferred execution (ACP-194), the root and the bloom are of the settled blocks.
+        commitments = value if value.get("settledHeight") is None else {}
         return BlockHeader(
             number,
             parse_bytes(value["hash"], 32),
             _parse_parent_hash(value.get("parentHash"), number),
             normalize_timestamp(parse_quantity(value["timestamp"])),
-            _parse_bloom(value.get("logsBloom")),
+            _parse_bloom(commitments.get("logsBloom")),
             value.get("transactions") != [],
             str(value.get("stateRoot")),
             len(hashes) if isinstance(hashes := value.get("transactions"), list) else None,
-            receipts_root=_parse_root(value.get("receiptsRoot")),
+            receipts_root=_parse_root(commitments.get("receiptsRoot")),
+            transaction_checksums=_parse_transactions(hashes),
         )
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         name = f"0x{block.hex()}" if isinstance(block, bytes) else block
@@ -97,5 +106,20 @@ def _parse_bloom(value: Any) -> bytes | None:
 
 def _parse_root(value: Any) -> bytes | None:
     with contextlib.suppress(ValueError):
-        return parse_bytes(value, 32)
+        return None if (root := parse_bytes(value, 32)) == ZERO_HASH else root
     return None
+
+
+def _parse_transactions(hashes: Any) -> bytes | None:
+    if isinstance(hashes, list):
+        with contextlib.suppress(TypeError, ValueError):
+            content = bytes.fromhex("".join(hashes).replace("0x", ""))
+            if len(content) == 32 * len(hashes):
+                return compute_checksums(np.frombuffer(content, np.int64).reshape(-1, 4)).tobytes()
+    return None
+
+
+def compute_checksums(hashes: NDArray[np.int64]) -> NDArray[np.uint32]:
+    """Reduce each row of 32 bytes to 4, since headers are held in bulk."""
+    checksums: NDArray[np.uint32] = hashes.view(np.uint32) @ _CHECKSUM_FACTORS
+    return checksums

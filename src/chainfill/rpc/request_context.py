@@ -316,5 +316,6 @@ def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequ
         reply.logs,
         is_empty_array=reply.is_empty_array,
         receipt_count=reply.receipt_count,
+        receipts=reply.receipts,
         invalid_logs=tuple(reply.invalid_logs),
     )

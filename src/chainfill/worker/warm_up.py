@@ -13,6 +13,7 @@ from chainfill.storage import SegmentWriter
 from chainfill.storage.format.dictionary import DictionaryBuilder
 from chainfill.storage.format.encoder import encode_row_group
 from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder
+from chainfill.verification.warm_up import warm_up_verification
 
 
 def _warm_up_parsing() -> None:
@@ -55,4 +56,5 @@ WARM_UP_STEPS: Steps = (
     _warm_up_validation,
     _warm_up_summaries,
     _warm_up_lazy_merging,
+    warm_up_verification,
 )

@@ -5,8 +5,8 @@ A value with only one meaning is converted. A log with an ambiguous value become
 
 import contextlib
 import json
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import pairwise
 from operator import itemgetter
@@ -40,9 +40,35 @@ def insert_irregular_logs(
     logs: LogBatch, elements: list[tuple[int, bytes]]
 ) -> tuple[LogBatch, list[InvalidLog]]:
     """`elements` has the JSON text of logs or receipts, each with the row of `logs` that follows it."""
+    rows, invalid_logs = _convert_elements((position, decode_json(text)) for position, text in elements)
+    invalid_logs += _narrow_indexes(logs, rows)
+    invalid_logs += _remove_collisions(logs, rows)
+    rows = [row for row in rows if not row["removed"]]
+    order = np.insert(
+        np.arange(len(logs)), [row["position"] for row in rows], len(logs) + np.arange(len(rows))
+    )
+    return LogBatch.concatenate([logs, _build_batch(rows)]).take(order), invalid_logs
+
+
+def convert_receipt_logs(receipts: Sequence[Any]) -> tuple[LogBatch, list[int], list[InvalidLog]]:
+    """Return the logs of decoded `receipts`, how many each has, and the invalid ones."""
+    rows, invalid_logs = _convert_elements(enumerate(receipts))
+    invalid_logs += _narrow_indexes(LogBatch.empty(), rows)
+    rows = [row for row in rows if not row["removed"]]
+    counts = Counter(row["position"] for row in rows)
+    return _build_batch(rows), [counts[index] for index in range(len(receipts))], invalid_logs
+
+
+def decode_json(text: bytes) -> Any:
+    """A key that is repeated with different values gets an unreadable one. Raises `ValueError`."""
+    return json.loads(text.decode(errors="replace"), object_pairs_hook=_build_object)
+
+
+def _convert_elements(elements: Iterable[tuple[int, Any]]) -> tuple[list[dict[str, Any]], list[InvalidLog]]:
+    """Each row gets the `position` of its log or receipt."""
     rows, invalid_logs = [], []
-    for position, text in elements:
-        for log in _list_logs(json.loads(text.decode(errors="replace"), object_pairs_hook=_build_object)):
+    for position, element in elements:
+        for log in _list_logs(element):
             row, invalid_key = _convert_log(log)
             if row.get("removed"):
                 continue
@@ -52,13 +78,7 @@ def insert_irregular_logs(
                     invalid_logs.append(_describe_log(row, "data")._replace(is_assumed_empty=True))
             else:
                 invalid_logs.append(_describe_log(row, invalid_key))
-    invalid_logs += _narrow_indexes(logs, rows)
-    invalid_logs += _remove_collisions(logs, rows)
-    rows = [row for row in rows if not row["removed"]]
-    order = np.insert(
-        np.arange(len(logs)), [row["position"] for row in rows], len(logs) + np.arange(len(rows))
-    )
-    return LogBatch.concatenate([logs, _build_batch(rows)]).take(order), invalid_logs
+    return rows, invalid_logs
 
 
 def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:

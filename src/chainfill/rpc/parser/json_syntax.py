@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.rpc.parser.vectors import (
+    VECTOR_SIZE,
     Span,
     count_plain_bytes,
     decode_20_bytes,
@@ -60,6 +61,14 @@ KEY_NAMES = (
     "removed",
     "logs",
     "result",
+    "type",
+    "status",
+    "cumulativeGasUsed",
+    "depositNonce",
+    "depositReceiptVersion",
+    "baseFee",
+    "root",
+    "logsBloom",
 )
 (
     ADDRESS,
@@ -74,14 +83,22 @@ KEY_NAMES = (
     REMOVED,
     LOGS,
     RESULT,
+    TYPE,
+    STATUS,
+    CUMULATIVE_GAS_USED,
+    DEPOSIT_NONCE,
+    DEPOSIT_RECEIPT_VERSION,
+    BASE_FEE,
+    ROOT,
+    LOGS_BLOOM,
 ) = (1 << index for index in range(len(KEY_NAMES)))
 UNKNOWN_KEY = 0
 END_OF_OBJECT = -1
 
 
-def _build_key_table() -> NDArray[np.int16]:
+def _build_key_table() -> NDArray[np.int32]:
     """Map a character's index and value to the bits of the keys that have that character there."""
-    table = np.zeros((max(map(len, KEY_NAMES)) + 1, _OTHER_CHARACTER + 1), np.int16)
+    table = np.zeros((max(map(len, KEY_NAMES)) + 1, _OTHER_CHARACTER + 1), np.int32)
     for key_index, name in enumerate(KEY_NAMES):
         for index, character in enumerate([*name.encode(), _END_OF_STRING]):
             table[index, character] |= 1 << key_index
@@ -252,6 +269,19 @@ def skip_value(text: Span, position: int, outer_depth: int) -> int:
         if not depth:
             break
     return position
+
+
+@inline_subroutine
+def skip_string_or_value(text: Span, position: int, outer_depth: int) -> int:
+    """`skip_value`, without a call for a string that has no escape."""
+    if load_byte(text, position) == QUOTE:
+        end, count = position + 1, VECTOR_SIZE
+        while count == VECTOR_SIZE:
+            count = count_plain_bytes(text, end)
+            end += count
+        if load_byte(text, end) == QUOTE:
+            return end + 1
+    return skip_value(text, position, outer_depth)
 
 
 @inline_subroutine

@@ -5,6 +5,7 @@ A log needs `address`, `topics`, `data`, `blockHash`, `blockNumber` and `logInde
 any other form take the slow path of `irregular`.
 """
 
+import sys
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -15,8 +16,15 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.logs.columns import ROW_BYTES, ColumnBuffer, pack_row_range
 from chainfill.model.logs.gather import concatenate_rows
 from chainfill.rpc.parser import json_syntax as json
-from chainfill.rpc.parser.irregular import InvalidLog, insert_irregular_logs
-from chainfill.rpc.parser.scanner import PREDICTION_COUNT, REPLY_COUNT, STATE_LENGTH, scan_response
+from chainfill.rpc.parser.irregular import InvalidLog, decode_json, insert_irregular_logs
+from chainfill.rpc.parser.receipts import LOG_COUNT, ROW_LENGTH, Receipts, convert_receipts
+from chainfill.rpc.parser.scanner import (
+    PREDICTION_COUNT,
+    RECEIPT_COUNT,
+    REPLY_COUNT,
+    STATE_LENGTH,
+    scan_response,
+)
 from chainfill.runtime.errors import ChainfillError
 
 MAX_DEPTH = json.MAX_DEPTH
@@ -24,6 +32,7 @@ MAX_REPLY_COUNT = 10_000
 MAX_ENVELOPE_VALUE_COUNT = 2_000_000
 """Bounds the Python objects built for all that is not a log, such as the transaction hashes of headers."""
 MAX_IRREGULAR_COUNT = 100_000
+MAX_RECEIPT_COUNT = 200_000
 
 RECEIVE_BYTES = 512 << 10
 MAX_PREFIX_BYTES = 128 << 10
@@ -35,6 +44,8 @@ _MIN_LOG_SIZE = 180
 """Less than the text of a log with only the required keys."""
 _TYPICAL_LOG_SIZE = 560
 _TYPICAL_DATA_SIZE = 128
+_SMALL_RECEIPT_SIZE = 900
+_RECEIPT_GROWTH = 4
 RESCAN_GROWTH = 4
 """Text that a scan could not cut is scanned again only once it has grown by this factor."""
 _ROW_MARGIN = 1.04
@@ -43,6 +54,7 @@ _MAX_UNUSED_SHARE = 0.35
 """Columns with more unused capacity are copied when the response is complete."""
 _NO_COLUMNS = ColumnBuffer(0, 0)
 _NO_IRREGULAR_ELEMENTS = np.empty((0, 3), np.int64)
+_NO_RECEIPTS = np.empty((0, ROW_LENGTH), np.int64)
 
 
 class MalformedResponseError(ChainfillError):
@@ -60,6 +72,8 @@ class Reply:
     is_empty_array: bool = field(default=False, compare=False)
     """Unlike an array of receipts without logs."""
     receipt_count: int = field(default=0, compare=False)
+    receipts: Receipts | None = field(default=None, compare=False)
+    """Set when the result is an array of receipts."""
 
 
 class ReceiveBuffer:
@@ -89,13 +103,15 @@ class ResponseParser:
         self._columns = _NO_COLUMNS
         self._cut_start = self._cut_row_count = 0
         self._state = np.empty(STATE_LENGTH, np.int64)
-        self._predictions = np.empty((PREDICTION_COUNT, 3), np.int64)
-        self._results = np.empty((1, 4), np.int64)
+        self._predictions = np.empty((2 * PREDICTION_COUNT, 3), np.int64)
+        self._results = np.empty((1, 5), np.int64)
         """Until `finish`, a scan ends after the first reply, since it could cut no logs of the others."""
         self._irregular_bounds = _NO_IRREGULAR_ELEMENTS
         self._irregular: list[tuple[int, bytes]] = []
         """The row that follows each irregular element, and its text."""
         self._irregular_size = 0
+        self._receipts = _NO_RECEIPTS
+        """Until `finish`, a scan ends at the first receipt, since none can be cut out of the text."""
 
     @property
     def nbytes(self) -> int:
@@ -134,13 +150,18 @@ class ResponseParser:
         self._parts = [b"".join((text[:start], text[end:]))]
         self._cut_size += end - start
         self._scan_size = max(MIN_SCAN_BYTES, RESCAN_GROWTH * (self.size - self._cut_size))
+        if self._state.item(RECEIPT_COUNT):
+            self._scan_size = sys.maxsize
 
     def finish(self) -> list[Reply]:
         """Raises `MalformedResponseError`."""
         self._expected_size = self.size
         text = b"".join(self._parts)
-        self._results = np.empty((min(MAX_REPLY_COUNT, len(text) // 2 + 1), 4), np.int64)
+        self._results = np.empty((min(MAX_REPLY_COUNT, len(text) // 2 + 1), 5), np.int64)
         position, irregular_count, *_ = self._scan_text(memoryview(text))
+        while self._state.item(RECEIPT_COUNT) > len(self._receipts):
+            self._grow_receipts(len(text))
+            position, irregular_count, *_ = self._scan_text(memoryview(text))
         if position < 0:
             raise MalformedResponseError(_describe_failure(position + self._cut_size, self.size))
         results = self._results[: self._state.item(REPLY_COUNT)].tolist()
@@ -151,23 +172,35 @@ class ResponseParser:
         if irregular_count:
             self._collect_irregular(text, irregular_count)
         replies = []
-        first_row = first_element = 0
-        for envelope, (start, end, end_row, irregular_count) in zip(
+        first_row = first_element = first_receipt = 0
+        for envelope, (start, end, end_row, irregular_count, end_receipt) in zip(
             _decode_envelopes(text, results), results, strict=True
         ):
             elements = self._irregular[first_element : cut_count + irregular_count]
             logs = all_logs.slice(first_row, end_row) if end else None
-            # Each receipt has this key, and no receipt is cut out of the text.
-            receipt_count = text.count(b'"logs"', start, end)
-            replies.append(
-                Reply(envelope, logs, is_empty_array=True)
-                if 0 < end - start <= len("[ ]") and not (logs or elements)
-                else _build_reply(
-                    envelope, logs, [(row - first_row, element) for row, element in elements], receipt_count
+            table = self._receipts[first_receipt:end_receipt]
+            if logs is not None and (elements or (len(table) and table[:, LOG_COUNT].min() < 0)):
+                elements = [(row - first_row, element) for row, element in elements]
+                array = text[start:end] if len(table) else None
+                replies.append(_build_irregular_reply(envelope, logs, elements, array))
+            elif logs is not None and len(table):
+                replies.append(
+                    Reply(envelope, logs, receipt_count=len(table), receipts=Receipts(table, logs))
                 )
-            )
-            first_row, first_element = end_row, cut_count + irregular_count
+            else:
+                replies.append(
+                    Reply(envelope, logs, is_empty_array=0 < end - start <= len("[ ]") and not logs)
+                )
+            first_row, first_element, first_receipt = end_row, cut_count + irregular_count, end_receipt
         return replies
+
+    def _grow_receipts(self, text_size: int) -> None:
+        if (count := len(self._receipts)) >= MAX_RECEIPT_COUNT:
+            raise MalformedResponseError(f"response has more than {MAX_RECEIPT_COUNT} receipts")
+        if not count:
+            self._grow_columns(text_size // _TYPICAL_LOG_SIZE, text_size // 2)
+        count = max(_RECEIPT_GROWTH * count, text_size // _SMALL_RECEIPT_SIZE + 1)
+        self._receipts = np.empty((min(count, MAX_RECEIPT_COUNT), ROW_LENGTH), np.int64)
 
     def _collect_irregular(self, text: bytes | memoryview, count: int) -> None:
         for start, end, row in self._irregular_bounds[:count].tolist():
@@ -198,6 +231,7 @@ class ResponseParser:
             self._predictions,
             self._results,
             self._irregular_bounds,
+            self._receipts,
         )
         return self._scan_text(text) if scan[1] and self._ensure_capacity(len(text), scan[1]) else scan
 
@@ -240,22 +274,28 @@ def parse_response(body: bytes | bytearray | memoryview) -> list[Reply]:
     return parser.finish()
 
 
-def _build_reply(
-    envelope: dict[str, Any], logs: LogBatch | None, elements: list[tuple[int, bytes]], receipt_count: int
+def _build_irregular_reply(
+    envelope: dict[str, Any], logs: LogBatch, elements: list[tuple[int, bytes]], receipts_text: bytes | None
 ) -> Reply:
-    if logs is None or not elements:
-        return Reply(envelope, logs, receipt_count=receipt_count)
+    """`receipts_text` is the whole result, if the scanner has taken it for an array of receipts."""
     try:
+        values = None if receipts_text is None else decode_json(receipts_text)
+        # It has not if the first one lacks `logs`, and then all are irregular.
+        if values is None and not logs and any(b'"logs"' in element for _, element in elements):
+            values = [decode_json(element) for _, element in elements]
         logs, invalid_logs = insert_irregular_logs(logs, elements)
     except ValueError as error:  # A number has more digits than Python converts.
         raise MalformedResponseError(f"response is not valid JSON: {error}") from None
-    return Reply(envelope, logs, tuple(invalid_logs), receipt_count=receipt_count)
+    if values is None:
+        return Reply(envelope, logs, tuple(invalid_logs))
+    receipts = convert_receipts(values)
+    return Reply(envelope, logs, tuple(invalid_logs), receipt_count=len(receipts.table), receipts=receipts)
 
 
 def _decode_envelopes(body: bytes, results: list[list[int]]) -> list[dict[str, Any]]:
     """Decode `body` with null in place of each array that the scanner has turned into columns."""
-    starts = [0, *(end for _, end, _, _ in results if end)]
-    stops = [*(start for start, end, _, _ in results if end), len(body)]
+    starts = [0, *(end for _, end, *_ in results if end)]
+    stops = [*(start for start, end, *_ in results if end), len(body)]
     text = b"null".join(memoryview(body)[start:stop] for start, stop in zip(starts, stops, strict=True))
     if len(text) > MAX_ENVELOPE_VALUE_COUNT and sum(map(text.count, b",[{")) > MAX_ENVELOPE_VALUE_COUNT:
         raise MalformedResponseError(f"response has more than {MAX_ENVELOPE_VALUE_COUNT} values outside logs")

@@ -1,4 +1,4 @@
-"""One pass over a JSON-RPC response that validates it and decodes its logs into columns.
+"""One pass over a JSON-RPC response that validates it and decodes its logs and receipts into columns.
 
 Positions and failures are those of `json_syntax`. A scan of an incomplete body fails, but leaves a
 checkpoint in the logs of the first reply. The caller cuts the logs before the checkpoint out of the text, and
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from chainfill.model.logs import MAX_TOPIC_COUNT, columns
 from chainfill.model.logs.gather import TOPIC_SLOT_COUNT, link_topics
 from chainfill.rpc.parser import json_syntax as json
+from chainfill.rpc.parser import receipts as fields
 from chainfill.rpc.parser.json_syntax import (
     encode_failure,
     find_element,
@@ -29,26 +30,49 @@ from chainfill.rpc.parser.vectors import (
     count_equal_bytes,
     get_span,
     load_byte,
+    load_word,
     prefetch_byte,
 )
 from chainfill.runtime.jit import inline_subroutine, kernel, kernel_part, prevent_inlining, subroutine
-from chainfill.runtime.memory import get_address, load64, view_array
+from chainfill.runtime.memory import count_trailing_zeros, fill_bytes, get_address, load64, view_array
 
 REQUIRED_KEYS = json.ADDRESS | json.TOPICS | json.DATA | json.BLOCK_HASH | json.BLOCK_NUMBER | json.LOG_INDEX
 _TRANSACTION_KEYS = json.TRANSACTION_HASH | json.TRANSACTION_INDEX
 _INDEX_KEYS = json.TRANSACTION_INDEX | json.LOG_INDEX
 _QUANTITY_KEYS = _INDEX_KEYS | json.BLOCK_NUMBER | json.BLOCK_TIMESTAMP
 _LOG_KEYS = REQUIRED_KEYS | _QUANTITY_KEYS | json.TRANSACTION_HASH | json.REMOVED
+_RECEIPT_COLUMNS = {
+    json.TYPE: fields.TYPE,
+    json.STATUS: fields.STATUS,
+    json.CUMULATIVE_GAS_USED: fields.CUMULATIVE_GAS,
+    json.DEPOSIT_NONCE: fields.DEPOSIT_NONCE,
+    json.DEPOSIT_RECEIPT_VERSION: fields.DEPOSIT_VERSION,
+    json.BASE_FEE: fields.BASE_FEE,
+    json.BLOCK_NUMBER: fields.BLOCK_NUMBER,
+    json.TRANSACTION_INDEX: fields.TRANSACTION_INDEX,
+    json.TRANSACTION_HASH: fields.TRANSACTION_HASH,
+    json.BLOCK_HASH: fields.BLOCK_HASH,
+    json.ROOT: fields.STATE_ROOT,
+    json.LOGS_BLOOM: fields.BLOOM,
+}
+_RECEIPT_KEYS = sum(_RECEIPT_COLUMNS) | json.LOGS
+_COLUMN_BY_KEY_INDEX = np.array(
+    [_RECEIPT_COLUMNS.get(1 << index, -1) for index in range(len(json.KEY_NAMES) + 1)]
+)
+_EMPTY_HEX = int.from_bytes(b'"0x"', "little")
 _SKIPPED_VALUE = 1 << len(json.KEY_NAMES)
 """Added to a key that is unknown or whose value is null."""
+_IRREGULAR_FIELD = _SKIPPED_VALUE << 1
+"""Added to the keys of a receipt with a field in another form. Its row gets no `LOG_COUNT`."""
 _MAX_INDEX = 0xFFFFFFFF
 
 _PREFETCH_BYTES = 1024
 
 PREDICTION_COUNT = 32
-STATE_LENGTH = 7 + TOPIC_SLOT_COUNT // 2
+"""Of a log's members. As many of a receipt's follow them."""
+STATE_LENGTH = 8 + TOPIC_SLOT_COUNT // 2
 _OFFSET, _LENGTH, _KEY = range(3)
-ROW_COUNT, IRREGULAR_COUNT, REPLY_COUNT = range(3)
+ROW_COUNT, IRREGULAR_COUNT, REPLY_COUNT, RECEIPT_COUNT = range(4)
 CUT_START, CUT_END, CUT_ROW_COUNT, CUT_IRREGULAR_COUNT = range(4)
 _OTHER_RESULT, _LOGS_RESULT, _RECEIPTS_RESULT = range(3)
 
@@ -69,31 +93,33 @@ class Output(NamedTuple):
     data_offsets: NDArray[np.int64]
     data: NDArray[np.uint8]
     counts: NDArray[np.int64]
-    """ROW_COUNT, IRREGULAR_COUNT and REPLY_COUNT."""
+    """ROW_COUNT, IRREGULAR_COUNT, REPLY_COUNT and RECEIPT_COUNT."""
     checkpoint: NDArray[np.int64]
     """CUT_START and CUT_END of the logs to cut, and the two counts before CUT_END. All 0 before any log."""
     results: NDArray[np.int64]
-    """Per reply: the start and end of its array of logs or receipts (0 and 0 without one), and the two counts
-    after it."""
+    """Per reply: the start and end of its array of logs or receipts (0 and 0 without one), and the counts of
+    rows, irregular elements and receipts after it."""
     irregular: NDArray[np.int64]
     """Per irregular element, as far as they fit: its start, its end, and the row count before it."""
     predictions: NDArray[np.int64]
     """Per member index in a log: _OFFSET and _LENGTH of the text that last led up to its value, and _KEY."""
+    receipts: NDArray[np.int64]
+    """A table of `Receipts`. One that does not fit ends the scan, with RECEIPT_COUNT above its length."""
 
 
 @inline_subroutine
-def _find_log_member(
-    text: Span, position: int, member_index: int, predictions: NDArray[np.int64]
+def _predict_member(
+    text: Span, position: int, member_index: int, predictions: NDArray[np.int64], is_receipt: bool
 ) -> tuple[int, int]:
-    """`find_member`, in one comparison where this log spells the member as an earlier log did."""
-    index = min(member_index, PREDICTION_COUNT - 1)
+    """`find_member`, in one comparison where this object spells the member as an earlier one did."""
+    index = min(member_index, PREDICTION_COUNT - 1) + PREDICTION_COUNT * is_receipt
     length = predictions[index, _LENGTH]
     # One more byte shows that the value starts here, and that it is null if and only if the earlier one was.
     if count_equal_bytes(text, position, predictions[index, _OFFSET]) > length:
         return position + length, predictions[index, _KEY]
     end, key = find_member(text, position, member_index == 0)
     if key != json.END_OF_OBJECT:
-        key &= _LOG_KEYS
+        key &= _RECEIPT_KEYS if is_receipt else _LOG_KEYS
         if key == json.UNKNOWN_KEY or json.is_literal(text, end, json.NULL):
             key |= _SKIPPED_VALUE
     predictions[index, _OFFSET] = position
@@ -151,7 +177,7 @@ def _read_log(text: Span, position: int, depth: int, required_keys: int, output:
     member_index = seen_keys = null_keys = 0
     is_removed = False
     while True:
-        position, key = _find_log_member(text, position, member_index, output.predictions)
+        position, key = _predict_member(text, position, member_index, output.predictions, False)
         if key == json.END_OF_OBJECT:
             break
         member_index += 1
@@ -242,30 +268,78 @@ def _open_reply(text: Span, position: int, depth: int, is_resumed: bool) -> tupl
 
 
 @subroutine
-def _open_receipt(text: Span, position: int, depth: int) -> tuple[int, bool]:
-    """Return (start of the receipt's first log, True) or (end of its `logs` value, False)."""
-    prevent_inlining()
-    position, has_logs = _find_value(
-        text, json.skip_byte(text, position, json.OPEN_OBJECT), depth, json.LOGS, True
-    )
-    if not has_logs:
-        return encode_failure(position, json.INVALID_VALUE), False
-    return find_element(text, json.skip_byte(text, position, json.OPEN_ARRAY), True)
+def _read_receipt_members(
+    text: Span,
+    position: int,
+    depth: int,
+    member_index: int,
+    seen_keys: int,
+    row: NDArray[np.int64],
+    predictions: NDArray[np.int64],
+) -> tuple[int, int, int]:
+    """Fill `row` up to the value of `logs` or to the receipt's end. Return the arguments that change."""
+    while True:
+        position, key = _predict_member(text, position, member_index, predictions, True)
+        if key == json.END_OF_OBJECT:
+            return position, member_index, seen_keys
+        member_index += 1
+        if seen_keys & key & json.LOGS:
+            return encode_failure(position, json.REPEATED_KEY), member_index, seen_keys
+        seen_keys |= key | (_IRREGULAR_FIELD if seen_keys & key & _RECEIPT_KEYS else 0)
+        if key & json.LOGS:
+            return position, member_index, seen_keys
+        column = _COLUMN_BY_KEY_INDEX[count_trailing_zeros(key)]
+        is_empty_root = key == json.ROOT and load_word(text, position) & 0xFFFFFFFF == _EMPTY_HEX
+        if key & _SKIPPED_VALUE or is_empty_root:
+            position = json.skip_string_or_value(text, position, depth + 1)
+            continue
+        if column < fields.LOG_COUNT:
+            end, row[column] = json.read_quantity(text, position)
+            is_valid = row[column] >= 0 and load_byte(text, position) == json.QUOTE
+        else:
+            size = 256 if key == json.LOGS_BLOOM else 32
+            end, end_offset = json.read_bytes(text, position, (get_address(row) + 8 * column, size), 0)
+            is_valid = end_offset == size
+        if end < 0 or not is_valid:
+            end = skip_value(text, position, depth + 1)
+            seen_keys |= _IRREGULAR_FIELD
+        position = end
 
 
 @kernel_part
 def _read_element(text: Span, position: int, depth: int, is_receipt: bool, output: Output) -> int:
-    """Append the log at `position`, or the logs of the receipt there."""
+    """Append the log at `position`, or the receipt there and its logs."""
     has_log, required_keys = True, REQUIRED_KEYS
+    member_index = seen_keys = 0
+    first_row, receipt = output.counts[ROW_COUNT], output.counts[RECEIPT_COUNT] - 1
     if is_receipt:
-        position, has_log = _open_receipt(text, position, depth)
+        row = output.receipts[receipt]
+        fill_bytes(
+            fill_bytes(get_address(row), fields.ABSENT, 8 * fields.LOG_COUNT),
+            0,
+            8 * (len(row) - fields.LOG_COUNT),
+        )
+        position = json.skip_byte(text, position, json.OPEN_OBJECT)
+        position, member_index, seen_keys = _read_receipt_members(
+            text, position, depth, 0, 0, row, output.predictions
+        )
+        if not seen_keys & json.LOGS:
+            position = encode_failure(position, json.INVALID_VALUE)
+        position, has_log = find_element(text, json.skip_byte(text, position, json.OPEN_ARRAY), True)
         required_keys |= _TRANSACTION_KEYS  # `irregular` takes them from the receipt.
     while has_log:
         position = _read_log(text, position, depth + 2 * is_receipt, required_keys, output)
         if not is_receipt:
             return position
         position, has_log = find_element(text, position, False)
-    return _skip_object_end(text, position, depth, json.LOGS)
+    row = output.receipts[receipt]
+    position, _, seen_keys = _read_receipt_members(
+        text, position, depth, member_index, seen_keys, row, output.predictions
+    )
+    row[fields.LOG_COUNT] = (
+        fields.ABSENT if seen_keys & _IRREGULAR_FIELD else output.counts[ROW_COUNT] - first_row
+    )
+    return position
 
 
 @kernel_part
@@ -275,6 +349,10 @@ def _read_result(text: Span, position: int, depth: int, is_receipts: bool, outpu
     array_start = position
     while has_element:
         start = position
+        if is_receipts:
+            output.counts[RECEIPT_COUNT] += 1
+            if output.counts[RECEIPT_COUNT] > len(output.receipts):
+                return encode_failure(position, json.INVALID_VALUE)
         row_count, irregular_count = output.counts[ROW_COUNT], output.counts[IRREGULAR_COUNT]
         position = _read_element(text, start, depth + 1, is_receipts, output)
         if position < 0:
@@ -314,6 +392,7 @@ def scan_response(
     predictions: NDArray[np.int64],
     results: NDArray[np.int64],
     irregular: NDArray[np.int64],
+    receipts: NDArray[np.int64],
 ) -> tuple[int, int, int, int, int, int]:
     """Append the logs of one reply or a batch to the `cut_row_count` rows of a `ColumnBuffer`.
 
@@ -332,17 +411,19 @@ def scan_response(
         view_array(_get_column(addresses, columns.SOURCE_MASK), capacity, np.uint64),
         view_array(_get_column(addresses, columns.DATA_OFFSETS), capacity + 1, np.int64),
         view_array(_get_column(addresses, columns.DATA), data_capacity, np.uint8),
-        state[:3],
-        state[3:7],
+        state[:4],
+        state[4:8],
         results,
         irregular,
         predictions,
+        receipts,
     )
     text = get_span(body)
     output.checkpoint[CUT_START] = output.checkpoint[CUT_END] = cut_start
     output.counts[ROW_COUNT] = output.checkpoint[CUT_ROW_COUNT] = cut_row_count
     output.counts[IRREGULAR_COUNT] = output.checkpoint[CUT_IRREGULAR_COUNT] = output.counts[REPLY_COUNT] = 0
-    for index in range(PREDICTION_COUNT):
+    output.counts[RECEIPT_COUNT] = 0
+    for index in range(2 * PREDICTION_COUNT):
         output.predictions[index, _LENGTH] = VECTOR_SIZE
 
     position = skip_whitespace(text, 0)
@@ -368,6 +449,7 @@ def scan_response(
         output.results[reply_index, 1] = end
         output.results[reply_index, 2] = output.counts[ROW_COUNT]
         output.results[reply_index, 3] = output.counts[IRREGULAR_COUNT]
+        output.results[reply_index, 4] = output.counts[RECEIPT_COUNT]
         output.counts[REPLY_COUNT] += 1
         if not depth:
             break
@@ -375,6 +457,6 @@ def scan_response(
     position = skip_whitespace(text, position)
     if position != len(body):
         position = encode_failure(position, json.INVALID_SYNTAX)
-    link_topics(get_address(addresses), cut_row_count, output.counts[ROW_COUNT], get_address(state[7:]))
+    link_topics(get_address(addresses), cut_row_count, output.counts[ROW_COUNT], get_address(state[8:]))
     start, end, row_count, irregular_count = output.checkpoint
     return position, output.counts[IRREGULAR_COUNT], start, end, row_count, irregular_count

@@ -1,0 +1,299 @@
+"""The one reader of receipts. It tries each way to get them, and only `verify_block` judges the result."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from weakref import WeakKeyDictionary
+
+from chainfill.model.chain_profile import ChainProfile, merge_profiles
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.calls import Call, CallResult
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
+from chainfill.rpc.invalid_logs import check_invalid_logs
+from chainfill.rpc.parser.receipts import Receipts, convert_receipts
+from chainfill.verification.blocks import build_verified_block, is_empty_block
+from chainfill.verification.profiles import extend_profile, get_known_profile, has_other_log_hashes
+from chainfill.verification.structure import OTHER_BLOCK, find_defects
+from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable, Verdict, VerifiedBlock
+
+__all__ = ["VerifiedBlock", "fetch_verified_blocks", "get_profile"]
+
+BLOCKS_PER_BATCH = 8
+MAX_CONCURRENT_BATCHES = 16
+TRANSACTIONS_PER_BATCH = 100
+TRANSACTION_ATTEMPTS = 3
+SAMPLE_DISTANCES = ((2, 3, 5, 8), (13, 21, 34, 55, 89, 144))
+"""Below the head. The second group is read only if the first has too few blocks with transactions."""
+SAMPLE_SIZE = 2
+MIN_SUSPENSION = 2.0
+MAX_SUSPENSION = 120.0
+PREFERENCE_TIMEOUT = 60.0
+"""After this many seconds, a cheaper method that has never served receipts is tried again."""
+
+_BLOCK_METHOD, _TRANSACTION_METHOD = "eth_getBlockReceipts", "eth_getTransactionReceipt"
+_OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED)
+_NO_RECEIPTS = convert_receipts([])
+_UNREAD = Unavailable("no receipts are served")
+
+
+class _Method(Enum):
+    BY_HASH = auto()
+    BY_NUMBER = auto()
+    BY_TRANSACTION = auto()
+
+
+@dataclass
+class _EndpointState:
+    profile: ChainProfile | None = None
+    served_methods: set[_Method] = field(default_factory=set)
+    preference_end_time: float = -math.inf
+    suspension_end_time: float = -math.inf
+    """Until then the endpoint is not asked: it has never served receipts, not even of recent blocks."""
+    suspension: float = MIN_SUSPENSION
+    failure: Verdict = _UNREAD
+    sample_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_BATCHES))
+
+
+@dataclass
+class _BlockRead:
+    """The best result so far."""
+
+    block: VerifiedBlock
+    receipts: Receipts = _NO_RECEIPTS
+    is_overloaded: bool = False
+    """Another method would only add calls."""
+
+    @property
+    def is_pending(self) -> bool:
+        return not (self.block.is_complete or self.is_overloaded)
+
+
+_states: WeakKeyDictionary[EndpointClient, _EndpointState] = WeakKeyDictionary()
+
+
+async def get_profile(client: EndpointClient) -> ChainProfile:
+    """Probe recent blocks if the chain has no profile yet. Later reads may add to the result."""
+    reader = _Reader(client)
+    if reader.lacks_profile:
+        await reader.read_sample(is_for_profile=True)
+    return reader.profile
+
+
+async def fetch_verified_blocks(
+    client: EndpointClient, headers: Sequence[BlockHeader]
+) -> list[VerifiedBlock]:
+    """Return a block for each header. A failure of any kind is an `Unavailable` verdict, not an exception."""
+    if not headers:
+        return []
+    await get_profile(client)
+    reader = _Reader(client)
+    reads = await reader.read_blocks(headers)
+    if reader.may_lack_methods and any(read.is_pending for read in reads):
+        await reader.read_sample(is_for_profile=False)
+    return [read.block for read in reads]
+
+
+class _Reader:
+    def __init__(self, client: EndpointClient) -> None:
+        if client not in _states:
+            _states[client] = _EndpointState()
+            client.unanswered_methods |= {_BLOCK_METHOD, _TRANSACTION_METHOD}
+        self._client = client
+        self._state = _states[client]
+
+    @property
+    def lacks_profile(self) -> bool:
+        return self._state.profile is None and self._client.limits.profile is None
+
+    @property
+    def may_lack_methods(self) -> bool:
+        return not self._state.served_methods and time.monotonic() >= self._state.suspension_end_time
+
+    @property
+    def profile(self) -> ChainProfile:
+        own_profile = self._state.profile or get_known_profile(self._client.definition.chain_id)
+        return merge_profiles(self._client.limits.profile, own_profile)
+
+    async def read_sample(self, is_for_profile: bool) -> None:
+        """Read recent blocks, which neither pruning nor a lagging index affects."""
+        state = self._state
+        async with state.sample_lock:
+            if not (self.lacks_profile if is_for_profile else self.may_lack_methods):
+                return
+            with contextlib.suppress(RpcError):
+                head = await self._client.get_tagged_header("latest")
+                if head is None or (is_for_profile and not self.lacks_profile):  # A permit has brought one.
+                    return
+                reads = await self.read_blocks(await self._choose_sample(head))
+                if has_other_log_hashes([(read.block.header, read.receipts) for read in reads]):
+                    self._record_profile(
+                        merge_profiles(self.profile, ChainProfile(has_other_log_hashes=True))
+                    )
+                self._record_profile(self.profile)
+                failed_reads = [read for read in reads if read.is_pending]
+                if failed_reads and not state.served_methods:
+                    state.failure = failed_reads[0].block.verdict
+                    state.suspension_end_time = time.monotonic() + state.suspension
+                    state.suspension = min(2 * state.suspension, MAX_SUSPENSION)
+
+    async def _choose_sample(self, head: BlockHeader) -> list[BlockHeader]:
+        headers: list[BlockHeader] = []
+        for distances in SAMPLE_DISTANCES:
+            numbers = [head.number - distance for distance in reversed(distances) if distance < head.number]
+            if numbers and len(headers) < SAMPLE_SIZE:
+                found = await self._client.get_headers(numbers, raises_if_pruned=False)
+                headers += [header for header in found if header and header.has_transactions]
+        return sorted(headers, key=lambda header: header.logs_bloom is None)[:SAMPLE_SIZE]
+
+    async def read_blocks(self, headers: Sequence[BlockHeader]) -> list[_BlockRead]:
+        state = self._state
+        is_suspended = not state.served_methods and time.monotonic() < state.suspension_end_time
+        verdict = state.failure if is_suspended else _UNREAD
+        reads = [_BlockRead(VerifiedBlock(header, verdict, LogBatch.empty())) for header in headers]
+        profile = self.profile
+        for read in reads:
+            header = read.block.header
+            is_rooted = profile.receipt_encoding is not None and not profile.has_logs_outside_root
+            if header.is_skipped or (is_rooted and is_empty_block(header)):
+                read.block = build_verified_block(header, _NO_RECEIPTS, profile)
+        if not is_suspended:
+            pending = [read for read in reads if read.is_pending]
+            size = min(BLOCKS_PER_BATCH, self._client.limits.max_batch_size)
+            starts = range(0, len(pending), size)
+            await asyncio.gather(*(self._read_batch(pending[start : start + size]) for start in starts))
+        if (new_profile := self.profile) != profile:  # Earlier blocks were judged more leniently.
+            for read in reads:
+                if isinstance(read.block.verdict, Consistent):
+                    read.block = build_verified_block(read.block.header, read.receipts, new_profile)
+        return reads
+
+    async def _read_batch(self, reads: Sequence[_BlockRead]) -> None:
+        state = self._state
+        async with state.slots:
+            methods = list(_Method)
+            if time.monotonic() < state.preference_end_time:
+                methods.sort(key=lambda method: method not in state.served_methods)
+            elif state.served_methods:
+                state.preference_end_time = time.monotonic() + PREFERENCE_TIMEOUT
+            for method in methods:
+                if not (reads := [read for read in reads if read.is_pending]):
+                    return
+                if method is _Method.BY_TRANSACTION:
+                    await asyncio.gather(*map(self._read_transactions, reads))
+                elif method is _Method.BY_HASH or _Method.BY_HASH not in state.served_methods:
+                    await self._read_block_receipts(reads, method)
+                    if method in state.served_methods:
+                        # The batch may have been too large, or from a backend that lags.
+                        retried = [[read] for read in reads if read.is_pending]
+                        await asyncio.gather(*(self._read_block_receipts(one, method) for one in retried))
+
+    async def _read_block_receipts(self, reads: Sequence[_BlockRead], method: _Method) -> None:
+        headers = [read.block.header for read in reads]
+        blocks = [
+            f"0x{item.hash.hex()}" if method is _Method.BY_HASH else hex(item.number) for item in headers
+        ]
+        results = await self._call_method([Call(_BLOCK_METHOD, (block,)) for block in blocks])
+        for read, result in zip(reads, results, strict=True):
+            if (receipts := _NO_RECEIPTS if result.is_empty_array else result.receipts) is None:
+                self._record_failure(read, _BLOCK_METHOD, result)
+            else:
+                self._record_receipts(read, receipts, method, is_exact_answer=method is _Method.BY_HASH)
+
+    async def _read_transactions(self, read: _BlockRead) -> None:
+        header = read.block.header
+        if not header.has_transactions or not (hashes := await self._fetch_transaction_hashes(header)):
+            return
+        results: dict[int, CallResult] = {}
+        # If neither the first nor the last transaction has a receipt, the others are not worth their calls.
+        indexes = sorted({0, len(hashes) - 1})
+        for _ in range(1 + TRANSACTION_ATTEMPTS):
+            for start in range(0, len(indexes), TRANSACTIONS_PER_BATCH):
+                batch = indexes[start : start + TRANSACTIONS_PER_BATCH]
+                calls = [Call(_TRANSACTION_METHOD, (hashes[index],)) for index in batch]
+                results.update(zip(batch, await self._call_method(calls), strict=True))
+            served = {
+                index: result.value for index, result in results.items() if isinstance(result.value, dict)
+            }
+            if not served:
+                self._record_failure(read, _TRANSACTION_METHOD, results[0])
+                return
+            indexes = [index for index in range(len(hashes)) if index not in served]
+        receipts = convert_receipts([served[index] for index in sorted(served)])
+        if failure := check_invalid_logs(receipts.invalid_logs, self._client.sources, calls[0]):
+            self._record_failure(read, _TRANSACTION_METHOD, CallResult(failure=failure))
+        else:
+            self._record_receipts(read, receipts, _Method.BY_TRANSACTION, False, lacks_receipts=bool(indexes))
+
+    async def _fetch_transaction_hashes(self, header: BlockHeader) -> list[str]:
+        for block in header.number, header.hash:
+            [result] = await self._client.call([build_header_call(block)], is_conclusive)
+            with contextlib.suppress(RpcError):
+                served = parse_header(result.value, block)
+                if served.hash == header.hash and served.transaction_checksums is not None:
+                    return list(result.value["transactions"])
+        return []
+
+    async def _call_method(self, calls: Sequence[Call]) -> list[CallResult]:
+        """Until a method has answered, the client gives the failure of the first call to all of them."""
+        results: list[CallResult] = []
+        while len(results) < len(calls) and calls[0].method in self._client.unanswered_methods:
+            results += await self._client.call([calls[len(results)]], _is_final)
+        return results + await self._client.call(calls[len(results) :], _is_final)
+
+    def _record_failure(self, read: _BlockRead, method_name: str, result: CallResult) -> None:
+        read.is_overloaded = result.failure is not None and result.failure.outcome in _OVERLOAD_OUTCOMES
+        if read.block.verdict is _UNREAD:
+            cause = result.failure.message if result.failure else "the result has no receipts"
+            read.block = VerifiedBlock(
+                read.block.header, Unavailable(f"{method_name}: {cause}"), LogBatch.empty()
+            )
+
+    def _record_receipts(
+        self,
+        read: _BlockRead,
+        receipts: Receipts,
+        method: _Method,
+        is_exact_answer: bool,
+        lacks_receipts: bool = False,
+    ) -> None:
+        """Without `is_exact_answer`, the request did not name the block's hash."""
+        header, profile = read.block.header, self.profile
+        block = build_verified_block(header, receipts, profile)
+        extended = extend_profile(profile, self._client.definition.chain_id, header, receipts, block.verdict)
+        if extended != profile:
+            self._record_profile(extended)
+            if not isinstance(block.verdict, Proven):
+                block = build_verified_block(header, receipts, extended)
+        if len(receipts.table):
+            self._state.served_methods.add(method)
+        if isinstance(verdict := block.verdict, Mismatch):
+            if not is_exact_answer and find_defects(header, receipts) & OTHER_BLOCK:
+                block = VerifiedBlock(header, Unavailable(verdict.reason), LogBatch.empty())
+            elif lacks_receipts:
+                block = VerifiedBlock(header, Unavailable("a transaction has no receipt", True), block.logs)
+        if _rank_evidence(block) > _rank_evidence(read.block) or read.block.verdict is _UNREAD:
+            read.block, read.receipts = block, receipts
+
+    def _record_profile(self, profile: ChainProfile) -> None:
+        if profile != self._state.profile:
+            self._state.profile = profile
+            self._client.report(profile=profile)
+
+
+def _rank_evidence(block: VerifiedBlock) -> tuple[bool, bool, bool, int]:
+    verdict = block.verdict
+    is_partial = isinstance(verdict, Unavailable) and verdict.is_partial
+    return block.is_complete, isinstance(verdict, Mismatch), is_partial, len(block.logs)
+
+
+def _is_final(result: CallResult) -> bool:
+    """Only a retry of the client raises the timeout."""
+    return is_conclusive(result) and not (result.failure and result.failure.outcome is Outcome.TIMEOUT)

@@ -1,0 +1,13 @@
+"""Loads the kernels of `verify_block`, which would otherwise block an event loop."""
+
+from chainfill.rpc.headers import ZERO_HASH, BlockHeader
+from chainfill.rpc.parser.receipts import convert_receipts
+from chainfill.verification.receipts_root import compute_blooms, compute_receipts_root
+from chainfill.verification.structure import find_defects
+
+
+def warm_up_verification() -> None:
+    receipts = convert_receipts([{"logs": []}])
+    compute_receipts_root(receipts)
+    compute_blooms(receipts)
+    find_defects(BlockHeader(0, ZERO_HASH, ZERO_HASH, 0), receipts)
