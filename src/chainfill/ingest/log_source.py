@@ -7,6 +7,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.logs import LogBatch
 
 
@@ -16,6 +17,7 @@ class FetchedRange:
     first_block: int
     last_block: int
     last_block_hash: bytes | None
+    level: AssuranceLevel = AssuranceLevel.FETCHED
 
 
 class CostHint(Protocol):

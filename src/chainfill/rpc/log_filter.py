@@ -135,6 +135,16 @@ def build_head_filter(sources: Sequence[Source]) -> LogFilter:
     return LogFilter(topics, pack_addresses({address for source in sources for address in source.addresses}))
 
 
+def unite_filters(filters: Sequence[LogFilter]) -> LogFilter:
+    """Build a filter for a superset of what any of `filters` matches."""
+    topics = [item.topics for item in filters if item.topics is not None]
+    addresses = [item.addresses for item in filters if item.addresses is not None]
+    return LogFilter(
+        tuple(sorted(set().union(*topics))) if 0 < len(topics) == len(filters) else None,
+        np.concatenate(addresses) if 0 < len(addresses) == len(filters) else None,
+    )
+
+
 def collect_topics(events: Iterable[Event]) -> tuple[bytes, ...] | None:
     """Return the first topics of `events`, or None if one of them is anonymous."""
     events = list(events)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from chainfill.model.chain_profile import ChainProfile, ReceiptEncoding, merge_profiles
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.parser.receipts import BLOOM, CUMULATIVE_GAS, STATE_ROOT, Receipts
+from chainfill.rpc.parser.receipts import BLOOM, STATE_ROOT, Receipts
 from chainfill.verification import structure
 from chainfill.verification.blocks import verify_block
 from chainfill.verification.encodings import (
@@ -20,7 +20,6 @@ from chainfill.verification.encodings import (
 from chainfill.verification.receipts_root import EMPTY_ROOT, compute_blooms
 from chainfill.verification.verdicts import Consistent, Proven, Verdict
 
-TRANSFER_GAS = 21_000
 MIN_OTHER_HASH_BLOCKS = 2
 
 
@@ -99,9 +98,6 @@ def _find_proving_profile(
     profile: ChainProfile, chain_id: int, header: BlockHeader, receipts: Receipts
 ) -> ChainProfile | None:
     if header.receipts_root in (None, EMPTY_ROOT) or not len(receipts.table):
-        return None
-    # Blocks of plain transfers share their roots, so a match may be with the root of an earlier block.
-    if not receipts.logs and receipts.table[-1, CUMULATIVE_GAS] == TRANSFER_GAS * len(receipts.table):
         return None
     types, known_chain = list_types(receipts), _CHAINS_BY_ID.get(chain_id)
     encodings = [known_chain.encoding] if known_chain else [profile.receipt_encoding, *RECEIPT_TYPES]

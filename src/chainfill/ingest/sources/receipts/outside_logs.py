@@ -1,0 +1,115 @@
+"""Reads the logs of system transactions, which `eth_getLogs` serves although no root commits to them."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from chainfill.model.chain_profile import ChainProfile
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.errors import PositionConflictError, RpcError
+from chainfill.rpc.headers import compute_checksums
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.validation import drop_unrequested_logs, separate_positions, sort_logs
+from chainfill.verification.verdicts import VerifiedBlock
+
+
+class OutsideLogReader:
+    """Reads from one endpoint. The verified logs are witnesses: a response that lacks one is not used."""
+
+    def __init__(self, client: EndpointClient, log_filter: LogFilter) -> None:
+        self._client = client
+        self._filter = log_filter
+        self._max_range: int | None = None
+
+    async def add_logs(
+        self, blocks: Mapping[int, VerifiedBlock], profile: ChainProfile
+    ) -> dict[int, LogBatch]:
+        """Return all logs of those `blocks` that gain any. The numbers are consecutive.
+
+        Raises `RpcError` only if the chain is known to have such logs. Otherwise this is a search for them.
+        """
+        found: dict[int, LogBatch] = {}
+        first_block, last_block = min(blocks), max(blocks)
+        while first_block <= last_block:
+            size = min(self._max_range or len(blocks), self._client.limits.max_range or len(blocks))
+            numbers = range(first_block, last_block + 1)[:size]
+            try:
+                logs = await self._query_range(numbers)
+                if profile.has_logs_outside_root:
+                    if logs:  # A hidden cap may have cut the response at its last log.
+                        numbers = range(first_block, max(logs.block_number.item(-1), first_block + 1))
+                        logs = logs.slice_blocks(first_block, numbers[-1])
+                    self._check_witnesses(logs, [blocks[number] for number in numbers], profile)
+            except RpcError:
+                if len(numbers) > 1:
+                    self._max_range = len(numbers) // 2
+                    continue
+                if profile.has_logs_outside_root:
+                    raise
+                self._max_range = None
+                return found
+            for number in np.unique(logs.block_number).tolist():
+                if added := _select_outside_logs(blocks[number], logs.slice_blocks(number, number), profile):
+                    found[number] = _merge_logs(blocks[number], added)
+            first_block, self._max_range = numbers.stop, size + 1 + size // 8
+        if found and not profile.has_logs_outside_root:
+            self._client.report(profile=ChainProfile(has_logs_outside_root=True))
+        return found
+
+    async def _query_range(self, numbers: range) -> LogBatch:
+        client, log_filter = self._client, self._filter
+        if log_filter.address_count > client.limits.max_addresses and not client.limits.requires_address:
+            log_filter = LogFilter(log_filter.topics, None)
+        parts = []
+        for part in log_filter.partition(client.limits):
+            [result] = await client.call([part.build_range_call(numbers[0], numbers[-1])], is_conclusive)
+            if result.logs is None:
+                raise client.build_error(
+                    result.failure.message if result.failure else "eth_getLogs has no result"
+                )
+            parts.append(drop_unrequested_logs(result.logs, part, numbers[0], numbers[-1]))
+        return sort_logs(*parts)
+
+    def _check_witnesses(
+        self, logs: LogBatch, blocks: Sequence[VerifiedBlock], profile: ChainProfile
+    ) -> None:
+        for block in blocks:
+            number = block.header.number
+            served = logs.slice_blocks(number, number)
+            if served and not _is_of_block(served, block, profile):
+                raise self._client.build_error(f"eth_getLogs has another hash for block {number}")
+            # A node may show a system transaction only in its receipts.
+            is_listed = block.logs.transaction_index < (block.header.transaction_count or 0)
+            if len(served) < np.count_nonzero(self._filter.match(block.logs) & is_listed):
+                raise self._client.build_error(f"eth_getLogs omits logs of block {number}")
+
+
+def _is_of_block(logs: LogBatch, block: VerifiedBlock, profile: ChainProfile) -> bool:
+    return profile.has_other_log_hashes or logs.block_hash[0].tobytes() == block.header.hash
+
+
+def _select_outside_logs(block: VerifiedBlock, served: LogBatch, profile: ChainProfile) -> LogBatch:
+    """A log of a transaction that the receipts cover is a copy, or else the root has refuted it."""
+    if not _is_of_block(served, block, profile):
+        return LogBatch.empty()
+    if profile.has_logs_outside_root:
+        hashes = set(map(bytes, block.logs.transaction_hash))
+        is_outside = np.array([bytes(value) not in hashes for value in served.transaction_hash])
+        # Some nodes give a system transaction's hash only in its receipt.
+        has_receipt = np.isin(served.transaction_index, block.logs.transaction_index)
+        return served.take(is_outside & (served.transaction_hash.any(axis=1) | ~has_receipt))
+    if (checksums := block.header.transaction_checksums) is None:
+        return LogBatch.empty()
+    hashes = served.transaction_hash.view(np.int64)
+    is_unlisted = ~np.isin(compute_checksums(hashes), np.frombuffer(checksums, np.uint32))
+    return served.take(is_unlisted & ~np.isin(served.transaction_index, block.logs.transaction_index))
+
+
+def _merge_logs(block: VerifiedBlock, added: LogBatch) -> LogBatch:
+    added = replace(added, block_timestamp=np.full(len(added), block.header.timestamp))
+    try:
+        return sort_logs(block.logs, added)
+    except PositionConflictError:
+        return separate_positions(LogBatch.concatenate([block.logs, added]))
