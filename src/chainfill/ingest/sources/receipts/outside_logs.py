@@ -102,8 +102,8 @@ def _select_outside_logs(block: VerifiedBlock, served: LogBatch, profile: ChainP
         return served.take(is_outside & (served.transaction_hash.any(axis=1) | ~has_receipt))
     if (checksums := block.header.transaction_checksums) is None:
         return LogBatch.empty()
-    hashes = served.transaction_hash.view(np.int64)
-    is_unlisted = ~np.isin(compute_checksums(hashes), np.frombuffer(checksums, np.uint32))
+    served_checksums = compute_checksums(served.transaction_hash.view(np.int64))
+    is_unlisted = ~np.isin(served_checksums, np.frombuffer(checksums, np.uint32))
     return served.take(is_unlisted & ~np.isin(served.transaction_index, block.logs.transaction_index))
 
 
