@@ -37,3 +37,5 @@ class ChainUpdate(Struct):
     config_version: str
     is_current: bool = True
     """False while the chain is stalled or below its head, or the server has no fresh head for it."""
+    reorg_block: int | None = None
+    """The first block that a reorg has abandoned since the cursor. The tables' `changed_blocks` cover it."""

@@ -17,7 +17,7 @@ from psycopg.conninfo import make_conninfo
 from chainfill import api_requests
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.sinks.feed_client import POLL_SECONDS, FeedClient
-from chainfill.sinks.postgres import follower
+from chainfill.sinks.postgres import follower, writer
 from chainfill.sinks.postgres.connection import open_connection
 from chainfill.sinks.postgres.schema import ChainSchema
 from chainfill.table_feed import ChangedBlocks
@@ -184,7 +184,7 @@ def test_sink_follows_the_head_through_a_transaction_pooler(testbed, copy, chain
 def test_long_replacement_lowers_only_its_own_watermark(
     copy, chain, indexer, monkeypatch, max_block_count, expected_watermark
 ):
-    monkeypatch.setattr(follower, "MAX_SHARED_BLOCKS", max_block_count)
+    monkeypatch.setattr(writer, "MAX_SHARED_BLOCKS", max_block_count)
     indexer.wait_for_head()
     monkeypatch.setattr(follower, "HEAD_LOAD_SECONDS", 0)
     snapshots = []

@@ -9,7 +9,7 @@ from msgspec import Struct
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope
 from chainfill.metastore.coverage import BlockSet
-from chainfill.metastore.manifest import Change
+from chainfill.metastore.manifest import Change, ChangeReason
 from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.changed_rows import narrow_change
@@ -82,7 +82,7 @@ def list_table_updates(
             relevant = filter(_build_scope(table, (previous, definition)).is_affected_by, changes)
             ranges = [(change.ancestor_block + 1, change.last_block) for change in relevant]
         # The watermark has fallen below these blocks, which are known to lack logs.
-        if (first_block := state.suspect_ranges.first_pending_block) < MAX_BLOCK:
+        if (first_block := state.get_first_incomplete_block()) < MAX_BLOCK:
             ranges.append((first_block, MAX_BLOCK))
         blocks = [
             ChangedBlocks(first, last if last < MAX_BLOCK else None) for first, last in BlockSet(ranges)
@@ -91,6 +91,12 @@ def list_table_updates(
             TableUpdate(table.name, table.source, table.event.name, list_copy_columns(table), blocks)
         )
     return updates
+
+
+def find_reorg_block(state: ChainState, cursor: FeedCursor) -> int | None:
+    """Return the first block that a reorg has abandoned since `cursor`."""
+    reorgs = (item for item in state.feed.list_changes(cursor.position) if item.reason is ChangeReason.REORG)
+    return min((reorg.ancestor_block + 1 for reorg in reorgs), default=None)
 
 
 def _build_scope(table: EventTable, definitions: Iterable[ChainDefinition]) -> Scope:

@@ -3,12 +3,16 @@
 Each table has its own watermark, so the others follow the head while one is loaded again.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from operator import attrgetter
 from typing import NamedTuple
 
-from chainfill.table_feed import ChainUpdate, TableUpdate
+from msgspec.structs import replace
+
+from chainfill.table_feed import ChainUpdate, ChangedBlocks, TableUpdate
 
 NO_WATERMARK = -1
+ALL_BLOCKS = ChangedBlocks(0, None)
 MAX_SHARED_BLOCKS = 10_000
 """A longer range is loaded table by table, so that the database can use a core for each."""
 
@@ -17,6 +21,39 @@ class Load(NamedTuple):
     tables: list[TableUpdate]
     first_block: int
     last_block: int
+
+    @property
+    def block_count(self) -> int:
+        return self.last_block - self.first_block + 1
+
+
+class Backlog(NamedTuple):
+    """The corrections that a table lacks, because it was blocked."""
+
+    last_block: int = NO_WATERMARK
+    """The table has no row above it, and is right through it except in `changed_blocks`."""
+    changed_blocks: tuple[ChangedBlocks, ...] = ()
+    """In the order of their first blocks, none of which is above `last_block`. They may overlap."""
+
+    @property
+    def watermark(self) -> int:
+        return self.changed_blocks[0].first_block - 1 if self.changed_blocks else self.last_block
+
+    def add_changes(self, changes: Iterable[ChangedBlocks]) -> "Backlog":
+        ranges = dict.fromkeys((*self.changed_blocks, *changes))
+        relevant = (item for item in ranges if item.first_block <= self.last_block)
+        return Backlog(self.last_block, tuple(sorted(relevant, key=attrgetter("first_block"))))
+
+    def truncate(self, last_block: int) -> "Backlog":
+        """Return the backlog after the rows above `last_block` are deleted."""
+        return Backlog(min(last_block, self.last_block)).add_changes(self.changed_blocks)
+
+    def advance_first_range(self, last_block: int) -> "Backlog":
+        """Return the backlog after the first range is replaced through `last_block`."""
+        first, *others = self.changed_blocks
+        if last_block != first.last_block:
+            others.append(ChangedBlocks(last_block + 1, first.last_block))
+        return Backlog(self.last_block).add_changes(others)
 
 
 class Correction(NamedTuple):
@@ -50,16 +87,32 @@ def plan_correction(update: ChainUpdate, watermarks: Mapping[str, int]) -> Corre
     return Correction(corrected, list(replacements.values()))
 
 
+def plan_backlog_step(
+    update: ChainUpdate, table: TableUpdate, backlog: Backlog, max_block_count: int
+) -> tuple[Load, bool]:
+    """Return the next blocks to delete, and whether their rows are loaded again in the same transaction."""
+    changed_table = replace(table, changed_blocks=list(backlog.changed_blocks))
+    watermarks, replacements = plan_correction(
+        replace(update, tables=[changed_table]), {table.name: backlog.last_block}
+    )
+    if (watermark := watermarks[table.name]) < backlog.last_block or not replacements:
+        return Load(
+            [table], max(watermark, backlog.last_block - max_block_count) + 1, backlog.last_block
+        ), False
+    _, first_block, last_block = replacements[0]
+    return Load([table], first_block, min(last_block, first_block + max_block_count - 1)), True
+
+
 def plan_loads(
     update: ChainUpdate, watermarks: Mapping[str, int], has_reached_head: bool = False
 ) -> list[Load]:
-    """Return the ranges that the tables lack, the most urgent first. Each is one transaction."""
+    """Return what the tables in `watermarks` lack, the most urgent first. Each is one transaction."""
     shared: list[Load] = []
     separate: list[Load] = []
     for watermark in sorted(set(watermarks.values())):
         if (last_block := update.to_block) is None or last_block <= watermark:
             break
-        tables = [table for table in update.tables if watermarks[table.name] == watermark]
+        tables = [table for table in update.tables if watermarks.get(table.name) == watermark]
         if last_block - watermark <= MAX_SHARED_BLOCKS:
             shared.append(Load(tables, watermark + 1, last_block))
             continue

@@ -14,7 +14,12 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.cursors import decode_token, encode_cursor
 from chainfill.query.errors import IncompleteRangeError, InvalidRequestError, QueryError
 from chainfill.query.snapshots import ChainReader
-from chainfill.query.table_changes import FeedCursor, list_table_updates, narrow_table_changes
+from chainfill.query.table_changes import (
+    FeedCursor,
+    find_reorg_block,
+    list_table_updates,
+    narrow_table_changes,
+)
 from chainfill.table_feed import ChainUpdate
 
 routes = web.RouteTableDef()
@@ -76,5 +81,6 @@ async def get_changes(request: web.Request) -> web.Response:
             branch_epoch=cursor.position.epoch,
             config_version=cursor.config_version,
             is_current=_is_current(reader) and reader.is_latest_block(snapshot, latest_block),
+            reorg_block=None if related is None else find_reorg_block(reader.replica.state, related),
         )
         return create_json_response(update)

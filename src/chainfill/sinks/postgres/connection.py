@@ -1,6 +1,5 @@
 """Opens the sink's connections to PostgreSQL."""
 
-import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -17,11 +16,6 @@ _DEFAULT_PARAMETERS: dict[str, str | int] = {
     "keepalives_interval": 2,
     "tcp_user_timeout": 20_000,  # No keepalive is sent while data is unacknowledged.
 }
-_TEMPORARY_CLASSES = ("08", "40", "53", "55", "57", "58")
-"""SQLSTATE classes: connection, rollback, resources, locks, operator intervention, system error."""
-_REJECTED_LOGIN = re.compile(
-    r"FATAL: .*(permission denied|authentication failed|does not exist|not permitted|pg_hba\.conf)"
-)
 
 
 def open_connection(dsn: str, min_timeout_ms: int = 0) -> Connection:
@@ -58,11 +52,3 @@ def detect_lost_connection(connection: Connection) -> Iterator[None]:
             except psycopg.Error:
                 raise psycopg.OperationalError("the connection to PostgreSQL is lost") from error
         raise
-
-
-def is_permanent_error(error: psycopg.OperationalError) -> bool:
-    """libpq gives a failed login no SQLSTATE. With several hosts, all must have rejected it."""
-    if error.sqlstate is not None:
-        return not error.sqlstate.startswith(_TEMPORARY_CLASSES)
-    attempts = re.findall(r"^- host.*", str(error), re.MULTILINE) or [str(error)]
-    return all(map(_REJECTED_LOGIN.search, attempts))

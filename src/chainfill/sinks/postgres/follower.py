@@ -1,47 +1,41 @@
 """Keeps one chain's tables in step with the API.
 
-Rules:
-
-- After each transaction, every table has exactly its rows through its watermark, as they were at the saved
-  cursor. So a change is applied to all tables at once, and a reader never sees two branches.
-- All state is in the database. After any failure, the follower connects again and reads it.
+All state is in the database. After any failure, the follower connects again and reads it.
 """
 
-import contextlib
 import logging
+import math
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from operator import attrgetter
+from contextlib import contextmanager
 from typing import NoReturn
 
 import psycopg
 
 from chainfill.api_requests import ApiRequestError
 from chainfill.sinks.feed_client import FeedClient
-from chainfill.sinks.planner import MAX_SHARED_BLOCKS, Load, is_following_head, plan_correction, plan_loads
-from chainfill.sinks.postgres.connection import detect_lost_connection, is_permanent_error, open_connection
-from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection, extend_primary_key
-from chainfill.table_feed import ChainUpdate, TableUpdate
+from chainfill.sinks.planner import Load, is_following_head, plan_loads
+from chainfill.sinks.postgres.connection import detect_lost_connection, open_connection
+from chainfill.sinks.postgres.errors import (
+    AbandonedRowsError,
+    BlockedTableError,
+    ConcurrentWriteError,
+    describe_error,
+    is_temporary_error,
+)
+from chainfill.sinks.postgres.schema import ChainSchema, Connection, convert_name, extend_primary_key
+from chainfill.sinks.postgres.writer import TableWriter, WriteHistory, list_isolated_tables
+from chainfill.table_feed import ChainUpdate
 
 logger = logging.getLogger(__name__)
 
 RETRY_SECONDS = 0.5
 LOG_INTERVAL_SECONDS = 10.0
+BLOCKED_TABLE_LOG_INTERVAL_SECONDS = 60.0
 LOAD_SECONDS = 20.0
 HEAD_LOAD_SECONDS = 2.0
 """A load is committed after the first time, or after the second while other tables follow the head."""
-MAX_COPY_TIMEOUT_SECONDS = 3600.0
-
-_TEMPORARY_ERRORS = (
-    ApiRequestError,
-    ConcurrentWriteError,
-    OSError,
-    psycopg.OperationalError,
-    psycopg.errors.IdleInTransactionSessionTimeout,
-    psycopg.errors.ReadOnlySqlTransaction,
-    psycopg.errors.UndefinedTable,
-)
 
 
 class ChainFollower:
@@ -51,128 +45,134 @@ class ChainFollower:
         self._connection_count = connection_count
         self._has_reached_head = False
         """Finality can overtake a table between two updates, so its watermark alone does not tell."""
-        self._min_timeout_ms = 0
-        """Raises `tcp_user_timeout` after a failed COPY, until the tables are current."""
-        self._log_times: dict[int, float] = {}
+        self._history = WriteHistory()
+        self._fencing_token = -1
+        self._log_times: dict[str, float] = {}
 
     def run(self) -> NoReturn:
-        """Raises only what a retry cannot cure, such as a rejected key or a missing privilege."""
+        """Raises only what a retry cannot cure, such as a rejected key or login."""
         while True:
             try:
-                with (
-                    open_connection(self._dsn, self._min_timeout_ms) as connection,
-                    detect_lost_connection(connection),
-                ):
-                    try:
-                        self._follow_chain(connection)
-                    except psycopg.errors.UniqueViolation as violation:
-                        if not extend_primary_key(connection, violation):
-                            raise
-            except _TEMPORARY_ERRORS as error:
+                with self._open_connection() as connection:
+                    self._follow_chain(connection)
+            except (
+                AbandonedRowsError,
+                ApiRequestError,
+                ConcurrentWriteError,
+                OSError,
+                psycopg.Error,
+            ) as error:
                 code = error.code if isinstance(error, ApiRequestError) else None
                 if (code == "unauthorized" and not self._client.refresh_access()) or (
-                    isinstance(error, psycopg.OperationalError) and is_permanent_error(error)
+                    isinstance(error, psycopg.Error) and not is_temporary_error(error)
                 ):
                     raise
                 if code != "reorg":
-                    self._log_periodically(logging.WARNING, f"{' '.join(str(error).split())} (retrying)")
+                    self._log_periodically("retry", logging.WARNING, f"{describe_error(error)} (retrying)")
                 time.sleep(RETRY_SECONDS)
+            except BlockedTableError as error:
+                self._history.backoff.record_block(error.table_name, time.monotonic())
+                self._log_periodically(
+                    f"table {error.table_name}",
+                    logging.WARNING,
+                    f"table {error.table_name} is blocked, and the others go on: {error} (retrying)",
+                    BLOCKED_TABLE_LOG_INTERVAL_SECONDS,
+                )
+
+    @contextmanager
+    def _open_connection(self) -> Iterator[Connection]:
+        with (
+            open_connection(self._dsn, self._history.min_timeout_ms) as connection,
+            detect_lost_connection(connection),
+        ):
+            yield connection
 
     def _follow_chain(self, connection: Connection) -> None:
-        """Returns when a connection with the normal timeout is to replace `connection`."""
-        schema = ChainSchema(connection, self._client.chain)
-        is_current = False
-        while True:
-            update_time = schema.read_time()  # A later time could follow a pause and a reorg.
-            update = self._client.fetch_update(schema.cursor, waits_for_change=is_current)
-            with schema.open_transaction(update.tables):
-                self._correct_tables(schema, update)
-                schema.save_cursor(update)
-            self._load_tables(schema, update)
-            schema.save_update_time(update, update_time)
-            watermarks = schema.get_watermarks(update)
-            is_current = not plan_loads(update, watermarks)
-            self._has_reached_head |= update.to_block in watermarks.values()
-            if update.to_block is not None and watermarks:
-                copied_block = max(0, min(watermarks.values()))
-                self._log_periodically(logging.INFO, f"watermark {copied_block:,} of {update.to_block:,}")
-            if is_current and self._min_timeout_ms:
-                self._min_timeout_ms = 0
-                return
+        """Returns when another connection is to replace `connection`."""
+        history, schema = self._history, ChainSchema(connection, self._client.chain)
+        if schema.fencing_token != self._fencing_token + 1:
+            history.last_row_blocks.clear()  # Another sink may have added rows.
+        self._fencing_token = schema.fencing_token
+        is_idle = False
+        try:
+            while not (is_idle and history.min_timeout_ms and not history.backoff.has_interrupted_table()):
+                is_idle = self._apply_next_update(schema, waits_for_change=is_idle)
+            history.min_timeout_ms = 0
+        except psycopg.errors.UniqueViolation as violation:
+            if not extend_primary_key(connection, violation):
+                raise
 
-    def _correct_tables(self, schema: ChainSchema, update: ChainUpdate) -> None:
-        schema.define_tables(update.tables)
-        stored_watermarks = schema.get_watermarks(update)
-        watermarks, replacements = plan_correction(update, stored_watermarks)
-        for table in update.tables:
-            if watermarks[table.name] < stored_watermarks[table.name]:
-                schema.delete_rows(table, watermarks[table.name] + 1, stored_watermarks[table.name])
-        for load in sorted(replacements, key=attrgetter("first_block")):
-            if not (tables := [table for table in load.tables if load.last_block < watermarks[table.name]]):
-                continue
-            for table in tables:
-                schema.delete_rows(table, load.first_block, load.last_block)
-            is_long = load.last_block - load.first_block >= MAX_SHARED_BLOCKS
-            deadline = self._get_deadline(update, watermarks) if is_long else float("inf")
-            last_block = self._copy_rows(schema, update, load._replace(tables=tables), deadline)
-            # The rest of a long range must not hold up the other tables, so it is loaded like new blocks.
-            for table in tables if last_block < load.last_block else ():
-                schema.delete_rows(table, last_block + 1, watermarks[table.name])
-                watermarks[table.name] = last_block
-        schema.save_watermarks(watermarks)
+    def _apply_next_update(self, schema: ChainSchema, waits_for_change: bool) -> bool:
+        """Return whether nothing remains to be done at present."""
+        update_time = schema.read_time()  # A later time could follow a pause and a reorg.
+        is_first_update = schema.cursor is None
+        update = self._client.fetch_update(schema.cursor, waits_for_change=waits_for_change)
+        writer = TableWriter(schema, self._client, update, self._history)
+        try:
+            writer.correct_tables(self._get_load_seconds(schema, update))
+        except BlockedTableError as error:
+            if is_first_update and not is_temporary_error(error.cause):
+                raise error.cause from None  # A mistake in the set-up, and there is no copy to keep current.
+            raise
+        self._load_tables(schema, update)
+        schema.save_update_time(update, update_time)
+        watermarks = schema.get_watermarks(update.tables)
+        self._has_reached_head |= update.to_block in watermarks.values()
+        if update.to_block is not None and watermarks:
+            copied_block = max(0, min(watermarks.values()))
+            message = f"watermark {copied_block:,} of {update.to_block:,}"
+            self._log_periodically("watermark", logging.INFO, message)
+        has_retried = self._retry_isolated_tables(schema, writer, update)
+        return not has_retried and not self._plan_loads(schema, update)
+
+    def _plan_loads(self, schema: ChainSchema, update: ChainUpdate) -> list[Load]:
+        isolated_names = list_isolated_tables(schema, self._history)
+        tables = [table for table in update.tables if convert_name(table.name) not in isolated_names]
+        return plan_loads(update, schema.get_watermarks(tables), self._has_reached_head)
 
     def _load_tables(self, schema: ChainSchema, update: ChainUpdate) -> None:
-        watermarks = schema.get_watermarks(update)
-        deadline = self._get_deadline(update, watermarks)
+        deadline = time.monotonic() + self._get_load_seconds(schema, update)
 
         def run_load(schema: ChainSchema, load: Load) -> None:
-            with schema.open_transaction(load.tables):
-                watermark = self._copy_rows(schema, update, load, deadline)
-                schema.save_watermarks({table.name: watermark for table in load.tables})
+            TableWriter(schema, self._client, update, self._history).load_rows(load, deadline)
 
         def run_parallel_load(load: Load) -> None:
             # The last one too, or a slow load of the head would leave no time for any reload.
             if time.monotonic() < deadline or load is loads[0] or load is loads[-1]:
-                with (
-                    open_connection(self._dsn, self._min_timeout_ms) as connection,
-                    detect_lost_connection(connection),
-                ):
+                with self._open_connection() as connection:
                     run_load(schema.use_connection(connection), load)
 
-        if len(loads := plan_loads(update, watermarks, self._has_reached_head)) == 1:
+        if len(loads := self._plan_loads(schema, update)) == 1:
             run_load(schema, loads[0])
         elif loads:
             with ThreadPoolExecutor(self._connection_count) as executor:
                 list(executor.map(run_parallel_load, loads))
 
-    def _get_deadline(self, update: ChainUpdate, watermarks: Mapping[str, int]) -> float:
-        is_at_head = self._has_reached_head or is_following_head(update, watermarks)
-        return time.monotonic() + (HEAD_LOAD_SECONDS if is_at_head else LOAD_SECONDS)
+    def _retry_isolated_tables(self, schema: ChainSchema, writer: TableWriter, update: ChainUpdate) -> bool:
+        """Return whether one was due. The first failure ends the round, so the others wait for one only."""
+        backoff, deadline = self._history.backoff, time.monotonic() + self._get_load_seconds(schema, update)
+        names = backoff.list_due_tables(list_isolated_tables(schema, self._history), time.monotonic())
+        for name in names:
+            tables = [table for table in update.tables if convert_name(table.name) == name]
+            if name in schema.list_backlog_tables():
+                writer.reduce_backlog(name, deadline)
+            elif loads := plan_loads(update, schema.get_watermarks(tables)):
+                writer.load_rows(loads[0], deadline)
+            else:
+                backoff.record_commit([name], 0)
+            if self._log_times.pop(f"table {name}", None) is not None:
+                logger.info("%s: table %s is no longer blocked", self._client.chain, name)
+            if time.monotonic() > deadline:
+                break
+        return bool(names)
 
-    def _copy_rows(self, schema: ChainSchema, update: ChainUpdate, load: Load, deadline: float) -> int:
-        """Copy `load`, or its first blocks if `deadline` passes. Return the last complete block."""
-        with contextlib.closing(self._client.stream_rows(update, *load)) as batches:
-            for rows, last_block in batches:
-                for table in load.tables:
-                    if table.name in rows:
-                        self._copy_batch(schema, table, rows[table.name])
-                if time.monotonic() > deadline and last_block > load.first_block:
-                    for table in load.tables:
-                        schema.delete_rows(table, last_block, last_block)
-                    return last_block - 1
-        return load.last_block
+    def _get_load_seconds(self, schema: ChainSchema, update: ChainUpdate) -> float:
+        is_at_head = self._has_reached_head or is_following_head(update, schema.get_watermarks(update.tables))
+        return HEAD_LOAD_SECONDS if is_at_head else LOAD_SECONDS
 
-    def _copy_batch(self, schema: ChainSchema, table: TableUpdate, rows: memoryview) -> None:
-        """`tcp_user_timeout` also expires while a busy server reads no data, so the retry gets more time."""
-        start_time = time.monotonic()
-        try:
-            schema.copy_rows(table, rows)
-        except psycopg.OperationalError:
-            timeout = min(2 * (time.monotonic() - start_time), MAX_COPY_TIMEOUT_SECONDS)
-            self._min_timeout_ms = max(self._min_timeout_ms, int(1000 * timeout))
-            raise
-
-    def _log_periodically(self, level: int, message: str) -> None:
-        if time.monotonic() >= self._log_times.get(level, float("-inf")) + LOG_INTERVAL_SECONDS:
-            self._log_times[level] = time.monotonic()
+    def _log_periodically(
+        self, topic: str, level: int, message: str, interval: float = LOG_INTERVAL_SECONDS
+    ) -> None:
+        if time.monotonic() >= self._log_times.get(topic, -math.inf) + interval:
+            self._log_times[topic] = time.monotonic()
             logger.log(level, "%s: %s", self._client.chain, message)

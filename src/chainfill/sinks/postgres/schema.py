@@ -16,8 +16,9 @@ import psycopg
 from psycopg.sql import SQL, Composed, Identifier
 from psycopg.types.json import Jsonb
 
-from chainfill.sinks.planner import NO_WATERMARK
-from chainfill.table_feed import ChainUpdate, TableColumn, TableUpdate
+from chainfill.sinks.planner import NO_WATERMARK, Backlog
+from chainfill.sinks.postgres.errors import ConcurrentWriteError, detect_blocked_table
+from chainfill.table_feed import ChainUpdate, ChangedBlocks, TableColumn, TableUpdate
 
 Connection = psycopg.Connection[tuple[Any, ...]]
 
@@ -38,6 +39,9 @@ SELECT set_config('tcp_user_timeout', '20000', true)
 
 PostgreSQL 11 has no `tcp_user_timeout`, which does the same while data is unacknowledged.
 """
+_ROW_LOCK_TIMEOUT = "SET LOCAL lock_timeout = 500"
+_TABLE_LOCK_TIMEOUT = "SET LOCAL lock_timeout = 2000"
+"""In milliseconds. Autovacuum yields its lock on a table only after `deadlock_timeout`, by default 1 s."""
 _SETUP_STATEMENTS = """
 CREATE TABLE chainfill.cursors (
     chain text PRIMARY KEY,
@@ -60,14 +64,28 @@ SELECT chain, nullif(min(coalesce(watermark, -1)), -1) AS watermark,
 FROM chainfill.cursors LEFT JOIN chainfill.tables USING (chain)
 GROUP BY cursors.chain
 """
-
-
-class ConcurrentWriteError(Exception):
-    """The stored state is not the cached one: another sink has written, or a standby has taken over."""
+_BACKLOG_SETUP_STATEMENT = """
+CREATE TABLE chainfill.backlogs (
+    chain text REFERENCES chainfill.cursors ON DELETE CASCADE,
+    table_name text,
+    relation regclass,
+    columns jsonb NOT NULL,
+    last_block bigint NOT NULL,
+    changed_blocks jsonb NOT NULL,
+    PRIMARY KEY (chain, table_name)
+)
+"""
+"""A table with a backlog but no row in `chainfill.tables` is *retired*: it is yet to be dropped."""
 
 
 class StoredTable(NamedTuple):
     watermark: int
+    columns: list[TableColumn]
+    """Empty if the table is yet to be created."""
+
+
+class StoredBacklog(NamedTuple):
+    backlog: Backlog
     columns: list[TableColumn]
 
 
@@ -118,9 +136,11 @@ def extend_primary_key(connection: Connection, error: psycopg.errors.UniqueViola
         if not (schema and table and name and connection.execute(query, values).fetchone()):
             return False
         statement = SQL("ALTER TABLE {0} DROP CONSTRAINT {1}, ADD CONSTRAINT {1} PRIMARY KEY ({2}, address)")
-        connection.execute(
-            statement.format(Identifier(schema, table), Identifier(name), SQL(_POSITION_COLUMNS))
-        )
+        connection.execute(_TABLE_LOCK_TIMEOUT)
+        with detect_blocked_table(table):
+            connection.execute(
+                statement.format(Identifier(schema, table), Identifier(name), SQL(_POSITION_COLUMNS))
+            )
     return True
 
 
@@ -129,7 +149,10 @@ def _define_column(column: TableColumn) -> Composed:
 
 
 class ChainSchema:
-    """Caches the stored state, so it must be discarded after a failed transaction."""
+    """Caches the stored state, so it must be discarded after a failed transaction.
+
+    A statement on one table raises `BlockedTableError` if its failure concerns only that table.
+    """
 
     def __init__(self, connection: Connection, chain: str) -> None:
         self._connection = connection
@@ -140,6 +163,8 @@ class ChainSchema:
             _create_schema(connection, self._chain)
             if connection.execute("SELECT to_regclass('chainfill.chains')").fetchone() == (None,):
                 connection.execute(_SETUP_STATEMENTS)
+            if connection.execute("SELECT to_regclass('chainfill.backlogs')").fetchone() == (None,):
+                connection.execute(_BACKLOG_SETUP_STATEMENT)
         with _begin_transaction(connection):
             [(cursor, fencing_token)] = connection.execute(
                 "INSERT INTO chainfill.cursors VALUES (%s) ON CONFLICT (chain)"
@@ -148,8 +173,8 @@ class ChainSchema:
             )
             # A table that the user has dropped is created and loaded again.
             connection.execute(
-                "DELETE FROM chainfill.tables"
-                " WHERE chain = %s AND to_regclass(format('%%I.%%I', chain, table_name)) IS NULL",
+                "DELETE FROM chainfill.tables WHERE chain = %s AND columns <> '[]'"
+                " AND to_regclass(format('%%I.%%I', chain, table_name)) IS NULL",
                 [self._chain],
             )
             query = (
@@ -159,8 +184,20 @@ class ChainSchema:
                 name: StoredTable(watermark, msgspec.convert(columns, list[TableColumn]))
                 for name, watermark, columns in connection.execute(query, [NO_WATERMARK, self._chain])
             }
+            query = (
+                "SELECT table_name, last_block, changed_blocks, columns FROM chainfill.backlogs"
+                " WHERE chain = %s"
+            )
+            self._backlogs = {
+                name: StoredBacklog(
+                    Backlog(last_block, msgspec.convert(changes, tuple[ChangedBlocks, ...])),
+                    msgspec.convert(columns, list[TableColumn]),
+                )
+                for name, last_block, changes, columns in connection.execute(query, [self._chain])
+            }
+            self.forget_dropped_tables()
         self.cursor: str | None = cursor
-        self._fencing_token: int = fencing_token
+        self.fencing_token: int = fencing_token
 
     def use_connection(self, connection: Connection) -> Self:
         """Return a schema for another thread, which shares the cache and must load other tables."""
@@ -168,61 +205,114 @@ class ChainSchema:
         schema._connection = connection
         return schema
 
-    def get_watermarks(self, update: ChainUpdate) -> dict[str, int]:
-        """Return the watermarks of the tables that are stored with the columns of `update`."""
-        stored = ((table, self._tables.get(convert_name(table.name))) for table in update.tables)
-        return {
-            table.name: item.watermark for table, item in stored if item and item.columns == table.columns
-        }
+    def list_tables(self) -> set[str]:
+        """Return the PostgreSQL names, those of retired tables too."""
+        return self._tables.keys() | self._backlogs.keys()
+
+    def list_backlog_tables(self) -> set[str]:
+        return set(self._backlogs)
+
+    def has_columns(self, table: TableUpdate) -> bool:
+        stored = self._tables.get(convert_name(table.name))
+        return stored is not None and stored.columns == table.columns
+
+    def get_watermarks(self, tables: Iterable[TableUpdate]) -> dict[str, int]:
+        """Return the watermarks of those of `tables` that are stored with their columns."""
+        stored_tables = filter(self.has_columns, tables)
+        return {table.name: self._tables[convert_name(table.name)].watermark for table in stored_tables}
+
+    def get_backlog(self, name: str) -> Backlog:
+        """That of a current table is empty."""
+        if name in self._backlogs:
+            return self._backlogs[name].backlog
+        return Backlog(self._tables[name].watermark) if name in self._tables else Backlog()
 
     @contextlib.contextmanager
     def open_transaction(self, tables: Iterable[TableUpdate]) -> Iterator[None]:
         """Write only if the database has the cached state of `tables`, so no step is repeated or skipped."""
         with _begin_transaction(self._connection):
             query = "SELECT fencing_token, cursor FROM chainfill.cursors WHERE chain = %s FOR SHARE"
-            if self._connection.execute(query, [self._chain]).fetchone() != (
-                self._fencing_token,
-                self.cursor,
-            ):
+            if self._connection.execute(query, [self._chain]).fetchone() != (self.fencing_token, self.cursor):
                 raise ConcurrentWriteError(f"another sink is writing to schema {self._chain}")
-            query = "SELECT table_name, coalesce(watermark, %s) FROM chainfill.tables WHERE chain = %s"
+            query = (
+                "SELECT table_name, coalesce(watermark, %s), last_block FROM chainfill.tables"
+                " LEFT JOIN chainfill.backlogs USING (chain, table_name) WHERE chain = %s"
+            )
             rows = self._connection.execute(query, [NO_WATERMARK, self._chain])
-            watermarks: dict[str, int] = dict(rows.fetchall())
+            positions = {name: (watermark, last_block) for name, watermark, last_block in rows}
             for name in self._tables.keys() & {convert_name(table.name) for table in tables}:
-                if watermarks.get(name) != self._tables[name].watermark:
+                last_block = self._backlogs[name].backlog.last_block if name in self._backlogs else None
+                if positions.get(name) != (self._tables[name].watermark, last_block):
                     raise ConcurrentWriteError(f"the watermark of {self._chain}.{name} has changed")
+            self._connection.execute(_ROW_LOCK_TIMEOUT)
             yield
 
-    def define_tables(self, tables: list[TableUpdate]) -> None:
-        """Create, alter and drop tables until exactly `tables` exist."""
-        expected = {convert_name(table.name): table for table in tables}
-        for name in self._tables.keys() - expected.keys():
-            self._connection.execute(SQL("DROP TABLE {}").format(Identifier(self._chain, name)))
-            statement = "DELETE FROM chainfill.tables WHERE chain = %s AND table_name = %s"
-            self._connection.execute(statement, [self._chain, name])
-            del self._tables[name]
-        for name, table in expected.items():
-            if name not in self._tables:
-                self._create_table(table)
-            elif self._tables[name].columns != table.columns:
+    def define_table(self, table: TableUpdate) -> None:
+        """Create or alter `table`, which then has no watermark. Its rows stay."""
+        if self.has_columns(table):
+            return
+        name = convert_name(table.name)
+        with self._lock_table(name):
+            if name in self._tables and self._tables[name].columns:
                 self._alter_table(table, self._tables[name].columns)
             else:
-                continue
-            self._connection.execute(
-                "INSERT INTO chainfill.tables VALUES (%s, %s, NULL, %s) ON CONFLICT (chain, table_name)"
-                " DO UPDATE SET watermark = NULL, columns = excluded.columns",
-                [self._chain, name, Jsonb(msgspec.to_builtins(table.columns))],
-            )
-            self._tables[name] = StoredTable(NO_WATERMARK, table.columns)
+                self._create_table(table)
+        self._save_columns(name, table.columns)
 
-    def delete_rows(self, table: TableUpdate, first_block: int, last_block: int) -> None:
-        statement = SQL("DELETE FROM {} WHERE block_number BETWEEN {} AND {}")
-        self._connection.execute(statement.format(self._identify(table), first_block, last_block))
+    def list_table(self, name: str) -> None:
+        """Give a new or retired table a row without a watermark, so that the chain does not seem current."""
+        if name not in self._tables:
+            self._save_columns(name, self._get_columns(name))
+
+    def drop_table(self, name: str) -> None:
+        if self._get_columns(name):
+            with self._lock_table(name):
+                self._connection.execute(SQL("DROP TABLE {}").format(self._identify(name)))
+        self._unlist_table(name)
+        self._delete_backlog(name)
+
+    def retire_table(self, name: str, backlog: Backlog) -> None:
+        """Take a table out of the copy, since it cannot be dropped yet."""
+        self._write_backlog(name, backlog)
+        self._unlist_table(name)
+
+    def forget_dropped_tables(self) -> None:
+        """Forget each retired table that the user has dropped, since one of theirs may get its name."""
+        if names := list(self._backlogs.keys() - self._tables.keys()):
+            statement = (
+                "DELETE FROM chainfill.backlogs WHERE chain = %s AND table_name = ANY (%s)"
+                " AND (relation = to_regclass(format('%%I.%%I', chain, table_name))) IS NOT TRUE"
+                " RETURNING table_name"
+            )
+            for (name,) in self._connection.execute(statement, [self._chain, names]):
+                del self._backlogs[name]
+
+    def save_backlog(self, name: str, backlog: Backlog, is_defined: bool = True) -> None:
+        """Save the watermark too. Unless `is_defined`, the table is yet to be created or altered."""
+        if backlog.changed_blocks or not is_defined:
+            self._write_backlog(name, backlog)
+        else:
+            self._delete_backlog(name)
+        self.save_watermarks({name: backlog.watermark})
+
+    def has_rows(self, name: str, first_block: int) -> bool:
+        query = SQL("SELECT FROM {} WHERE block_number >= {} ORDER BY block_number LIMIT 1")
+        with detect_blocked_table(name):
+            return self._connection.execute(query.format(self._identify(name), first_block)).rowcount > 0
+
+    def delete_rows(self, name: str, first_block: int, last_block: int) -> None:
+        if first_block <= last_block:
+            statement = SQL("DELETE FROM {} WHERE block_number BETWEEN {} AND {}")
+            with detect_blocked_table(convert_name(name)):
+                self._connection.execute(statement.format(self._identify(name), first_block, last_block))
 
     def copy_rows(self, table: TableUpdate, rows: memoryview) -> None:
         columns = SQL(", ").join(Identifier(column.name) for column in _convert_columns(table.columns))
         statement = SQL("COPY {} ({}) FROM STDIN (FORMAT csv, ENCODING 'UTF8')")
-        with self._connection.cursor().copy(statement.format(self._identify(table), columns)) as copy:
+        with (
+            detect_blocked_table(convert_name(table.name)),
+            self._connection.cursor().copy(statement.format(self._identify(table.name), columns)) as copy,
+        ):
             copy.write(rows)
 
     def save_watermarks(self, watermarks: Mapping[str, int]) -> None:
@@ -257,28 +347,71 @@ class ChainSchema:
         if update.is_current and all(table.watermark == confirmed_block for table in self._tables.values()):
             self._connection.execute(
                 "UPDATE chainfill.cursors SET updated_at = %s WHERE chain = %s AND fencing_token = %s",
-                [time, self._chain, self._fencing_token],
+                [time, self._chain, self.fencing_token],
             )
 
-    def _identify(self, table: TableUpdate) -> Identifier:
-        return Identifier(self._chain, convert_name(table.name))
+    def _identify(self, name: str) -> Identifier:
+        return Identifier(self._chain, convert_name(name))
+
+    @contextlib.contextmanager
+    def _lock_table(self, name: str) -> Iterator[None]:
+        """For statements that lock out the table's readers."""
+        self._connection.execute(_TABLE_LOCK_TIMEOUT)
+        with detect_blocked_table(name):
+            yield
+        self._connection.execute(_ROW_LOCK_TIMEOUT)
+
+    def _get_columns(self, name: str) -> list[TableColumn]:
+        stored = self._tables.get(name) or self._backlogs.get(name)
+        return stored.columns if stored else []
+
+    def _save_columns(self, name: str, columns: list[TableColumn]) -> None:
+        self._connection.execute(
+            "INSERT INTO chainfill.tables VALUES (%s, %s, NULL, %s) ON CONFLICT (chain, table_name)"
+            " DO UPDATE SET watermark = NULL, columns = excluded.columns",
+            [self._chain, name, Jsonb(msgspec.to_builtins(columns))],
+        )
+        self._tables[name] = StoredTable(NO_WATERMARK, columns)
+
+    def _unlist_table(self, name: str) -> None:
+        if self._tables.pop(name, None) is not None:
+            statement = "DELETE FROM chainfill.tables WHERE chain = %s AND table_name = %s"
+            self._connection.execute(statement, [self._chain, name])
+
+    def _write_backlog(self, name: str, backlog: Backlog) -> None:
+        if (stored := StoredBacklog(backlog, self._get_columns(name))) != self._backlogs.get(name):
+            self._delete_backlog(name)
+            relation = self._identify(name).as_string(self._connection) if stored.columns else None
+            columns, changes = map(Jsonb, msgspec.to_builtins([stored.columns, backlog.changed_blocks]))
+            self._connection.execute(
+                "INSERT INTO chainfill.backlogs VALUES (%s, %s, to_regclass(%s), %s, %s, %s)",
+                [self._chain, name, relation, columns, backlog.last_block, changes],
+            )
+            self._backlogs[name] = stored
+
+    def _delete_backlog(self, name: str) -> None:
+        if self._backlogs.pop(name, None) is not None:
+            statement = "DELETE FROM chainfill.backlogs WHERE chain = %s AND table_name = %s"
+            self._connection.execute(statement, [self._chain, name])
 
     def _create_table(self, table: TableUpdate) -> None:
         statement = SQL("CREATE TABLE {} ({}, PRIMARY KEY ({}))")
         columns = SQL(", ").join(map(_define_column, _convert_columns(table.columns)))
-        self._connection.execute(statement.format(self._identify(table), columns, SQL(_POSITION_COLUMNS)))
+        self._connection.execute(
+            statement.format(self._identify(table.name), columns, SQL(_POSITION_COLUMNS))
+        )
 
     def _alter_table(self, table: TableUpdate, stored_columns: list[TableColumn]) -> None:
-        self._connection.execute(SQL("DELETE FROM {}").format(self._identify(table)))
+        identifier = self._identify(table.name)
         stored, expected = map(_convert_columns, (stored_columns, table.columns))
         if [item.type for item in stored] == [item.type for item in expected]:
             kept_names = {item.name for item in stored} & {item.name for item in expected}
             for index, column in enumerate(expected):
                 if kept_names.isdisjoint(names := (stored[index].name, column.name)):
                     statement = SQL("ALTER TABLE {} RENAME COLUMN {} TO {}")
-                    self._connection.execute(statement.format(self._identify(table), *map(Identifier, names)))
+                    self._connection.execute(statement.format(identifier, *map(Identifier, names)))
                     stored[index] = column
         removed = (Identifier(item.name) for item in stored if item not in expected)
         added = (_define_column(item) for item in expected if item not in stored)
         for action in *map(SQL("DROP COLUMN {}").format, removed), *map(SQL("ADD COLUMN {}").format, added):
-            self._connection.execute(SQL("ALTER TABLE {} {}").format(self._identify(table), action))
+            self._connection.execute(SQL("ALTER TABLE {} {}").format(identifier, action))
