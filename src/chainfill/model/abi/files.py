@@ -1,50 +1,40 @@
-"""Reads the events of ABI files: bare arrays, compiler artifacts and Etherscan replies."""
+"""Finds the ABI in a file: a bare array, a compiler's artifact or output, or an Etherscan reply."""
 
 import json
-import re
-from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
+from chainfill.model.abi.declarations import Abi, parse_entries, unite_contracts
 from chainfill.model.abi.errors import AbiError
-from chainfill.model.abi.model import Event, Parameter
-from chainfill.model.abi.signatures import build_event, parse_signature
+from chainfill.model.abi.model import Event
 
 MAX_ABI_FILE_SIZE = 64 << 20
+MAX_LISTED_CONTRACTS = 20
 
 _WRAPPER_KEYS = ("abi", "ABI", "result", "output")
 """Where the array is in an artifact, an Etherscan source record, an API reply and solc metadata."""
-_OTHER_ENTRY_TYPE = re.compile(r"\s*(function|constructor|error|fallback|receive|struct)\b")
-"""Only these entries are skipped, so that a misspelled event is an error."""
-
-
-class _Input(msgspec.Struct):
-    type: str
-    name: str | None = None
-    indexed: bool | None = None
-    components: "list[_Input] | None" = None
-
-    def to_parameter(self, is_component: bool = False) -> Parameter:
-        components = tuple(component.to_parameter(True) for component in self.components or ())
-        return Parameter(self.name or "", self.type, bool(self.indexed) and not is_component, components)
-
-
-class _EventEntry(msgspec.Struct):
-    name: str
-    inputs: list[_Input]
-    anonymous: bool | None = None
 
 
 def load_abi(path: Path) -> tuple[Event, ...]:
-    """Return the events of an ABI file in file order. Raises `AbiError`."""
+    """Return all events of an ABI file in file order. Raises `AbiError` if one is invalid."""
+    return read_abi(path).select_all_events()
+
+
+def read_abi(path: Path) -> Abi:
+    """`path` may end in `#CONTRACT`, which selects one contract of a compiler's output. Raises `AbiError`."""
+    file_name, separator, contract = str(path).rpartition("#")
     try:
+        if separator and not path.exists() and Path(file_name).is_file():
+            path = Path(file_name)
+        else:
+            contract = ""
         with path.open("rb") as file:
             content = file.read(MAX_ABI_FILE_SIZE + 1)
         if len(content) > MAX_ABI_FILE_SIZE:
             raise AbiError(f"the file is larger than {MAX_ABI_FILE_SIZE >> 20} MiB")
-        return remove_duplicates(_parse_entries(_find_entries(json.loads(content))))
+        contracts = _find_contracts(json.loads(content))
+        if contract:
+            contracts = _select_contract(contracts, contract)
     except OSError as error:
         raise AbiError(f"can't read the ABI file {path}: {error.strerror}") from None
     except RecursionError:
@@ -53,48 +43,53 @@ def load_abi(path: Path) -> tuple[Event, ...]:
         raise AbiError(f"{path} is not valid JSON: {error}") from None
     except AbiError as error:
         raise AbiError(f"{path}: {error}") from None
+    abis = {
+        name: parse_entries(entries, f"{path}#{name}" if name else str(path))
+        for name, entries in contracts.items()
+    }
+    return next(iter(abis.values())) if len(abis) == 1 else unite_contracts(abis, str(path))
 
 
-def remove_duplicates(events: Iterable[Event]) -> tuple[Event, ...]:
-    """Keep the first of the events that differ only in parameter names."""
-    unique: dict[object, Event] = {}
-    for event in events:
-        unique.setdefault(event.layout, event)
-    return tuple(unique.values())
-
-
-def _find_entries(document: Any) -> list[Any]:
+def _find_contracts(document: Any) -> dict[str, list[Any]]:
+    """Return the entries by `FILE:NAME`, or under "" if the document has one ABI and no name for it."""
     if isinstance(document, str):
         if not document.lstrip().startswith("["):
             raise AbiError(f"found the message {document[:200]!r} in place of an ABI")
-        return _find_entries(json.loads(document))
+        return _find_contracts(json.loads(document))
     if isinstance(document, list):
         is_source_record = bool(document) and isinstance(document[0], dict) and "ABI" in document[0]
-        return _find_entries(document[0]) if is_source_record else document
+        return _find_contracts(document[0]) if is_source_record else {"": document}
     if isinstance(document, dict):
         if document.get("type") == "event":
-            return [document]
+            return {"": [document]}
         for key in _WRAPPER_KEYS:
             if key in document:
-                return _find_entries(document[key])
-    raise AbiError("expected an ABI array, a Hardhat or Foundry artifact, or an Etherscan reply")
+                return _find_contracts(document[key])
+        if isinstance(document.get("contracts"), dict):
+            if contracts := _find_compiled_contracts(document["contracts"]):
+                return contracts
+            raise AbiError("no contract has an `abi`; add it to solc's --combined-json or outputSelection")
+    raise AbiError(
+        "expected an ABI array, a Hardhat or Foundry artifact, solc's JSON output, or an Etherscan reply"
+    )
 
 
-def _parse_entries(entries: list[Any]) -> Iterable[Event]:
-    for index, entry in enumerate(entries):
-        try:
-            if isinstance(entry, str):
-                # The human-readable ABI of ethers and viem.
-                if not _OTHER_ENTRY_TYPE.match(entry):
-                    yield parse_signature(entry)
-            elif not isinstance(entry, dict):
-                raise AbiError(f"expected an object, found {json.dumps(entry)[:50]}")
-            elif entry.get("type") == "event":
-                declared = msgspec.convert(entry, _EventEntry)
-                parameters = [item.to_parameter() for item in declared.inputs]
-                yield build_event(declared.name, parameters, bool(declared.anonymous))
-            elif not _OTHER_ENTRY_TYPE.match(str(entry.get("type", "function"))):
-                raise AbiError(f"unknown entry type {json.dumps(entry['type'])[:50]}")
-        except (AbiError, msgspec.ValidationError) as error:
-            name = f" (event {entry['name']!r})" if isinstance(entry, dict) and "name" in entry else ""
-            raise AbiError(f"entry {index}{name}: {error}") from None
+def _find_compiled_contracts(outputs: dict[str, Any], prefix: str = "") -> dict[str, list[Any]]:
+    """Combined JSON has the keys `FILE:NAME`, and standard JSON has a level for each of the two."""
+    contracts = {}
+    for key, output in outputs.items():
+        if isinstance(output, dict) and isinstance(output.get("abi"), list | str):
+            contracts[prefix + key] = _find_contracts(output["abi"]).get("", [])
+        elif isinstance(output, dict) and not prefix:
+            contracts |= _find_compiled_contracts(output, f"{key}:")
+    return contracts
+
+
+def _select_contract(contracts: dict[str, list[Any]], contract: str) -> dict[str, list[Any]]:
+    if "" in contracts:
+        raise AbiError(f"the file has only one ABI; remove #{contract}")
+    names = [name for name in contracts if contract in (name, name.rpartition(":")[2])]
+    if len(names) != 1:
+        choices = ", ".join((names or list(contracts))[:MAX_LISTED_CONTRACTS])
+        raise AbiError(f"{len(names)} contracts are named {contract!r}; choose one of {choices}")
+    return {names[0]: contracts[names[0]]}

@@ -2,7 +2,7 @@
 
 import re
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from eth_hash.auto import keccak
 from msgspec.structs import replace
@@ -23,6 +23,12 @@ _IDENTIFIER = re.compile(r"[A-Za-z_$][A-Za-z0-9_$]*")
 _COMMENT = re.compile(r"//[^\n]*|/\*.*?\*/", re.DOTALL)
 _TOKEN = re.compile(r"[A-Za-z0-9_$.]+|\S")
 _DEPTH_MESSAGE = f"tuples and arrays are nested more than {MAX_TYPE_DEPTH} deep"
+_STRUCT = re.compile(r"\s*struct\s+([A-Za-z_$][A-Za-z0-9_$]*)\s*(?=\{)")
+MAX_PARAMETER_COUNT = 10_000
+"""With the fields of structs, whose number can double at each level."""
+
+Structs = Mapping[str, str | None]
+"""The fields of each struct as text, with their braces. None if two declarations differ."""
 
 
 def build_event(name: str, parameters: Sequence[Parameter], anonymous: bool = False) -> Event:
@@ -84,12 +90,33 @@ def _format_parameters(parameters: Sequence[Parameter]) -> str:
     return f"({', '.join(declarations)})"
 
 
-def parse_signature(text: str) -> Event:
-    """Parse an event declaration as Solidity writes it. `event` and the semicolon are optional."""
-    tokens = deque(_TOKEN.findall(_COMMENT.sub(" ", text)))
+def remove_comments(text: str) -> str:
+    return _COMMENT.sub(" ", text)
+
+
+def is_struct_declaration(text: str) -> bool:
+    return _STRUCT.match(remove_comments(text)) is not None
+
+
+def collect_structs(texts: Iterable[str]) -> Structs:
+    """Return the structs among `texts`. One is parsed only if an event uses it."""
+    structs: dict[str, str | None] = {}
+    for text in map(remove_comments, texts):
+        if match := _STRUCT.match(text):
+            fields = " ".join(_TOKEN.findall(text, match.end()))
+            structs[match[1]] = fields if structs.get(match[1], fields) == fields else None
+    return structs
+
+
+def parse_signature(text: str, structs: Structs | None = None) -> Event:
+    """Parse an event declaration as Solidity or a subgraph manifest writes it.
+
+    `event` and the semicolon are optional.
+    """
+    tokens = deque(_TOKEN.findall(remove_comments(text)))
     _accept_token(tokens, "event")
     name = _take_token(tokens, "an event name")
-    parameters = _parse_parameters(tokens, 0)
+    parameters = _ParameterParser(structs or {}).parse_list(tokens, 0)
     anonymous = _accept_token(tokens, "anonymous")
     _accept_token(tokens, ";")
     if tokens:
@@ -97,33 +124,51 @@ def parse_signature(text: str) -> Event:
     return build_event(name, parameters, anonymous)
 
 
-def _parse_parameters(tokens: deque[str], depth: int) -> tuple[Parameter, ...]:
-    if depth > MAX_TYPE_DEPTH:
-        raise AbiError(_DEPTH_MESSAGE)
-    _expect_token(tokens, "(")
-    parameters: list[Parameter] = []
-    while not _accept_token(tokens, ")"):
-        if parameters:
-            _expect_token(tokens, ",", "',' or ')'")
-        parameters.append(_parse_parameter(tokens, depth))
-    return tuple(parameters)
+class _ParameterParser:
+    def __init__(self, structs: Structs) -> None:
+        self._structs = structs
+        self._parameter_count = 0
 
+    def parse_list(self, tokens: deque[str], depth: int) -> tuple[Parameter, ...]:
+        _expect_token(tokens, "(")
+        parameters: list[Parameter] = []
+        while not _accept_token(tokens, ")"):
+            if parameters:
+                _expect_token(tokens, ",", "',' or ')'")
+            parameters.append(self._parse_parameter(tokens, depth))
+        return tuple(parameters)
 
-def _parse_parameter(tokens: deque[str], depth: int) -> Parameter:
-    components: tuple[Parameter, ...] = ()
-    if _accept_token(tokens, "tuple") or (tokens and tokens[0] == "("):
-        type_text, components = "tuple", _parse_parameters(tokens, depth + 1)
-    else:
-        type_text = _take_token(tokens, "a type")
-        if type_text == "address":
+    def _parse_struct(self, name: str, depth: int) -> tuple[Parameter, ...]:
+        if (text := self._structs[name]) is None:
+            raise AbiError(f"the struct {name} is declared twice, with different fields")
+        tokens, fields = deque(text.split()[1:]), []
+        while not _accept_token(tokens, "}"):
+            fields.append(self._parse_parameter(tokens, depth))
+            if not tokens or tokens[0] != "}":
+                _expect_token(tokens, ";", f"';' in the struct {name}")
+        return tuple(fields)
+
+    def _parse_parameter(self, tokens: deque[str], depth: int) -> Parameter:
+        self._parameter_count += 1
+        if depth > MAX_TYPE_DEPTH:
+            raise AbiError(_DEPTH_MESSAGE)
+        if self._parameter_count > MAX_PARAMETER_COUNT:
+            raise AbiError(f"the event has more than {MAX_PARAMETER_COUNT:,} parameters and fields")
+        components: tuple[Parameter, ...] = ()
+        indexed = _accept_token(tokens, "indexed")
+        if _accept_token(tokens, "tuple") or (tokens and tokens[0] == "("):
+            type_text, components = "tuple", self.parse_list(tokens, depth + 1)
+        elif (type_text := _take_token(tokens, "a type")) == "address":
             _accept_token(tokens, "payable")
-    while _accept_token(tokens, "["):
-        length = tokens.popleft() if tokens and tokens[0] != "]" else ""
-        _expect_token(tokens, "]")
-        type_text += f"[{length}]"
-    indexed = _accept_token(tokens, "indexed")
-    name = tokens.popleft() if tokens and _IDENTIFIER.fullmatch(tokens[0]) else ""
-    return Parameter(name, type_text, indexed, components)
+        elif (struct_name := type_text.rpartition(".")[2]) in self._structs:
+            type_text, components = "tuple", self._parse_struct(struct_name, depth + 1)
+        while _accept_token(tokens, "["):
+            length = tokens.popleft() if tokens and tokens[0] != "]" else ""
+            _expect_token(tokens, "]")
+            type_text += f"[{length}]"
+        indexed |= _accept_token(tokens, "indexed")
+        name = tokens.popleft() if tokens and _IDENTIFIER.fullmatch(tokens[0]) else ""
+        return Parameter(name, type_text, indexed, components)
 
 
 def _accept_token(tokens: deque[str], token: str) -> bool:

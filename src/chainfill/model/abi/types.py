@@ -34,7 +34,8 @@ def normalize_type(text: str) -> str:
             return text
     raise AbiError(
         f"{text!r} is not an ABI type. Write a contract type as address, an enum as uint8 "
-        "and a struct as the tuple of its fields, such as (address token, uint256 amount)"
+        "and a struct as the tuple of its fields, such as (address token, uint256 amount), "
+        'or list its declaration too: "struct Item { address token; uint256 amount; }"'
     )
 
 

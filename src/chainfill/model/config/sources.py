@@ -2,16 +2,17 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from eth_hash.auto import keccak
 
 from chainfill.model.abi.arguments import ArgumentPath, find_argument, get_parameter
+from chainfill.model.abi.declarations import Abi, remove_duplicates
 from chainfill.model.abi.errors import AbiError
-from chainfill.model.abi.files import load_abi, remove_duplicates
+from chainfill.model.abi.files import read_abi
 from chainfill.model.abi.model import Event
-from chainfill.model.abi.signatures import format_event, parse_signature
+from chainfill.model.abi.signatures import collect_structs, format_event, is_struct_declaration
 from chainfill.model.abi.types import format_type, get_base_type, is_hashed
 from chainfill.model.config.errors import ConfigError, describe_choices
 from chainfill.model.config.schema import DeploymentTable, FactoryTable, SourceTable, convert_table
@@ -36,7 +37,7 @@ class DeclaredFactory:
 @dataclass
 class DeclaredSource:
     events: tuple[Event, ...]
-    abi_events: tuple[Event, ...]
+    abi: Abi
     deployments: dict[str, Deployment]
     """By chain name."""
     factories: list[DeclaredFactory] = field(default_factory=list)
@@ -78,21 +79,23 @@ def _declare_source(
     table: SourceTable, key: str, chain_names: Sequence[str], base_directory: Path
 ) -> DeclaredSource:
     try:
-        abi_events = () if table.abi is None else load_abi(base_directory / Path(table.abi))
+        abi = Abi() if table.abi is None else read_abi(base_directory / Path(table.abi))
+        events = abi.select_all_events() if table.events is None else ()
     except AbiError as error:
         raise ConfigError(f"{key}.abi: {error}") from None
-    if table.abi is not None and not abi_events:
+    if table.abi is not None and not (abi.events or abi.invalid_entries):
         raise ConfigError(f"{key}.abi: {table.abi} declares no events")
-    if table.events is None and table.abi is None:
-        raise ConfigError(f"{key}: needs `events`, `abi` or both")
-    events = abi_events
     if table.events is not None:
         texts = [table.events] if isinstance(table.events, str) else table.events
+        abi = replace(abi, structs={**abi.structs, **collect_structs(texts)})
         events = remove_duplicates(
             event
             for index, text in enumerate(texts)
-            for event in select_events(text, abi_events, f"{key}.events[{index}]")
+            if not is_struct_declaration(text)
+            for event in select_events(text, abi, abi.events, f"{key}.events[{index}]")
         )
+    if not events:
+        raise ConfigError(f"{key}: needs `events`, `abi` or both")
     if not table.chains and not table.factories:
         raise ConfigError(f"{key}: needs `chains.NAME = {{ addresses = [...] }}` or `factories`")
     deployments = {}
@@ -107,7 +110,7 @@ def _declare_source(
                 f'{chain_key}.addresses: "*" can\'t match the anonymous event {anonymous_names[0]}, which '
                 "only its address identifies; list the addresses, or list `events` without it"
             )
-    return DeclaredSource(events, abi_events, deployments)
+    return DeclaredSource(events, abi, deployments)
 
 
 def _declare_deployment(table: DeploymentTable, key: str) -> Deployment:
@@ -118,24 +121,18 @@ def _declare_deployment(table: DeploymentTable, key: str) -> Deployment:
     return Deployment(tuple(sorted(addresses)), False, table.start_block)
 
 
-def select_events(text: str, known_events: Sequence[Event], key: str) -> list[Event]:
+def select_events(text: str, abi: Abi, known_events: Sequence[Event], key: str) -> list[Event]:
     """Resolve a signature, or a name that stands for all its overloads in `known_events`."""
-    if "(" not in text:
-        name = text.strip()
-        if selected := [event for event in known_events if event.name == name]:
-            return selected
-        if not known_events:
-            raise ConfigError(f"{key}: the event name {name!r} needs `abi`; else write the full signature")
-        choices = describe_choices(name, (event.name for event in known_events))
-        raise ConfigError(f"{key}: unknown event {name!r}; {choices}")
     try:
-        parsed = parse_signature(text)
+        if selected := abi.select_events(text, known_events):
+            return selected
     except AbiError as error:
         raise ConfigError(f"{key}: {error}") from None
-    # A canonical signature, such as Transfer(address,address,uint256), does not say what is indexed.
-    if all(not item.indexed and item.name == f"arg{i}" for i, item in enumerate(parsed.parameters)):
-        return [event for event in known_events if event.signature == parsed.signature] or [parsed]
-    return [parsed]
+    name = text.strip()
+    if not (known_events or abi.invalid_entries):
+        raise ConfigError(f"{key}: the event name {name!r} needs `abi`; else write the full signature")
+    names = [*(event.name for event in known_events), *filter(None, dict(abi.invalid_entries))]
+    raise ConfigError(f"{key}: unknown event {name!r}; {describe_choices(name, names)}")
 
 
 def _declare_factories(tables: Mapping[str, SourceTable], sources: Mapping[str, DeclaredSource]) -> None:
@@ -166,8 +163,8 @@ def _select_creation_events(
     table: FactoryTable, key: str, parent: DeclaredSource, signature_events: Sequence[Event]
 ) -> list[Event]:
     """`signature_events` are the events of `parent` that any rule gives by their signature."""
-    known_events = (*remove_duplicates(parent.events + parent.abi_events), *dict.fromkeys(signature_events))
-    events = select_events(table.event, known_events, f"{key}.event")
+    known_events = (*remove_duplicates(parent.events + parent.abi.events), *dict.fromkeys(signature_events))
+    events = select_events(table.event, parent.abi, known_events, f"{key}.event")
     if "(" not in table.event and any(event in parent.events for event in events):
         # The overloads that the parent lists take precedence over the rest of its ABI.
         return [event for event in events if event in parent.events or event in signature_events]
