@@ -146,14 +146,10 @@ async def test_wide_arithmetic_is_exact_or_refused(server, leader):
     assert await fetch_rows(server, query) == [[True, False, True, False, False, True]]
 
     for expression in (
-        "amount > 10 ** 18",
+        "amount > 10 ** log_index",
         "(SELECT count(*) FROM Pool_Swap JOIN (SELECT 0.5e0 AS bound) ON amount > bound)",
-        "amount * 2",
-        "sum(amount) * sum(amount)",
-        "amount // log_index",
-        "amount::BIGNUM % 10",
-        "5::BIGNUM * 3",
-        f"{MAX_UINT256} * 2",
+        "amount // sqrt(log_index)",
+        "(amount / 3)::BIGNUM",
     ):
         error = await fetch_error(server, f"SELECT 'é', {expression} FROM Pool_Swap")
         assert "would round" in error["message"], expression

@@ -39,7 +39,7 @@ def compute_slope(a, b):
 
 
 def divide_toward_zero(a, b):
-    return math.trunc(Fraction(a, b))
+    return math.trunc(Fraction(a) / Fraction(b))
 
 
 def expand_names(references):
@@ -50,11 +50,12 @@ SCALAR_REFERENCES = expand_names(
     {
         "+ add": lambda a, b=0: a + b,
         "- subtract": lambda a, b=None: -a if b is None else a - b,
-        "* bignum_multiply": operator.mul,
+        "* multiply bignum_multiply": operator.mul,
         "/": operator.truediv,
         "abs @ bignum_abs": abs,
-        "bignum_divide": divide_toward_zero,
-        "bignum_remainder": lambda a, b: a - b * divide_toward_zero(a, b),
+        "// divide bignum_divide": divide_toward_zero,
+        "% mod bignum_remainder": lambda a, b: a - b * divide_toward_zero(a, b),
+        "floor ceil ceiling round trunc": lambda a, places=0: a,
         "sign": lambda a: (a > 0) - (a < 0),
         "** ^ pow power": math.pow,
         "sqrt": math.sqrt,
@@ -181,7 +182,7 @@ def is_equal(actual, expected):
 
 def evaluate_reference(reference, arguments, a, b):
     try:
-        return reference(*({"a": a, "b": b, "2": 2, "0.5": 0.5}[name] for name in arguments))
+        return reference(*({"a": a, "b": b, "2": 2, "0.5": Fraction(1, 2)}[name] for name in arguments))
     except (OverflowError, ZeroDivisionError, ValueError):
         return None  # Infinity and NaN are null in JSON.
 
@@ -229,6 +230,8 @@ def test_every_function_treats_bignum_like_hugeint_or_is_refused(fetch_rows):
     condition = """function_type IN ('scalar', 'macro', 'aggregate', 'window')
         AND NOT regexp_matches(function_name, 'typeof|get_type|can_cast|^hash$|_distinct$')
         AND NOT regexp_matches(function_name, '^(to_)?(hex|bin)')"""
+    # For a HUGEINT these give a DOUBLE. The first test compares them with Python.
+    condition += " AND function_name NOT IN ('//', 'divide', '%', 'mod', 'floor', 'ceil', 'ceiling')"
     differences, compared_count = {}, 0
     for _, _, call in list_calls(condition, ARGUMENT_LISTS + LIST_ARGUMENT_LISTS):
         if (rows := fetch_rows(f"SELECT {call} FROM {format_table(a, b)}")) is not REFUSED:

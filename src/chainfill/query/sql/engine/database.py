@@ -10,7 +10,8 @@ import duckdb
 
 from chainfill.query.sql.engine.connections import open_connection
 from chainfill.query.sql.engine.exact_functions import define_exact_functions
-from chainfill.query.sql.engine.exactness import MARKER_MACROS, build_conversion_macros
+from chainfill.query.sql.engine.exactness import build_conversion_macros
+from chainfill.query.sql.engine.markers import MARKER_MACROS
 from chainfill.query.sql.engine.syntax import Parser
 from chainfill.query.sql.identifiers import quote_identifier, quote_string
 from chainfill.query.sql.messages import Limits

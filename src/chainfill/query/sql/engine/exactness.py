@@ -10,7 +10,17 @@ from decimal import Decimal
 from itertools import product
 
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql.engine.arithmetic import may_hide_rounding, needs_early_rewrite, rewrite_arithmetic
 from chainfill.query.sql.engine.hex_literals import TextFields, list_lowered_literals
+from chainfill.query.sql.engine.markers import (
+    TIMESTAMP_TYPES,
+    ZONED_TYPES,
+    add_markers,
+    list_enclosing_markers,
+    may_drop_offset,
+    remove_markers,
+    wrap_expressions,
+)
 from chainfill.query.sql.engine.offset_strings import find_offset_strings, list_constant_operations
 from chainfill.query.sql.engine.pivots import (
     check_pivot_values,
@@ -30,7 +40,9 @@ from chainfill.query.sql.engine.syntax import (
     Node,
     Parser,
     Statement,
+    build_expression_key,
     copy_tree,
+    find_literals,
     find_nodes,
     get_location,
     list_arguments,
@@ -41,17 +53,6 @@ from chainfill.query.sql.engine.text_comparisons import check_text_comparisons
 
 MAX_PASSES = 50
 """One pass makes all independent edits, so this limits only how deeply they nest."""
-MARKER_MACROS = {
-    # The cast fails, so DuckDB cannot fold it. A volatile function would forbid references to an alias.
-    "_unfolded": "CASE WHEN ''::BOOLEAN THEN value END",
-    "_text": "value::VARCHAR",
-    # The plan shows the arguments of a table function only if one has a subquery, such as `condition`.
-    "_lateral": "CASE WHEN condition THEN value END",
-}
-"""Calls of these exist only while the plan is checked."""
-
-_TIMESTAMP_TYPES = frozenset({"datetime", *(f"timestamp{unit}" for unit in ("", "_s", "_ms", "_us", "_ns"))})
-_ZONED_TYPES = frozenset({"timestamptz", "timestamptz_ns", "timestamp with time zone"})
 _JOINED_OFFSET = r"regexp_replace({}, ' +([-+][\d:]+|Z) *$', '\1')"
 """Removes the space before an offset, which a cast to TIMESTAMPTZ does not accept."""
 _UNREADABLE_PREFIX = "x"
@@ -64,7 +65,7 @@ Edit = tuple[Node, Node]
 
 
 def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) -> bool:
-    """Make constants and `abs` calls exact, and return whether any was not. Raises `InvalidRequestError`."""
+    """Make constants and arithmetic exact, and return whether any was not. Raises `InvalidRequestError`."""
     original_text, has_changed = statement.text, _convert_cast_times(parser, statement.tree)
     has_changed |= convert_hex_identifiers(parser, statement.tree)
     # DuckDB evaluates these while it binds the query, so the plan does not show their casts.
@@ -73,15 +74,27 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
     has_changed |= _add_zoned_casts(parser, entries, allows_lambda=False)
     has_changed |= _add_zoned_casts(parser, [find_nodes(statement.tree, "TABLE_FUNCTION"), pivots])
     utc_times = _convert_times_to_utc(parser, statement.tree)
+    has_changed |= _cast_large_integers(parser, statement.tree)
+    if needs_early_rewrite(statement.tree):
+        has_changed |= rewrite_arithmetic(parser, statement.tree)
     for _ in range(MAX_PASSES):
         has_changed |= _cast_large_integers(parser, statement.tree)
-        if _add_markers(parser, statement.tree, marks_times=bool(utc_times)) or has_changed:
+        if add_markers(parser, statement.tree, marks_times=bool(utc_times)) or has_changed:
             statement.mark_edited()
         statement.update_locations()
-        tree, plan = statement.tree, parser.bind_query(statement.text)
+        tree = statement.tree
+        try:
+            plan = parser.bind_query(statement.text)
+        except InvalidRequestError as error:
+            remove_markers(tree)
+            if not is_mix_with_decimal(error):
+                raise
+            if not (has_changed := rewrite_arithmetic(parser, tree, must_bind=True)):
+                raise
+            continue
         findings = check_plan(plan, lineage := PlanLineage(plan))
         if _has_unconverted_time(tree, findings, utc_times):
-            _remove_markers(tree)
+            remove_markers(tree)
             # The next pass checks the skipped casts again.
             skipped_ids = _list_time_cast_ids(tree, plan)
             if not (
@@ -108,21 +121,28 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
             check_text_comparisons(tree, plan, lineage)
             _check_folded_comparisons(parser, tree)
             _check_folded_times(parser, copy_tree(tree), utc_times)
-        _remove_markers(tree)
-        if not edits:
+        remove_markers(tree)
+        is_suspect = findings.errors or (findings.rounds_integers and may_hide_rounding(tree))
+        if not edits and not (is_suspect and rewrite_arithmetic(parser, tree)):
             if findings.errors:
                 raise InvalidRequestError(findings.errors[-1])
             check_pivot_values(parser, tree)
             statement.mark_edited(None if has_changed else original_text)
             return has_changed
         has_changed = True
-    raise InvalidRequestError("The query cannot be made exact. Use bignum_abs and integer constants.")
+    raise InvalidRequestError("The query cannot be made exact. Nest fewer subqueries with arithmetic.")
+
+
+def is_mix_with_decimal(error: Exception) -> bool:
+    """DuckDB has no common type for BIGNUM and DECIMAL, so their comparison binds only once it is exact."""
+    summary = str(error).partition("\n")[0]
+    return "BIGNUM" in summary and "DECIMAL" in summary
 
 
 def _cast_large_integers(parser: Parser, tree: Node) -> bool:
     """Replace each integer constant of over 128 bits by a cast of its digits. Return whether there is one."""
     has_changed = False
-    for constant in _find_literals(tree, "INTEGER"):
+    for constant in find_literals(tree, "INTEGER"):
         if not -(2**127) <= (value := Decimal(constant["literal"]["text"])) < 2**128:
             digits = constant | {"literal": {"kind": "STRING", "text": f"{value:f}"}}
             replace_node(constant, parser.parse_expression("$1::BIGNUM", digits))
@@ -135,7 +155,7 @@ def _convert_times_to_utc(parser: Parser, tree: Node) -> dict[str, str]:
 
     It is empty for an unknown time zone. A cast to TIMESTAMP ignores whatever follows a space.
     """
-    texts = list({constant["literal"]["text"] for constant in _find_literals(tree, "STRING")})
+    texts = list({constant["literal"]["text"] for constant in find_literals(tree, "STRING")})
     # TIMESTAMP_NS keeps every digit, but has only the years 1677 to 2262.
     zoned_text, units = _JOINED_OFFSET.format("text"), ("_NS", "")
     utc_forms = ", ".join(f"TRY({zoned_text}::TIMESTAMPTZ{unit}::TIMESTAMP{unit})::VARCHAR" for unit in units)
@@ -158,7 +178,7 @@ def _convert_cast_times(parser: Parser, tree: Node) -> bool:
         cast["child"]
         for cast in find_nodes(tree, "CAST")
         if cast["child"]["class"] == "CONSTANT"
-        and (cast.get("type_expr") or {}).get("type_name", "").lower() in _TIMESTAMP_TYPES
+        and (cast.get("type_expr") or {}).get("type_name", "").lower() in TIMESTAMP_TYPES
     ]
     utc_times = _convert_times_to_utc(parser, {"constants": constants})
     for literal in (constant["literal"] for constant in constants):
@@ -169,7 +189,7 @@ def _convert_cast_times(parser: Parser, tree: Node) -> bool:
 
 def _has_unconverted_time(tree: Node, findings: PlanFindings, utc_times: dict[str, str]) -> bool:
     """Tell whether the plan parses a TIMESTAMP that may have an offset which `_edit_times` cannot remove."""
-    constants = _find_literals(tree, "STRING")
+    constants = find_literals(tree, "STRING")
     literals = {(get_location(constant), constant["literal"]["text"]) for constant in constants}
     utc_texts = {text for _, text in literals} - utc_times.keys()
     return findings.has_computed_time or any(
@@ -196,7 +216,7 @@ def _check_folded_times(parser: Parser, tree: Node, utc_times: dict[str, str]) -
     strings = [node for node in find_offset_strings(parser, tree) if id(node) not in skipped_ids]
     constants = [
         constant
-        for constant in _find_literals(tree, "STRING")
+        for constant in find_literals(tree, "STRING")
         if constant["literal"]["text"] in utc_times and id(constant) not in skipped_ids
     ]
     # A marker would make a constant a VARCHAR, which has fewer implicit casts.
@@ -210,7 +230,7 @@ def _check_folded_times(parser: Parser, tree: Node, utc_times: dict[str, str]) -
     if not strings and not constants:
         return
     markers = [(node, "_unfolded") for node in strings]
-    _wrap_expressions(parser, markers + _list_enclosing_markers(tree, strings + constants))
+    wrap_expressions(parser, markers + list_enclosing_markers(tree, strings + constants))
     if not _check_conversions(parser, parser.format_query(tree), utc_times):
         raise InvalidRequestError(_DROPPED_OFFSET_MESSAGE)
 
@@ -272,8 +292,8 @@ def _list_time_cast_ids(tree: Node, plan: Node) -> set[int]:
     """
     time_locations, other_locations = list_time_locations(plan)
     casts_by_key: defaultdict[str, list[Node]] = defaultdict(list)
-    for cast in filter(_may_drop_offset, find_nodes(tree, "CAST")):
-        casts_by_key[json.dumps(_build_expression_key(cast["child"])).lower()].append(cast)
+    for cast in filter(may_drop_offset, find_nodes(tree, "CAST")):
+        casts_by_key[json.dumps(build_expression_key(cast["child"])).lower()].append(cast)
     cast_ids: set[int] = set()
     for casts in casts_by_key.values():
         locations = set(map(get_location, casts))
@@ -287,18 +307,18 @@ def _add_zoned_casts(
 ) -> bool:
     """Cast to TIMESTAMPTZ first, which applies an offset. Return whether any cast did not do so."""
     casts = [
-        cast for cast in find_nodes(tree, "CAST") if _may_drop_offset(cast) and id(cast) not in skipped_ids
+        cast for cast in find_nodes(tree, "CAST") if may_drop_offset(cast) and id(cast) not in skipped_ids
     ]
     # An entry of UNPIVOT must have exactly one column reference, and a lambda's parameter counts as one.
     unpivot_ids = set(map(id, find_nodes(list_pivots(tree, is_unpivot=True), "CAST")))
     for cast in {id(cast): cast for cast in reversed(casts)}.values():
         zoned_type = copy_tree(cast["type_expr"])
         for node in find_nodes(zoned_type, "TYPE"):
-            if (name := node["type_name"].lower()) in _TIMESTAMP_TYPES:
+            if (name := node["type_name"].lower()) in TIMESTAMP_TYPES:
                 name = "TIMESTAMPTZ_NS" if name == "timestamp_ns" else "TIMESTAMPTZ"
                 node |= {"type_name": name, "qualified_name": {"path": [name]}, "children": []}
         child = cast["child"]
-        if zoned_type["type_name"].lower() in _ZONED_TYPES:
+        if zoned_type["type_name"].lower() in ZONED_TYPES:
             if id(cast) in unpivot_ids:
                 template = f"{_format_macro_name(zoned_type['type_name'], cast['try_cast'])}($1)"
             else:
@@ -333,94 +353,13 @@ def _format_zoned_conversion(type_name: str, is_try_cast: bool, allows_lambda: b
     return f"list_transform([$1], lambda {value}: {conversion})[1]" if allows_lambda else conversion
 
 
-def _may_drop_offset(cast: Node) -> bool:
-    """Tell whether a cast of the tree gives a TIMESTAMP, from neither a time constant nor a TIMESTAMPTZ."""
-    child, type_names = cast["child"], _list_type_names(cast)
-    if not type_names & _TIMESTAMP_TYPES:
-        return False
-    if child["class"] == "CONSTANT":
-        return not type_names <= _TIMESTAMP_TYPES
-    return not _list_type_names(child) & _ZONED_TYPES
-
-
-def _list_type_names(expression: Node) -> set[str]:
-    """Return the names within the type of a cast, and none for another expression."""
-    return {node["type_name"].lower() for node in find_nodes(expression.get("type_expr"), "TYPE")}
-
-
-def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
-    """Wrap expressions in `MARKER_MACROS`, and return whether there are any.
-
-    `_unfolded` keeps DuckDB from folding constants, which would hide a conversion or make a BIGNUM constant,
-    for which it has no JSON form. `_text` leaves in the plan only the implicit conversions to DOUBLE.
-    """
-    markers = [
-        (constant, "_unfolded")
-        for constant in _find_literals(tree, "NUMERIC")
-        if abs(float(constant["literal"]["text"])) >= 2**53
-    ]
-    pivot_cast_ids = set(map(id, find_nodes([pivot["entries"] for pivot in list_pivots(tree)], "CAST")))
-    for node in find_nodes(tree, "CAST", "FUNCTION"):
-        type_names = _list_type_names(node)
-        # A value of PIVOT with a marker does not bind. Its times are converted, and digits are exact.
-        if id(node) in pivot_cast_ids and (type_names & _TIMESTAMP_TYPES or _is_integer(node["child"])):
-            continue
-        is_time_cast = type_names & _TIMESTAMP_TYPES and (marks_times or _may_drop_offset(node))
-        if type_names & {"bignum", "varint"} or is_time_cast:
-            markers.append((node["child"], "_unfolded"))
-        elif type_names & {"double", "float8"}:
-            markers.append((node["child"], "_text"))
-        elif node.get("function_name", "").lower().startswith("bignum_"):
-            markers += [(argument, "_unfolded") for argument in list_arguments(node)]
-    unfolded = [node for node, name in markers if name == "_unfolded"]
-    _wrap_expressions(parser, markers + _list_enclosing_markers(tree, unfolded))
-    return bool(markers)
-
-
-def _is_integer(expression: Node) -> bool:
-    return expression["class"] == "CONSTANT" and bool(expression["literal"]["text"].lstrip("-").isdigit())
-
-
-def _list_enclosing_markers(tree: Node, failing_nodes: list[Node]) -> list[tuple[Node, str]]:
-    """TRY would fold the error of one of `failing_nodes` to null, and a table function would raise it."""
-    if not (failing_ids := set(map(id, failing_nodes))):
-        return []
-    markers = [(node, "_unfolded") for node in find_nodes(tree, "OPERATOR") if node["type"] == "OPERATOR_TRY"]
-    for table in find_nodes(tree, "TABLE_FUNCTION"):
-        markers += [(argument, "_lateral") for argument in list_arguments(table["function"])]
-    return [(node, name) for node, name in markers if not failing_ids.isdisjoint(map(id, walk_nodes(node)))]
-
-
-def _wrap_expressions(parser: Parser, markers: list[tuple[Node, str]]) -> None:
-    for node, name in markers:
-        template = "_lateral($1, (SELECT true))" if name == "_lateral" else f"{name}($1)"
-        replace_node(node, parser.parse_expression(template, node))
-
-
-def _find_literals(tree: object, kind: str) -> list[Node]:
-    return [node for node in find_nodes(tree, "CONSTANT") if node["literal"]["kind"] == kind]
-
-
-def _remove_markers(tree: Node) -> None:
-    for call in reversed(find_nodes(tree, "FUNCTION")):
-        if call["function_name"] in MARKER_MACROS:
-            replace_node(call, list_arguments(call)[0])
-
-
 def _edit_numbers(tree: Node, findings: PlanFindings) -> Iterator[Edit]:
     locations = set(map(get_location, findings.integer_constants))
-    for constant in _find_literals(tree, "NUMERIC"):
+    for constant in find_literals(tree, "NUMERIC"):
         if get_location(constant) in locations:
             value = Decimal(constant["literal"]["text"])
             if value == value.to_integral_value() and abs(float(value)) != float("inf"):
                 yield constant, {"literal": {"kind": "INTEGER", "text": f"{value:.0f}"}}
-    # The body of a lambda has no location, but its argument has.
-    locations = {get_location(node) for call in findings.abs_calls for node in (call, *call["children"])}
-    for call in find_nodes(tree, "FUNCTION"):
-        nodes = (call, *list_arguments(call))
-        if call["function_name"].lower() in ("abs", "@") and locations & set(map(get_location, nodes)):
-            name = {"path": [*call["qualified_name"]["path"][:-1], "bignum_abs"]}
-            yield call, {"function_name": "bignum_abs", "qualified_name": name, "is_operator": False}
 
 
 def _edit_times(
@@ -428,7 +367,7 @@ def _edit_times(
 ) -> Iterator[Edit]:
     time_use_counts = Counter(map(get_location, findings.time_constants))
     text_locations = set(map(get_location, findings.text_constants))
-    for constant in _find_literals(tree, "STRING"):
+    for constant in find_literals(tree, "STRING"):
         location, text = get_location(constant), constant["literal"]["text"]
         if text in utc_times and time_use_counts[location]:
             if time_use_counts[location] < use_counts[location] or location in text_locations:
@@ -444,24 +383,9 @@ def _edit_copies(tree: Node, edits: list[Edit], use_counts: Counter[Location]) -
         for original in (*select["group_expressions"], *select["select_list"]):
             if not any(id(node) in fields_by_id for node in walk_nodes(original)):
                 continue
-            key = _build_expression_key(original)
+            key = build_expression_key(original)
             for copy in find_nodes(clauses, original["class"]):
-                if _build_expression_key(copy) == key:
+                if build_expression_key(copy) == key:
                     for node, copied_node in zip(walk_nodes(original), walk_nodes(copy), strict=True):
                         if id(node) in fields_by_id and not use_counts[get_location(copied_node)]:
                             yield copied_node, fields_by_id[id(node)]
-
-
-def _build_expression_key(expression: Node) -> object:
-    """Return a value that is equal for expressions that differ only in location, alias or qualifiers."""
-
-    def normalize_node(node: Node) -> Node:
-        column_name = node["column_names"][-1].lower() if node.get("column_names") else None
-        return node | {
-            "alias": "",
-            "query_location": 0,
-            "query_location_length": 0,
-            "column_names": column_name,
-        }
-
-    return json.loads(json.dumps(expression), object_hook=normalize_node)

@@ -21,29 +21,20 @@ _EXACT_FUNCTION = re.compile(
     r"|(list|array)_(value|extract|slice|concat|contains|has|position|sort|reverse_sort|distinct|unique)"
     r"|(list|array)_(filter|transform|apply|aggr|aggregate|zip|has_any|has_all)"
     r"|(list|array)_(element|cat|indexof|select|where|resize|intersect|grade_up|reduce)"
-    r"|struct_insert|map_from_entries|element_at|hex|to_hex|bin|to_binary"
+    r"|struct_insert|map_from_entries|element_at|hex|to_hex|bin|to_binary|_exact_\w+"
 )
 _FLOATING_POINT_FUNCTION = re.compile(
     r"/|\*\*|\^|pow(er)?|sqrt|cbrt|exp|ln|log\d*|sign|bar|f?avg|mean|product|corr|sem|mad|skewness"
     r"|(stddev|var|covar|regr|kurtosis)\w*|quantile_cont|approx_quantile|to_(timestamp|seconds|milliseconds)"
 )
-_EXACT_FORMS = {
-    **dict.fromkeys(["*", "multiply"], "bignum_multiply(a, b)"),
-    **dict.fromkeys(["//", "divide"], "bignum_divide(a, b)"),
-    **dict.fromkeys(["%", "mod"], "bignum_remainder(a, b)"),
-    **dict.fromkeys(["@", "abs"], "bignum_abs(a)"),
-    **dict.fromkeys(["round", "floor", "ceil", "ceiling", "trunc"], "the value itself"),
-}
 _FRACTION = re.compile(r"\.\d*[1-9]")
 _FRACTION_TYPES = frozenset({"DOUBLE", "FLOAT", "DECIMAL"})
 _TIMESTAMP_TYPES = frozenset({"TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"})
 _PARSED_TYPES = frozenset({"VARCHAR", "ENUM", "VARIANT"})
 _JSON_CONVERSION = re.compile(r"(from_json|json_transform)(_strict)?")
 _WIDE_INTEGER_TYPES = frozenset({"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT"})
-_CASTABLE_TYPES = _WIDE_INTEGER_TYPES | {
-    *("TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "UINTEGER"),
-    *("BIGNUM", "VARCHAR", "NULL"),
-}
+INTEGER_TYPES = _WIDE_INTEGER_TYPES | {"TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "UINTEGER"}
+_CASTABLE_TYPES = INTEGER_TYPES | {"BIGNUM", "VARCHAR", "NULL"}
 
 
 @dataclass
@@ -58,7 +49,8 @@ class PlanFindings:
     """Those of `time_constants` that reach their cast through a column which is also used as text."""
     has_computed_time: bool = False
     """Whether a TIMESTAMP is parsed from anything but one of `time_constants`."""
-    abs_calls: list[Node] = field(default_factory=list)
+    rounds_integers: bool = False
+    """Whether a wide integer becomes a DOUBLE without a cast."""
     errors: list[str] = field(default_factory=list)
 
 
@@ -110,7 +102,7 @@ def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> Non
         if (source, target) == ("DOUBLE", "BIGNUM"):
             findings.errors.append(
                 "The value is computed as a DOUBLE, which would round it before it becomes a BIGNUM. "
-                "Write one constant, such as 2e30, or use bignum_multiply(a, b)."
+                "Use integers and decimals, and a // b in place of a / b."
             )
         elif "BIGNUM" in (source, target) and target != "DOUBLE" and not {source, target} <= _CASTABLE_TYPES:
             findings.errors.append(f"There is no cast from {source} to {target}. Cast to VARCHAR first.")
@@ -122,6 +114,12 @@ def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -
         findings.has_computed_time = True
     if name and any(map(_has_bignum, _list_arguments(node))) and not _is_exact_call(node):
         findings.errors.append(f"`{name}` is not available for a BIGNUM. Write a::DOUBLE or a::VARCHAR.")
+    # DuckDB converts the first element to the type of the lambda's result, without a cast in the plan.
+    is_reduction = name.endswith("_reduce") and get_type(node)["id"] == "DOUBLE"
+    if is_reduction and _has_bignum(node["children"][0]):
+        findings.errors.append(
+            f"`{name}` would round a BIGNUM to a DOUBLE. Use bignum_multiply(a, b), or cast to DOUBLE[]."
+        )
     rounded_types = {
         source
         for cast in filter(_is_cast, operands)
@@ -132,16 +130,15 @@ def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -
     # A DOUBLE has 53 bits, so 64-bit and 128-bit integers round too.
     if str(node.get("type")).startswith("COMPARE_") and rounded_types & _WIDE_INTEGER_TYPES:
         findings.integer_constants += constants
+        findings.rounds_integers = True
+    findings.rounds_integers |= "BIGNUM" in rounded_types
     if "BIGNUM" not in rounded_types or _FLOATING_POINT_FUNCTION.fullmatch(name):
         return
-    if name not in _EXACT_FORMS:
-        findings.integer_constants += constants
-    if name in ("abs", "@"):
-        findings.abs_calls.append(node)
+    findings.integer_constants += constants
     if name not in ("+", "-", "*") or not any(map(_is_fraction, operands)):
         findings.errors.append(
             f"{f'`{name}`' if name else 'The query'} would round a BIGNUM to a DOUBLE. For the exact result "
-            f"use {_EXACT_FORMS.get(name, 'integer operands')}. To round, write a::DOUBLE."
+            "use integer operands, and a // b in place of a / b. To round, write a::DOUBLE."
         )
 
 

@@ -1,14 +1,16 @@
 """Runs one query, from its text to its result."""
 
+import re
 from contextlib import suppress
 
 import duckdb
 
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.catalog import TABLE_LIST_QUERY, Catalog
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.planner import distribute_query
-from chainfill.query.sql.engine.exactness import make_exact
+from chainfill.query.sql.engine.exactness import is_mix_with_decimal, make_exact
 from chainfill.query.sql.engine.results import PreparedQuery, encode_file, fetch_json_rows
 from chainfill.query.sql.engine.statement import (
     check_no_settings,
@@ -16,7 +18,7 @@ from chainfill.query.sql.engine.statement import (
     is_table_list,
     parse_statement,
 )
-from chainfill.query.sql.engine.syntax import Statement
+from chainfill.query.sql.engine.syntax import Node, Parser, Statement, find_nodes
 from chainfill.query.sql.messages import Column, QueryRequest, Result
 
 
@@ -32,11 +34,7 @@ def prepare_query(database: Database, query: str, api: ApiClient) -> PreparedQue
     elif catalog.qualify_ambiguous_tables(tree):
         statement.mark_edited()
     catalog.create_placeholders()
-    relation = connection.sql(statement.text)
-    names = relation.columns
-    if make_exact(parser, statement, catalog.text_fields):
-        relation = connection.sql(statement.text)
-    prepared = PreparedQuery(connection, statement.text, names, relation.types)
+    prepared = _bind_exact_query(database, statement, catalog)
     catalog.replace_placeholders(statement.text)
     if (
         catalog.datasets
@@ -49,6 +47,41 @@ def prepare_query(database: Database, query: str, api: ApiClient) -> PreparedQue
             if connection.sql(statement.text).types == prepared.types:
                 return prepared._replace(text=statement.text)
     return prepared
+
+
+def _bind_exact_query(database: Database, statement: Statement, catalog: Catalog) -> PreparedQuery:
+    parser, connection, relation = database.parser, database.connection, None
+    try:
+        relation = connection.sql(statement.text)
+    except duckdb.BinderException as error:
+        if not is_mix_with_decimal(error):
+            raise
+        _name_columns(parser, statement.tree)
+    names = None if relation is None else relation.columns
+    try:
+        if make_exact(parser, statement, catalog.text_fields) or relation is None:
+            relation = connection.sql(statement.text)
+    except (InvalidRequestError, duckdb.BinderException) as error:
+        if is_mix_with_decimal(error):
+            cause = re.split(r"\. |\n| - ", str(error))[0]
+            raise InvalidRequestError(
+                f"{cause}. No type holds both exactly. Write the DECIMAL as an integer, "
+                "or the BIGNUM as a::DECIMAL(38, 2), or to round it as a::DOUBLE."
+            ) from None
+        raise
+    return PreparedQuery(connection, statement.text, names or relation.columns, relation.types)
+
+
+def _name_columns(parser: Parser, tree: Node) -> None:
+    """Give each computed column the name that DuckDB derives from its expression, so that edits keep it."""
+    for select in find_nodes(tree, "SELECT_NODE"):
+        for item in select["select_list"]:
+            if not (
+                item["alias"]
+                or item["class"] in ("COLUMN_REF", "POSITIONAL_REFERENCE")
+                or find_nodes(item, "STAR")
+            ):
+                item["alias"] = parser.format_expression(item)
 
 
 def run_query(database: Database, request: QueryRequest, api: ApiClient) -> Result:

@@ -194,3 +194,22 @@ def list_arguments(call: Node) -> list[Node]:
 
 def get_location(node: Node) -> Location:
     return node["query_location"], node["query_location_length"]
+
+
+def find_literals(tree: object, kind: str) -> list[Node]:
+    return [node for node in find_nodes(tree, "CONSTANT") if node["literal"]["kind"] == kind]
+
+
+def build_expression_key(expression: Node) -> object:
+    """Return a value that is equal for expressions that differ only in location, alias or qualifiers."""
+
+    def normalize_node(node: Node) -> Node:
+        column_name = node["column_names"][-1].lower() if node.get("column_names") else None
+        return node | {
+            "alias": "",
+            "query_location": 0,
+            "query_location_length": 0,
+            "column_names": column_name,
+        }
+
+    return json.loads(json.dumps(expression), object_hook=normalize_node)

@@ -58,7 +58,7 @@ def _load_code(limits: messages.Limits) -> None:
     """Import what the libraries import lazily, since a confined process opens no file. Leaves no thread."""
     with closing(Database(limits, thread_count=1)) as database, database.open_session():
         for file_format in (None, *get_args(messages.FileFormat)):
-            request = messages.QueryRequest("SELECT bignum_multiply(1, 1), '1'", file_format)
+            request = messages.QueryRequest("SELECT bignum_multiply(1, 1)::DECIMAL, '1'", file_format)
             run_query(database, request, ApiClient(lambda _: b""))
         load_row_functions(database.connection)
         rows = pa.table({"value": [1]})

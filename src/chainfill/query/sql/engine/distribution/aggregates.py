@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from chainfill.query.sql.engine.markers import is_bignum_call
 from chainfill.query.sql.engine.syntax import Node, Parser, list_arguments
 
 _SELF_MERGING = frozenset({"sum", "min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor"})
@@ -98,6 +99,10 @@ def split_aggregate(parser: Parser, call: Node, first_index: int) -> SplitAggreg
         parser.parse_expression(merge or combiners[0]),
         list(map(parser.parse_expression, combiners)),
     )
+
+
+def is_costly_call(node: Node) -> bool:
+    return is_bignum_call(node) and node["function_name"].lower() != "bignum_abs"
 
 
 def divide_wide_sum(parser: Parser, call: Node) -> Node:

@@ -7,7 +7,7 @@ from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.batches import BatchDataset
 from chainfill.query.sql.engine.catalog import Catalog
 from chainfill.query.sql.engine.database import Database
-from chainfill.query.sql.engine.distribution.aggregates import divide_wide_sum
+from chainfill.query.sql.engine.distribution.aggregates import divide_wide_sum, is_costly_call
 from chainfill.query.sql.engine.distribution.constants import ConstantEvaluator, list_declared_names
 from chainfill.query.sql.engine.distribution.fragment_scans import SOURCE_NAME, FragmentReader, ScanPlanner
 from chainfill.query.sql.engine.distribution.row_functions import is_row_expression, load_row_functions
@@ -20,6 +20,7 @@ from chainfill.query.sql.engine.syntax import (
     create_table,
     get_root,
     replace_node,
+    walk_nodes,
     walk_scopes,
 )
 
@@ -89,6 +90,8 @@ class _Planner:
             return None
         types = dict(zip(split.outputs.values(), map(str, reader.types), strict=True))
         sums = [item for item in split.fragment["select_list"] if item.get("function_name") == "sum"]
+        # The division repeats the argument, which costs more than it saves if that has a product.
+        sums = [call for call in sums if not any(map(is_costly_call, walk_nodes(call)))]
         if wide_sums := [call for call in sums if types.get(call["alias"]) == "BIGNUM"]:
             for call in wide_sums:
                 replace_node(call, divide_wide_sum(parser, call))
