@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from tests.scenarios.chain import OWN, SECOND, ZERO_HASH, Chain
+from tests.scenarios.chain import OWN, SECOND, ZERO_HASH, Chain, format_hash
 from tests.scenarios.faults import (
     INTERNAL_ERROR,
     NO_BLOCK_RECEIPTS,
@@ -12,6 +12,8 @@ from tests.scenarios.faults import (
     Backend,
     Delay,
     During,
+    EditHeaders,
+    EditReceipts,
     HttpStatus,
     Lag,
     Omit,
@@ -297,5 +299,27 @@ ROWS = [
         replace(LONG_CHAIN, finality_depth=8),
         variants=WITH_ROOT,
         restart_delays=(45,),
+    ),
+    follow(
+        "roots_become_unusable",
+        STALLED,
+        [EditHeaders({"receiptsRoot": format_hash(3, 0)}, lambda call: call.block >= LATE_BLOCK)],
+        LONG_CHAIN,
+        variants=WITH_ROOT,
+    ),
+    follow(
+        "new_receipt_type_appears", EXACT, [EditReceipts({"type": "0x55"}, is_late_call)], max_lag_blocks=5
+    ),
+    follow(
+        "receipts_lose_their_status",
+        EXACT,
+        [Since(Stage.HEAD, EditReceipts({"status": None, "cumulativeGasUsed": None}))],
+        max_lag_blocks=5,
+    ),
+    follow(
+        "receipts_have_the_wrong_gas",
+        STALLED,
+        [EditReceipts({"cumulativeGasUsed": "0x1"}, is_late_call)],
+        LONG_CHAIN,
     ),
 ]

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from tests.scenarios.chain import OWN, TOPIC, Chain, Scattered, format_transaction_hash
+from tests.scenarios.chain import OWN, SECOND, TOPIC, Chain, Scattered, format_transaction_hash
 from tests.scenarios.commitments import compute_bloom, format_bloom
 from tests.scenarios.faults import (
     ADDRESS_REQUIRED,
@@ -381,5 +381,29 @@ ROWS = [
         Chain(failed=Scattered(30, 100, 5_900)),
         "Ethermint",
         variants=WITHOUT_ROOT,
+    ),
+    Scenario(
+        "first_state_sync_log_is_in_a_new_block",
+        EXACT,
+        [],
+        replace(HEAD_CHAIN, own=range(2, 321, 2), other=range(321), system=[LATE_BLOCK]),
+        "0xPolygon/bor#432",
+        new_block_count=NEW_BLOCK_COUNT,
+    ),
+    Scenario(
+        "first_state_sync_log_is_beside_an_event",
+        EXACT,
+        [],
+        replace(HEAD_CHAIN, system=[LATE_BLOCK]),
+        "0xPolygon/bor#432",
+        new_block_count=NEW_BLOCK_COUNT,
+    ),
+    Scenario(
+        "one_new_bloom_is_stale",
+        EXACT,
+        [replace_blooms(compute_bloom([SECOND]), lambda call: call.block == LATE_BLOCK)],
+        HEAD_CHAIN,
+        "l2beat/l2beat#10113",
+        new_block_count=NEW_BLOCK_COUNT,
     ),
 ]

@@ -12,6 +12,7 @@ from tests.scenarios.faults import (
     Backend,
     Delay,
     During,
+    EditLogs,
     Omit,
     Route,
     Stage,
@@ -22,7 +23,16 @@ from tests.scenarios.faults import (
     refuse_below,
     replace_blooms,
 )
-from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
+from tests.scenarios.scenario import (
+    DETECTED,
+    EXACT,
+    RECHECKED,
+    STALLED,
+    WITH_ROOT,
+    WITHOUT_ROOT,
+    Endpoint,
+    Scenario,
+)
 from tests.scenarios.table.common import lack_headers_below, omit_blocks
 
 CHAIN = Chain(
@@ -43,6 +53,11 @@ def is_rare_single(log, _):
 
 def is_rare_call(call):
     return call.block in RARE_BLOCKS
+
+
+def add_false_logs(logs, call):
+    false_logs = (replace(log, index=99, row=log.row + 10**6) for log in logs if is_rare_single(log, call))
+    return sorted([*logs, *false_logs], key=lambda log: (log.block, log.index))
 
 
 QUERY_OMISSIONS = {
@@ -93,6 +108,8 @@ ROWS = [
             chain,
             other_endpoints=[Endpoint(RANGE_CAP)],
             timeout_seconds=120,
+            # Without a root, nothing shows which of two self-consistent endpoints has the right data.
+            expected_without_root=DETECTED if name == "rare_logs_are_altered_also_in_receipts" else None,
         )
         for name, (faults, chain) in OMISSIONS.items()
     ),
@@ -151,5 +168,32 @@ ROWS = [
         CHAIN,
         other_endpoints=[Endpoint(RANGE_CAP)],
         restart_delays=(3, 3, 3),
+    ),
+    Scenario(
+        "second_endpoint_has_false_logs",
+        RECHECKED,
+        [RANGE_CAP],
+        CHAIN,
+        variants=WITH_ROOT,
+        other_endpoints=[Endpoint(RANGE_CAP, EditLogs(add_false_logs))],
+    ),
+    Scenario(
+        "faulty_endpoint_is_added_later",
+        EXACT,
+        [RANGE_CAP],
+        CHAIN,
+        other_endpoints=[Endpoint(Omit(is_rare_single, Route.DATA), RANGE_CAP, is_added=True)],
+        restart_block=790,
+    ),
+    Scenario(
+        "altering_endpoint_is_added_later",
+        EXACT,
+        [RANGE_CAP],
+        CHAIN,
+        other_endpoints=[
+            Endpoint(Alter(is_rare_single, {"data": ZERO_HASH}, Route.DATA), RANGE_CAP, is_added=True)
+        ],
+        restart_block=790,
+        expected_without_root=STALLED,
     ),
 ]
