@@ -7,6 +7,7 @@ import asyncio
 import itertools
 import time
 from collections.abc import Hashable
+from enum import StrEnum
 from typing import Generic, TypeVar
 
 import aiohttp
@@ -17,9 +18,11 @@ from msgspec import Struct
 from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs.batch import PackedLogs
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
-from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
+from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Permit, PermitRequest
 
 WORKER_PATH = "/v1/worker"
 STORE_ID_HEADER = "Chainfill-Store-Id"
@@ -64,6 +67,8 @@ class Task(Struct, frozen=True):
     fetch_epoch: int = 0
     saved_mask: int = 0
     """Sources that have stored events in the task's blocks, which it must not fetch again."""
+    settled_logs: dict[int, PackedLogs] = {}
+    """By block number. They replace what the provider returns for a block whose saved rows were wrong."""
 
     @property
     def is_merge(self) -> bool:
@@ -72,6 +77,85 @@ class Task(Struct, frozen=True):
     @property
     def is_repair(self) -> bool:
         return bool(self.replaces) and not self.is_merge
+
+
+class VerificationMethod(StrEnum):
+    """The values are stored in the names of the passes."""
+
+    RECHECK = "recheck"
+    """Range queries."""
+    BLOCK_CHECK = "check"
+    """Each block's header and receipts."""
+    REPAIR = "repair"
+    """Only the blocks that are marked as wrong."""
+
+
+class VerificationTask(Struct, frozen=True):
+    """A lease to compare saved blocks with one endpoint. It ends with its worker's connection."""
+
+    id: str
+    chain: str
+    definition_version: str
+    branch_epoch: int
+    fetch_epoch: int
+    method: VerificationMethod
+    endpoint_index: int
+    first_block: int
+    last_block: int
+    event_mask: int
+    child_mask: int
+    records: tuple[ManifestEntry, ...]
+    """All of the definition's sources that have some of the blocks."""
+    limits: dict[int, EndpointLimits]
+    """By index, of the endpoints that may settle a difference."""
+    is_background: bool
+    calls_per_second: float | None = None
+    settled_logs: dict[int, PackedLogs | None] = {}
+    """By the number of each block that is marked as wrong. None if an earlier leader had them."""
+    disputed_blocks: dict[int, int] = {}
+    """As in the report. Without a proof, fewer endpoints cannot settle them."""
+    excess_densities: dict[str, float] = {}
+    """See `FilterGroup.key`."""
+    earliest_records: tuple[ManifestEntry, ...] = ()
+    """Those with the first event of each source."""
+    pruned_blocks: dict[str, list[int]] = {}
+    """By source fingerprint, the last blocks whose logs only their blooms have shown."""
+
+    @property
+    def last_record_block(self) -> int:
+        """A repair needs the children through it."""
+        return max([self.last_block, *(record.last_block for record in self.records)])
+
+
+class WrongBlock(Struct, frozen=True):
+    reference: ReferenceLog
+    """`logs` are those of the stored branch if this block is."""
+    logs: PackedLogs
+
+
+class VerificationReport(Struct, tag=18):
+    """What a verification task has found since its last report. The leader answers with a `CommitResult`."""
+
+    id: str
+    task_id: str
+    call_count: int = 0
+    compared_blocks: tuple[int, int] | None = None
+    """Their stored rows are confirmed, except in `unconfirmed_ranges`."""
+    proven_ranges: list[tuple[int, int]] = []
+    unconfirmed_ranges: list[tuple[int, int]] = []
+    unproven_reason: str | None = None
+    """Why the first block that the block check has not proven is not."""
+    undecided_blocks: dict[int, str] = {}
+    """With the reason."""
+    disputed_blocks: dict[int, int] = {}
+    """Those of them that have two versions, each with the number of endpoints that have answered."""
+    wrong_blocks: list[WrongBlock] = []
+    repaired_blocks: list[int] = []
+    """They were marked as wrong, and all of their records now have the settled logs."""
+    excess_densities: dict[str, float] = {}
+    pruned_blocks: dict[str, list[int]] = {}
+    implausible_gaps: list[tuple[float, int, int]] = []
+    """See `ImplausibleGap`."""
 
 
 class TaskStatus(Struct, frozen=True, tag=0):
@@ -132,6 +216,9 @@ class CommitRequest(Struct, frozen=True, tag=3):
     """Set by a repair."""
     unverified_blocks: tuple[ReferenceLog, ...] = ()
     """The record is from the stored branch if these are. See `HashLinks`."""
+    settled_blocks: tuple[int, ...] = ()
+    """See `Repair`."""
+    level: AssuranceLevel = AssuranceLevel.FETCHED
 
 
 class TaskFinished(Struct, frozen=True, tag=4):
@@ -185,6 +272,10 @@ class ChainUpdate(Struct, frozen=True, tag=9):
 class AssignTask(Struct, frozen=True, tag=10):
     task: Task
     last_entry: EntryId = INITIAL_ENTRY
+
+
+class AssignVerification(Struct, frozen=True, tag=19):
+    task: VerificationTask
 
 
 class CancelTask(Struct, frozen=True, tag=11):
@@ -256,6 +347,7 @@ WorkerMessage = (
     | Heartbeat
     | TaskStatus
     | CommitRequest
+    | VerificationReport
     | TaskFinished
     | ChainFailed
     | LateChild
@@ -267,6 +359,7 @@ LeaderMessage = (
     LeaderHeartbeat
     | ChainUpdate
     | AssignTask
+    | AssignVerification
     | CancelTask
     | SplitTask
     | CommitResult

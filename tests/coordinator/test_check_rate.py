@@ -3,7 +3,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec import UNSET
 
-from chainfill.coordinator.maintenance.check_rate import CheckRate
+from chainfill.coordinator.maintenance.verification.check_rate import CheckRate
 
 
 def get_rate(check_rate, now=0, limit=1_000, call_count=0, refused_count=0):
@@ -25,8 +25,3 @@ def test_refusal_halves_the_rate_for_some_minutes():
     assert get_rate(check_rate, now=1, refused_count=8) == 20
     assert get_rate(check_rate, now=2, refused_count=8) < 21
     assert get_rate(check_rate, now=602, refused_count=8) == 40
-
-
-def test_default_check_starts_a_minute_after_the_backfill():
-    check_rate = CheckRate(UNSET)
-    assert [check_rate.is_due(now) for now in (100, 159, 160)] == [False, False, True]

@@ -1,4 +1,4 @@
-"""Provider faults of so few blocks that the audit's samples miss them. The block check reads every block."""
+"""The block check across restarts and forks. Its provider faults are rows of tests/scenarios."""
 
 import itertools
 import re
@@ -9,7 +9,7 @@ from chainfill.testbed.http import request_json
 from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import copy_chain, get_header_number
 from tests.harness.ground_truth import assert_matches_ground_truth
-from tests.harness.scripted_chain import RpcError, ScriptedChain, build_address, build_log
+from tests.harness.scripted_chain import ScriptedChain, build_address, build_log
 from tests.ingest.faulty_node import compute_bloom
 
 HEAD_BLOCK = 1_500
@@ -92,71 +92,7 @@ def save_without_check(testbed, chain):
 def assert_no_findings(indexer):
     for endpoint in indexer.api.get("activity")["endpoints"]:
         assert endpoint["omission_count"] == 0
-        assert not endpoint["limits"].get("audit", {}).get("workaround")
     assert indexer.api.get_status()["stall_reason"] is None
-
-
-@pytest.mark.parametrize(
-    "routes", [("range", "hash"), ("range", "receipts", "header")], ids=["in_receipts", "system_log_by_hash"]
-)
-def test_log_that_only_one_route_shows_is_indexed(testbed, chain, routes):
-    chain.omits = lambda number, route: number == 1_003 and route in routes
-    assert list_checked_events(testbed.start_indexer(write_config(testbed, chain))) == LOG_BLOCKS
-
-
-def test_log_that_all_routes_omitted_during_the_backfill_is_indexed(testbed, chain):
-    """As after empty responses at random, or from a log index that trailed the finalized headers."""
-    chain.omits = lambda number, route: number == 1_003
-    indexer, blocks = save_without_check(testbed, chain)
-    assert 1_003 not in blocks
-    chain.omits = lambda number, route: False
-    assert list_checked_events(indexer.start()) == LOG_BLOCKS
-
-
-def test_silent_pruning_of_one_log_stalls_until_an_archive_is_added(testbed, chain):
-    chain.omits = lambda number, route: number < 900 and route != "header"
-    indexer = testbed.start_indexer(write_config(testbed, chain))
-    status = indexer.wait_for_status(
-        lambda status: "the bloom of block 700" in (status["stall_reason"] or ""), "the stall"
-    )
-    assert (status["watermark"] or 0) < 700
-    indexer.stop()
-    testbed.call_on_exit((archive := OmittingChain()).close)
-    write_config(testbed, chain, archive)
-    assert list_checked_events(indexer.start()) == LOG_BLOCKS
-
-
-@pytest.mark.parametrize(
-    ("first_retained_block", "other_blocks", "matching_blocks"),
-    [(500, [5], [200, 300, 400]), (1_100, [5], [200, 300, 400]), (1_100, [], [300])],
-)
-def test_endpoint_that_prunes_after_the_backfill_causes_no_stall(
-    testbed, chain, first_retained_block, other_blocks, matching_blocks
-):
-    """The blooms of `matching_blocks` have the contract and the event, but from two logs."""
-    for number in other_blocks:
-        chain.add_log(number, build_log(OTHER_CONTRACT, "Other()"))
-    for number in matching_blocks:
-        chain.add_log(number, build_log(CONTRACT, "Other()"))
-        chain.add_log(number, build_log(OTHER_CONTRACT, "Ping()"))
-    indexer, _ = save_without_check(testbed, chain)
-    chain.omits = lambda number, route: number < first_retained_block and route != "header"
-    assert list_checked_events(indexer.start()) == LOG_BLOCKS
-    assert_no_findings(indexer)
-
-
-def refuse_call(*_):
-    raise RpcError("method not found")
-
-
-def test_endpoint_without_receipts_old_headers_and_blooms_passes(testbed, chain):
-    indexer, _ = save_without_check(testbed, chain)
-    chain._eth_getblockreceipts = chain._eth_gettransactionreceipt = refuse_call
-    chain.edit_header = lambda header: (
-        header | {"logsBloom": "0x" + "ff" * 256} if int(header["number"], 16) >= 1_100 else None
-    )
-    assert list_checked_events(indexer.start()) == LOG_BLOCKS
-    assert_no_findings(indexer)
 
 
 def test_next_leader_continues_the_check(testbed, chain):
@@ -200,19 +136,6 @@ def test_omitted_creation_is_indexed_with_its_child(testbed):
     assert_matches_ground_truth(indexer, chain)
 
 
-def test_log_with_another_transaction_hash_in_its_receipt_is_not_missing(testbed, chain):
-    def get_receipts(reference):
-        return [
-            receipt | {"logs": [log | {"transactionHash": "0x" + "ab" * 32} for log in receipt["logs"]]}
-            for receipt in OmittingChain._eth_getblockreceipts(chain, reference)
-        ]
-
-    indexer, _ = save_without_check(testbed, chain)
-    chain._eth_getblockreceipts = get_receipts
-    assert list_checked_events(indexer.start()) == LOG_BLOCKS
-    assert_no_findings(indexer)
-
-
 @pytest.mark.parametrize(
     ("hidden_blocks", "is_pruning"), [((300, 800, 900, 1_100), False), ((200, 300, 400), True)]
 )
@@ -233,46 +156,6 @@ def test_blooms_without_receipts_show_pruning_only_below_the_first_event(
     else:
         assert list_checked_events(indexer) == LOG_BLOCKS
         assert_no_findings(indexer)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No call tells it from the pruning of one contract"
-)
-def test_three_failed_transactions_below_the_first_event_cause_no_stall(testbed, chain):
-    chain.add_log(5, build_log(OTHER_CONTRACT, "Other()"))
-    chain.omits = lambda number, route: number in (200, 300, 400) and route != "header"
-    for number in 200, 300, 400:
-        chain.add_log(number, build_log(CONTRACT, "Ping()"))
-    indexer = testbed.start_indexer(write_config(testbed, chain))
-    status = indexer.wait_for_status(
-        lambda status: status["stall_reason"] or get_checked_block(indexer) == HEAD_BLOCK, "the block check"
-    )
-    assert status["stall_reason"] is None
-
-
-@pytest.mark.parametrize("has_block_receipts", [False, True], ids=["transaction_receipts", "saturated_bloom"])
-def test_every_receipt_of_a_block_is_read(testbed, chain, has_block_receipts):
-    for _ in range(20):
-        chain.add_log(1_003, build_log(OTHER_CONTRACT, "Other()"))
-    chain.omits = lambda number, route: number == 1_003
-    indexer, blocks = save_without_check(testbed, chain)
-    assert 1_003 not in blocks
-    chain.omits = lambda number, route: number == 1_003 and route in ("range", "hash")
-    answer, full_bloom = chain.answer, {"logsBloom": "0x" + "ff" * 256}
-    if has_block_receipts:
-        chain.edit_header = lambda header: header | (full_bloom if header["number"] == hex(1_003) else {})
-    else:
-        chain._refuse_call = refuse_call
-        chain.answer = lambda call: answer(
-            call | {"method": "refuse_call"} if call["method"] == "eth_getBlockReceipts" else call
-        )
-        status = indexer.start().wait_for_status(lambda status: status["stall_reason"], "the stall", 60)
-        assert "in block 1003" in status["stall_reason"]
-        assert (status["watermark"] or 0) < 1_003
-        indexer.stop()
-        testbed.call_on_exit((sound_chain := OmittingChain()).close)
-        write_config(testbed, chain, sound_chain)
-    assert list_checked_events(indexer.start()) == LOG_BLOCKS
 
 
 def test_log_that_outgrows_the_decoder_buffer_is_checked(testbed, chain):

@@ -20,7 +20,12 @@ CASES = {
     "root_adds_a_log": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A]), (1, PROVEN, [A, B])], [A, B]),
     "root_corrects_a_log": ([A, ALTERED], [(0, QUERY, [A, ALTERED]), (1, PROVEN, [A, B])], [A, B]),
     "root_removes_a_log": ([A, B], [(0, QUERY, [A, B]), (1, QUERY, [A]), (1, PROVEN, [A])], [A]),
-    "root_refuses_a_new_log": ([A], [(0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])], [A]),
+    "root_refuses_a_new_log": ([A], [(0, QUERY, [A, SYSTEM]), (0, PROVEN, [A]), (1, QUERY, [A])], [A]),
+    "root_allows_a_system_log": (
+        [A],
+        [(0, QUERY, [A]), (0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])],
+        [A, SYSTEM],
+    ),
     "root_keeps_a_system_log": ([A, SYSTEM], [(0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])], [A, SYSTEM]),
     "query_numbers_the_block": ([A], [(0, QUERY, [A, RENUMBERED]), (0, PROVEN, [A, B])], [A, RENUMBERED]),
     "refuted_witness_confirms_nothing": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A])], None),

@@ -13,7 +13,6 @@ from chainfill.coordinator.committer import CommitCallback, Committer, PutsConte
 from chainfill.coordinator.deployment_checker import check_deployments
 from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.coordinator.head.driver import HeadDriver
-from chainfill.coordinator.maintenance.block_checker import BlockChecker
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
@@ -22,6 +21,7 @@ from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetc
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
+from chainfill.coordinator.maintenance.verification.driver import VerificationDriver
 from chainfill.coordinator.progress.reporter import ProgressReporter
 from chainfill.coordinator.progress.stall_detector import StallDetector
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
@@ -30,6 +30,7 @@ from chainfill.metastore.election import Leadership
 from chainfill.metastore.manifest import (
     REORG_REASON,
     DiscardFetches,
+    ManifestEntry,
     ProposeDefinition,
     RecordKind,
     RepairProgress,
@@ -41,12 +42,14 @@ from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
     AppendTimestamps,
+    Assure,
     CompactTimestamps,
     InvalidateSources,
     Operation,
     Prune,
     Reorg,
 )
+from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.repair_requests import (
     RepairRequest,
     read_repair_progress,
@@ -151,19 +154,14 @@ class ChainLeader:
             self._head.network_guard.call_when_verified,
             self._has_backlog,
         )
-        self._block_checkers = [
-            BlockChecker(
-                self.state,
-                blobs,
-                children,
-                self._client,
-                permits,
-                index,
-                self._head.network_guard.call_when_verified,
-                self.scheduler.has_work,
-            )
-            for index in range(len(chain.endpoints))
-        ]
+        self.verification = VerificationDriver(
+            chain,
+            self.state,
+            self.committer,
+            permits,
+            self._head.record_verifier.find_mismatch,
+            self.scheduler.has_work,
+        )
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = self._stall_log_time = float("-inf")
         self.progress = ProgressReporter(self.state, self.scheduler, children, self._client, permits)
@@ -184,8 +182,7 @@ class ChainLeader:
             group.create_task(self.collector.run())
             group.create_task(self._scrubber.run())
             group.create_task(check_deployments(self._store, self._client))
-            for checker in self._block_checkers:
-                group.create_task(checker.run())
+            group.create_task(self.verification.run())
             group.create_task(
                 maintain_copies(
                     self.key, self.state.objects, self.committer, self._objects, self._has_backlog
@@ -293,7 +290,11 @@ class ChainLeader:
             self._permits.allows_topic_scans(self.name),
             self._permits.has_spare_rate(self.name),
         )
-        return self.scheduler.lease_task(limits, max_waiting_bytes)
+        if (task := self.scheduler.lease_task(limits, max_waiting_bytes)) is None:
+            return None
+        wrong_blocks = self.verification.planner.wrong_blocks
+        logs = wrong_blocks.get_settled_logs(task.definition_version, task.first_block, task.last_block)
+        return replace(task, settled_logs=logs)
 
     def lease_merge(self) -> Task | None:
         now = time.monotonic()
@@ -303,13 +304,22 @@ class ChainLeader:
         interval = max(MERGE_INTERVAL_SECONDS, len(self.state.records) / MERGE_SCAN_RECORDS_PER_SECOND)
         if now - self._merge_time < interval or merge_count >= MAX_CONCURRENT_MERGES:
             return None
-        records = plan_merge(
-            self.state, self.scheduler.is_busy, now - self._backfill_time < MERGE_DELAY_SECONDS
-        )
+        records = plan_merge(self.state, self._is_busy, now - self._backfill_time < MERGE_DELAY_SECONDS)
         if records is None:
             self._merge_time = now
             return None
         return self.scheduler.lease_merge(records)
+
+    def _is_busy(self, record: ManifestEntry) -> bool:
+        return self.scheduler.is_busy(record) or self.verification.planner.wrong_blocks.has_marked_block(
+            record
+        )
+
+    def get_progress(self) -> ChainProgress:
+        progress, verification = self.progress.get_progress(), self.verification.get_progress()
+        for endpoint, block_number in zip(progress.endpoints, verification.checked_blocks, strict=True):
+            endpoint["checked_block"] = block_number
+        return replace(progress, verification=verification)
 
     def list_awaited_blocks(self) -> list[tuple[RecordKind, int]]:
         sources = [source for definition in self.state.definitions for source in definition.sources]
@@ -374,6 +384,7 @@ class ChainLeader:
                 stall_reason
                 or self._permits.get_stall_reason(self.name)
                 or self._head.get_stall_reason()
+                or self.verification.get_stall_reason()
                 or self.worker_error
                 or self.stall_detector.get_stall_reason(time.monotonic())
                 or (self._permits.describe_log_timeouts(self.name) if self._needs_logs() else None)
@@ -400,13 +411,14 @@ class ChainLeader:
         for operation in operations:
             self.scheduler.repairs.handle_commit(operation)
             self._suspect_ranges.handle_commit(operation)
+            self.verification.planner.wrong_blocks.handle_commit(operation)
             if isinstance(operation, Append) and not operation.is_head:
                 self.stall_detector.reset(time.monotonic())
             match operation:
                 case Append(record) if record.kind is RecordKind.EVENTS:
                     self.progress.saved_events.total += record.row_count
                     continue
-                case ReportHead() | AppendTimestamps() | CompactTimestamps() | SetSuspectRanges():
+                case ReportHead() | Assure() | AppendTimestamps() | CompactTimestamps() | SetSuspectRanges():
                     continue
                 case Reorg(ancestor=ancestor, reason=reason):
                     level = logging.INFO if reason == REORG_REASON else logging.ERROR

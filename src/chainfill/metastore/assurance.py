@@ -53,6 +53,7 @@ class Clearing(NamedTuple):
 class StoredAssurance(Struct, frozen=True):
     marks: dict[str, list[tuple[RecordKind, str, list[BlockRange]]]] = {}
     clearings: list[Clearing] = []
+    repaired_block_count: int = 0
 
 
 class Assurance:
@@ -61,6 +62,8 @@ class Assurance:
         self._marks = {mark: Coverage() for mark in (*_FIXED_MARKS, *stored.marks)}
         """The passes are ordered by their last use."""
         self._clearings = list(stored.clearings)
+        self.repaired_block_count = stored.repaired_block_count
+        """The blocks that have been marked as wrong, and no longer are."""
         for mark, sets in stored.marks.items():
             for kind, fingerprint, ranges in sets:
                 for blocks in ranges:
@@ -71,7 +74,7 @@ class Assurance:
             mark: [(*key, list(blocks)) for key, blocks in sorted(coverage.list_sets())]
             for mark, coverage in self._marks.items()
         }
-        return StoredAssurance(marks, self._clearings)
+        return StoredAssurance(marks, self._clearings, self.repaired_block_count)
 
     def get_coverage(self, mark: str) -> Coverage:
         """Return the blocks that have `mark`. The caller must not change them."""
@@ -94,6 +97,12 @@ class Assurance:
         coverage = self._marks[WRONG_MARK]
         blocks = (coverage.get_blocks(RecordKind.EVENTS, key).find_first_present(0) for key in fingerprints)
         return min([MAX_BLOCK, *blocks])
+
+    def has_wrong_block(self, first_block: int, last_block: int) -> bool:
+        """For any source."""
+        return any(
+            blocks.overlaps(first_block, last_block) for _, blocks in self._marks[WRONG_MARK].list_sets()
+        )
 
     def has_changed_since(self, sequence: int, first_block: int, last_block: int) -> bool:
         """Tell whether an entry after `sequence` may have removed or changed rows of the blocks."""
@@ -120,9 +129,11 @@ class Assurance:
                 self._add_blocks(name, key, proven.extend_range(*blocks))
 
     def mark_wrong_blocks(self, mutation: MarkWrongBlocks) -> None:
-        for fingerprint in mutation.fingerprints:
-            wrong = self._marks[WRONG_MARK].get_blocks(RecordKind.EVENTS, fingerprint)
-            for number in mutation.block_numbers:
+        sets = [self._marks[WRONG_MARK].get_blocks(RecordKind.EVENTS, key) for key in mutation.fingerprints]
+        for number in mutation.block_numbers:
+            if not mutation.is_wrong:
+                self.repaired_block_count += any(wrong.overlaps(number, number) for wrong in sets)
+            for wrong in sets:
                 (wrong.add if mutation.is_wrong else wrong.remove)(number, number)
         if mutation.is_wrong:
             ranges = [(number, number) for number in mutation.block_numbers]

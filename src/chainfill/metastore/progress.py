@@ -12,6 +12,14 @@ LOST_NODE_SECONDS = 3600.0
 """After this long without workers, a node is taken for removed."""
 
 
+class VerificationProgress(Struct, frozen=True):
+    task_count: int = 0
+    rechecked_blocks: list[int | None] = []
+    checked_blocks: list[int | None] = []
+    """By endpoint, the block through which its recheck and its block check have nothing left to do."""
+    warning: str | None = None
+
+
 class ChainProgress(Struct, frozen=True):
     in_flight_ranges: list[tuple[int, int]]
     """Blocks whose events are leased to a worker."""
@@ -22,6 +30,7 @@ class ChainProgress(Struct, frozen=True):
     """`EndpointStatus` of each endpoint, as plain values."""
     saved_fraction: float | None = None
     """Of the backfill's work. None if there is none, or it is not measured yet."""
+    verification: VerificationProgress = VerificationProgress()
 
 
 class Progress(Struct, frozen=True):

@@ -6,7 +6,7 @@
    Otherwise the block is undecided.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import reduce
 from itertools import combinations
 from typing import NamedTuple
@@ -34,10 +34,14 @@ class Reading(NamedTuple):
 class Settled(NamedTuple):
     logs: LogBatch
     is_proven: bool
+    endpoint_count: int
+    """Of those that have answered."""
 
 
 class Undecided(NamedTuple):
     reason: str
+    endpoint_count: int = 0
+    """Set if there are two versions of the block, of which the stored one may well be the wrong one."""
 
 
 def settle_block(
@@ -46,20 +50,24 @@ def settle_block(
     """`stored` and all `readings` must be sorted, and of the same block hash."""
     queried = [reading for reading in readings if reading.verdict is None]
     proven = next((reading.logs for reading in readings if isinstance(reading.verdict, Proven)), None)
+    endpoint_count = len({reading.endpoint_index for reading in readings})
     try:
         if proven is None:
             logs = _settle_without_root(stored, readings)
         else:
             logs = _add_logs_outside_root(proven, stored, queried, has_logs_outside_root)
     except InvalidResponseError as error:
-        return Undecided(str(error))
+        return Undecided(str(error), endpoint_count)
     if logs is None:
-        return Undecided("its reads have different logs for one transaction, and no receiptsRoot decides")
+        return Undecided(
+            "its reads have different logs for one transaction, and no receiptsRoot decides", endpoint_count
+        )
     if proven is None and have_same_logs(logs, stored) and _is_refuted(stored, readings):
         return Undecided("no endpoint serves receipts that reproduce its receiptsRoot")
     # Receipts may number logs in another way than `eth_getLogs`, which has numbered the other blocks.
     versions = [stored, *(reading.logs for reading in queried), logs]
-    return Settled(next(item for item in versions if have_same_logs(item, logs)), proven is not None)
+    is_proven = proven is not None and (has_logs_outside_root or len(logs) == len(proven))
+    return Settled(next(item for item in versions if have_same_logs(item, logs)), is_proven, endpoint_count)
 
 
 def subtract_shown_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
@@ -70,24 +78,22 @@ def subtract_shown_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
 def _add_logs_outside_root(
     proven: LogBatch, stored: LogBatch, queried: Sequence[Reading], has_logs_outside_root: bool
 ) -> LogBatch:
-    """Unless the chain is known to have such logs, one is only kept, and only while all queries show it."""
+    """Unless the chain is known to have such logs, one counts only if each endpoint's queries show it."""
 
-    def select_outside_logs(logs: LogBatch) -> LogBatch:
-        logs = subtract_shown_logs(logs, proven)
-        return logs.take(~_find_shared_transactions(logs, proven))
+    def unite_outside_logs(batches: Iterable[LogBatch]) -> LogBatch:
+        extras = (subtract_shown_logs(logs, proven) for logs in batches)
+        outside = (logs.take(~_find_shared_transactions(logs, proven)) for logs in extras)
+        return reduce(merge_responses, outside, LogBatch.empty())
 
-    outside = select_outside_logs(stored)
-    if has_logs_outside_root:
-        outside = reduce(merge_responses, (select_outside_logs(item.logs) for item in queried), outside)
-    elif not queried:
-        outside = LogBatch.empty()
-    for reading in () if has_logs_outside_root else queried:
-        outside = outside.take(match_any_hash(outside, reading.logs) >= 0)
+    versions = [stored, *(reading.logs for reading in queried)]
+    outside = unite_outside_logs(versions)
+    for index in () if has_logs_outside_root else {reading.endpoint_index for reading in queried}:
+        shown = unite_outside_logs(reading.logs for reading in queried if reading.endpoint_index == index)
+        outside = outside.take(match_any_hash(outside, shown) >= 0)
     if not outside:
         return proven
     expected = LogBatch.concatenate([proven, outside])
-    numbered = (item for item in (stored, *(reading.logs for reading in queried)))
-    return next((item for item in numbered if have_same_logs(item, expected)), None) or sort_logs(expected)
+    return next((item for item in versions if have_same_logs(item, expected)), None) or sort_logs(expected)
 
 
 def _settle_without_root(stored: LogBatch, readings: Sequence[Reading]) -> LogBatch | None:

@@ -2,6 +2,7 @@
 
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
 from chainfill.rpc.parser.receipts import convert_receipts
+from chainfill.verification.comparison import hash_logs
 from chainfill.verification.receipts_root import compute_blooms, compute_receipts_root
 from chainfill.verification.structure import find_defects
 
@@ -10,4 +11,5 @@ def warm_up_verification() -> None:
     receipts = convert_receipts([{"logs": []}])
     compute_receipts_root(receipts)
     compute_blooms(receipts)
+    hash_logs(receipts.logs)
     find_defects(BlockHeader(0, ZERO_HASH, ZERO_HASH, 0), receipts)

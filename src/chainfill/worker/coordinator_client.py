@@ -30,6 +30,7 @@ from chainfill.protocol import (
     LeaderMessage,
     ReportCall,
     RevokePrefetchedPermits,
+    VerificationReport,
     get_batch_seconds,
     get_leader_idle_seconds,
     get_prefetch_lifetime,
@@ -150,6 +151,11 @@ class LeaderLink:
     async def request_commit(self, request: CommitRequest) -> str | None:
         """Return None once the record is committed, or the reason of its rejection."""
         rejection_reason: str | None = await self._request(request.record.id, request)
+        return rejection_reason
+
+    async def send_report(self, report: VerificationReport) -> str | None:
+        """Like `request_commit`."""
+        rejection_reason: str | None = await self._request(report.id, report)
         return rejection_reason
 
     async def run(self) -> None:

@@ -16,6 +16,7 @@ from chainfill.metastore.store import MetadataStore
 from chainfill.model.config.model import Config, Endpoint
 from chainfill.protocol import (
     AssignTask,
+    AssignVerification,
     CancelTask,
     ChainFailed,
     ChainUpdate,
@@ -27,6 +28,7 @@ from chainfill.protocol import (
     SplitTask,
     Task,
     TaskFinished,
+    VerificationTask,
     WorkerMessage,
 )
 from chainfill.rpc.client import RpcTransport
@@ -49,6 +51,7 @@ from chainfill.worker.coordinator_client import LeaderLink
 from chainfill.worker.tasks.runner import TaskRunner, WorkerResources
 from chainfill.worker.tasks.sinks import SinkPool
 from chainfill.worker.tasks.spool import SpoolSpace
+from chainfill.worker.tasks.verification.runner import VerificationRunner
 
 TICK_SECONDS = 0.25
 MIN_CAPACITY = 3
@@ -97,6 +100,7 @@ class Worker:
         self._discarded_chains: set[str] = set()
         """Their messages are ignored until the next session, whose start releases the tasks among them."""
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
+        self._verifications: dict[str, tuple[VerificationTask, asyncio.Task[None]]] = {}
         self._probes: dict[Endpoint, asyncio.Task[object]] = {}
         self._capacity = MIN_CAPACITY
         self._fill_time = float("-inf")
@@ -122,6 +126,7 @@ class Worker:
         previous, chains = self._list_endpoints(), self._active.config.chains
         while self._probes:
             self._probes.popitem()[1].cancel()
+        self._cancel_verifications()
         await self._active.refresh()
         current = self._list_endpoints()
         for chain_key in previous:
@@ -138,6 +143,16 @@ class Worker:
                 task.cancel()
                 del self._runners[task_id]
                 self._link.send(TaskFinished(task_id, reason))
+        for task_id, (verification, task) in list(self._verifications.items()):
+            if verification.chain == chain_key:
+                task.cancel()
+                del self._verifications[task_id]
+                self._link.send(TaskFinished(task_id, reason))
+
+    def _cancel_verifications(self) -> None:
+        """Their leases end with the connection. They report often, so little is repeated."""
+        while self._verifications:
+            self._verifications.popitem()[1][1].cancel()
 
     def _get_boundary(self, chain_key: str) -> FaultBoundary:
         if chain_key not in self._boundaries:
@@ -208,6 +223,7 @@ class Worker:
     def _start_session(self) -> list[WorkerMessage]:
         runners = [runner for runner, _ in self._runners.values()]
         self._discarded_chains.clear()
+        self._cancel_verifications()
         loaded = {name: view.start_session() for name, view in self._views.items()}
         tasks = [runner.task for runner in runners]
         hello = Hello(self._settings.name, self._settings.node, tasks, loaded, dict(self._last_entries))
@@ -230,6 +246,11 @@ class Worker:
                 self._last_entries[task.chain] = message.last_entry
                 with self._guard_view(task.chain):
                     self._start_task(task)
+            case AssignVerification(verification) if verification.chain not in self._discarded_chains:
+                with self._guard_view(verification.chain):
+                    self._start_verification(verification)
+            case CancelTask(task_id) if task_id in self._verifications:
+                self._verifications.pop(task_id)[1].cancel()
             case CancelTask(task_id) if task_id in self._runners:
                 self._runners.pop(task_id)[1].cancel()
             case SplitTask(task_id, is_forced) if task_id in self._runners:
@@ -261,7 +282,17 @@ class Worker:
         runner = TaskRunner(task, self._views[task.chain], endpoints, self._resources)
         self._runners[task.id] = (runner, self._group.create_task(self._run_task(runner)))
 
-    async def _run_task(self, runner: TaskRunner) -> None:
+    def _start_verification(self, task: VerificationTask) -> None:
+        if (endpoints := self._list_endpoints().get(task.chain)) is None:
+            self._link.send(TaskFinished(task.id, f"the config of chain {task.chain} has not arrived yet"))
+            return
+        runner = VerificationRunner(task, self._views[task.chain], endpoints, self._resources, self._is_busy)
+        self._verifications[task.id] = (task, self._group.create_task(self._run_task(runner)))
+
+    def _is_busy(self) -> bool:
+        return self._is_saturated and any(runner.is_fetching for runner, _ in self._runners.values())
+
+    async def _run_task(self, runner: TaskRunner | VerificationRunner) -> None:
         chain_key, failure, reason = runner.task.chain, None, None
         await self._get_boundary(chain_key).wait_for_retry()
         try:
@@ -271,11 +302,13 @@ class Worker:
             reason = str(failure)
         except* Exception as errors:
             reason = self._report_failure(chain_key, errors)
-        # An unreachable input of a merge is no reason to take this worker from all chains.
+        # An unreachable input of a merge or a verification is no reason to take this worker from all chains.
         is_damage = isinstance(failure, MissingObjectError | CorruptObjectError)
-        if isinstance(failure, OSError | ObjectStoreError) and (is_damage or not runner.task.is_merge):
+        is_fetch = not (isinstance(runner, VerificationRunner) or runner.task.is_merge)
+        if isinstance(failure, OSError | ObjectStoreError) and (is_damage or is_fetch):
             await self._handle_store_error(chain_key, failure)
         self._runners.pop(runner.task.id, None)
+        self._verifications.pop(runner.task.id, None)
         self._link.send(TaskFinished(runner.task.id, reason))
 
     async def _handle_store_error(self, chain: str, error: Exception) -> None:

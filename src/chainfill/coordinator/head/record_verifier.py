@@ -68,6 +68,13 @@ class RecordVerifier:
             partial(self._queue.put_nowait, _PendingRecord(request, accept, reject))
         )
 
+    async def find_mismatch(self, blocks: Sequence[ReferenceLog], is_urgent: bool) -> str | None:
+        """Return None once all earlier responses are checked, if `blocks` are on the stored branch."""
+        is_verified = asyncio.Event()
+        self._guard.call_when_verified(is_verified.set, is_urgent)
+        await is_verified.wait()
+        return await self._find_mismatch(blocks, max((item.block_number for item in blocks), default=0), {})
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             while True:

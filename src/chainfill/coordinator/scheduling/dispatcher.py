@@ -18,6 +18,7 @@ from chainfill.coordinator.scheduling.task_assigner import (
     SAVE_TIMEOUT_SECONDS,
     TaskAssigner,
 )
+from chainfill.coordinator.scheduling.verification_assigner import VerificationAssigner
 from chainfill.metastore.progress import ChainProgress
 from chainfill.protocol import (
     AcquirePermit,
@@ -34,6 +35,7 @@ from chainfill.protocol import (
     ReportCall,
     TaskFinished,
     TaskStatus,
+    VerificationReport,
     WorkerMessage,
     get_worker_idle_seconds,
 )
@@ -85,8 +87,11 @@ class Dispatcher:
         self._permits = permits
         self._sessions: dict[str, WorkerSession] = {}
         self._assigners: dict[str, TaskAssigner] = {}
+        self._verifiers: dict[str, VerificationAssigner] = {}
         self._guards: dict[str, _ChainGuard] = {}
-        """Both by chain key."""
+        """All three by chain key."""
+        self._verifications: dict[WorkerSession, dict[str, str]] = {}
+        """Like `WorkerSession.task_chains`, for the verification tasks of each open session."""
         self._orphaned_tasks: list[tuple[WorkerSession, str]] = []
         self._is_running = True
         self._adoption_time = self._heartbeat_time = self._probe_time = 0.0
@@ -103,17 +108,20 @@ class Dispatcher:
             session.check_last_entry(chain.key, chain.state)
         self._chains[chain.name] = chain
         self._assigners[chain.key] = TaskAssigner(chain, self._permits, self._sessions.values())
+        self._verifiers[chain.key] = VerificationAssigner(chain, self._verifications)
         self._guards[chain.key] = _ChainGuard()
         chain.on_change = self._has_changes.set
         try:
             raise await self._guards[chain.key].first_error
         finally:
             del self._chains[chain.name], self._assigners[chain.key], self._guards[chain.key]
+            del self._verifiers[chain.key]
             for session in self._sessions.values():
                 session.fetching_tasks.pop(chain.key, None)
-                for task_id in [task_id for task_id, key in session.task_chains.items() if key == chain.key]:
-                    del session.task_chains[task_id]
-                    self._orphaned_tasks.append((session, task_id))
+                for chain_keys in session.task_chains, self._verifications[session]:
+                    for task_id in [task_id for task_id, key in chain_keys.items() if key == chain.key]:
+                        del chain_keys[task_id]
+                        self._orphaned_tasks.append((session, task_id))
 
     def cancel_orphaned_tasks(self) -> None:
         """Cancel the tasks of failed chains. At the end of a term, the next leader adopts them instead."""
@@ -125,7 +133,7 @@ class Dispatcher:
         progress = {}
         for name, chain in self._chains.items():
             with self._guards[chain.key]:
-                progress[name] = chain.progress.get_progress()
+                progress[name] = chain.get_progress()
         return progress
 
     def find_unreachable_chain(self) -> str | None:
@@ -155,6 +163,8 @@ class Dispatcher:
                         is_throttled |= is_adopting or assigner.assign_tasks(now, is_heartbeat_due)
                         if is_heartbeat_due and not is_adopting:
                             assigner.rebalance_tasks()
+                        if not is_adopting:
+                            self._verifiers[assigner.chain.key].assign_tasks(now)
                 await asyncio.sleep(MIN_TICK_SECONDS)
                 if not is_throttled:
                     with contextlib.suppress(TimeoutError):
@@ -207,7 +217,8 @@ class Dispatcher:
         if isinstance(message, ReportCall | AcquirePermit):
             name = message.report.chain if isinstance(message, ReportCall) else message.request.chain
             return self._chains[name].key if name in self._chains else ""
-        return getattr(message, "chain", "") or session.task_chains.get(getattr(message, "task_id", ""), "")
+        chain_keys = session.task_chains | self._verifications.get(session, {})
+        return getattr(message, "chain", "") or chain_keys.get(getattr(message, "task_id", ""), "")
 
     async def _wait_for_turn(self, channel: Channel[WorkerMessage]) -> None:
         """`channel` is not read meanwhile, so the wait does not count as its silence."""
@@ -232,7 +243,7 @@ class Dispatcher:
             except UnknownEntryError as error:
                 self._guards[chain.key].record_error(error)
                 raise ConnectionError from error
-        self._sessions[hello.name] = session
+        self._sessions[hello.name], self._verifications[session] = session, {}
         session.send_heartbeat(LeaderHeartbeat({}, len(self._sessions)))
         for task in hello.tasks:
             self._adoption_time = time.monotonic()
@@ -250,8 +261,11 @@ class Dispatcher:
         for task_id, chain_key in list(session.task_chains.items()):
             with self._guards[chain_key]:
                 self._assigners[chain_key].release_task(task_id)
+        for task_id, chain_key in list(self._verifications.get(session, {}).items()):
+            with self._guards[chain_key]:
+                self._verifiers[chain_key].release_task(task_id)
         if self._sessions.get(session.name) is session:
-            del self._sessions[session.name]
+            del self._sessions[session.name], self._verifications[session]
 
     def _handle_message(self, session: WorkerSession, message: WorkerMessage) -> None:
         match message:
@@ -286,6 +300,11 @@ class Dispatcher:
                     assigner.chain.record_task_failure(task_id, error)
                 with self._guards[assigner.chain.key]:
                     assigner.release_task(task_id, is_finished=error is None)
+            case TaskFinished(task_id, error) if task_id in self._verifications[session]:
+                self._verifiers[self._verifications[session][task_id]].release_task(task_id, error)
+            case VerificationReport(task_id=task_id) if task_id in self._verifications[session]:
+                chain = self._assigners[self._verifications[session][task_id]].chain
+                chain.verification.submit_report(message, partial(_send_commit_result, session, message.id))
             case LateChild() if message.chain in self._assigners:
                 self._assigners[message.chain].chain.report_late_child(message)
 

@@ -37,6 +37,7 @@ from chainfill.coordinator.scheduling.task_sizer import (
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_gate_mask, select_sources
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.protocol import Task, TaskStatus
 
@@ -50,6 +51,8 @@ MAX_SHARED_FILTER_COUNT = 16
 """A worker has no memory for two tasks with more filters, so the second would only wait."""
 STALLED_SPLIT_SECONDS = 10.0
 UNMEASURED_TASK_LIMIT = 4
+RECEIPTS_TASK_SCALE = 64
+"""A call for receipts returns far fewer logs than a range query, and a task should fill a segment."""
 
 
 @dataclass(frozen=True)
@@ -323,6 +326,12 @@ class Scheduler:
     def _choose_gap(
         self, definition: ChainDefinition, limits: ProviderLimits, max_waiting_bytes: int
     ) -> Gap | None:
+        if definition.required_level is AssuranceLevel.PROVEN:
+            # Receipts are a scan of all logs, one block at a time.
+            limits, self.sizer.task_scale = (
+                ProviderLimits(1, True, limits.has_spare_rate),
+                RECEIPTS_TASK_SCALE,
+            )
         last_block = self._get_last_block(definition)
         data = self._find_data_gap(definition, last_block, limits.has_spare_rate)
         timelines = self._list_fetched_timelines(definition, RecordKind.CHILDREN)
@@ -382,7 +391,7 @@ class Scheduler:
         return frontier >= self._get_last_block(definition)
 
     def _should_combine(self, definition: ChainDefinition, first_block: int, range_cap: int | None) -> bool:
-        if first_block == self.suspect_block:
+        if first_block == self.suspect_block or definition.required_level is AssuranceLevel.PROVEN:
             return True
         if range_cap is None or self._has_stored_part(definition, first_block):
             return False

@@ -86,6 +86,7 @@ class TaskSizer:
         self.discovery = Measurements()
         self.data = Measurements()
         self.is_rate_limited = False
+        self.task_scale = 1
         self._busy_time = -math.inf
         """When the rate was last used up, or not known."""
         self.is_spare_rate_transient = False
@@ -158,9 +159,9 @@ class TaskSizer:
     def is_oversized(self, task: Task, status: TaskStatus) -> bool:
         max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(status)
         if task.pending_discovery_mask:
-            max_calls = min(max_calls, MAX_UNGATED_TASK_CALLS)
+            max_calls = min(max_calls, self.task_scale * MAX_UNGATED_TASK_CALLS)
         return status.remaining_calls > max_calls and not task.replaces
 
     def _get_task_calls(self, nearest: TaskStatus) -> float:
-        call_count = max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task)
+        call_count = self.task_scale * max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task)
         return call_count * (RATE_LIMITED_TASK_SCALE if self.is_rate_limited else 1)

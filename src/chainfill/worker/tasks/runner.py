@@ -16,9 +16,11 @@ from chainfill.ingest.log_source import FetchedRange, LogSource
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
-from chainfill.metastore.coverage import get_gate_mask, get_parent_mask, split_by_depth
+from chainfill.ingest.sources.receipts.source import ReceiptsSource
+from chainfill.metastore.coverage import BlockSet, get_gate_mask, get_parent_mask, split_by_depth
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus
@@ -68,6 +70,7 @@ class TaskRunner:
         self._next_block = task.first_block
         self._reported_block = -1
         self._row_count = 0
+        self._unproven_blocks = BlockSet()
         self._spools: list[Spool] = []
         self._is_stopped = False
         self._fetch_timeout: asyncio.Timeout | None = None
@@ -160,19 +163,7 @@ class TaskRunner:
         await self._view.wait_for_frontier(
             definition, source_mask & ~task.pending_discovery_mask, task.last_block
         )
-        self._fetcher = RangeFetcher(
-            self._client,
-            self._matcher,
-            source_mask,
-            task.pending_discovery_mask,
-            task.first_block,
-            task.last_block,
-            task.head_block,
-            None if task.hint is None else msgspec.msgpack.decode(task.hint, type=FetchHint),
-            creation_only=not task.event_mask,
-            merge_budget=self._resources.merge_budget,
-            saved_mask=task.saved_mask,
-        )
+        self._fetcher = self._create_source(source_mask)
         ranges = self._fetch_ranges(self._fetcher)
         for kind, mask in stages:
             if gate_mask := get_gate_mask(definition, kind, mask) & task.pending_discovery_mask:
@@ -186,6 +177,22 @@ class TaskRunner:
             async for fetched in ranges:
                 del fetched
 
+    def _create_source(self, source_mask: int) -> LogSource:
+        task, is_discovery = self.task, not self.task.event_mask
+        scope = source_mask, task.pending_discovery_mask, task.first_block, task.last_block
+        if self._definition.required_level is AssuranceLevel.PROVEN:
+            return ReceiptsSource(self._client, self._matcher, *scope, creation_only=is_discovery)
+        return RangeFetcher(
+            self._client,
+            self._matcher,
+            *scope,
+            task.head_block,
+            None if task.hint is None else msgspec.msgpack.decode(task.hint, type=FetchHint),
+            creation_only=is_discovery,
+            merge_budget=self._resources.merge_budget,
+            saved_mask=task.saved_mask,
+        )
+
     async def _fetch_ranges(self, fetcher: LogSource) -> AsyncGenerator[FetchedRange, None]:
         async with contextlib.aclosing(aiter(fetcher)) as ranges:
             while self.is_fetching:
@@ -198,6 +205,9 @@ class TaskRunner:
                     raise
                 finally:
                     self._fetch_timeout = None
+                if fetched.level is not AssuranceLevel.PROVEN:
+                    self._unproven_blocks.add(fetched.first_block, fetched.last_block)
+                    self._insert_settled_logs(fetched)
                 self._next_block = fetched.last_block + 1
                 self._row_count += len(fetched.logs)
                 self.task = msgspec.structs.replace(self.task, last_block=fetcher.last_block)
@@ -206,6 +216,19 @@ class TaskRunner:
                 self._resources.link.send_later(self.get_status())
                 yield fetched
                 del fetched
+
+    def _insert_settled_logs(self, fetched: FetchedRange) -> None:
+        """The provider may repeat the omission that has made these blocks be fetched again."""
+        task = self.task
+        source_mask = task.event_mask | get_parent_mask(self._definition, task.child_mask)
+        for number, packed in task.settled_logs.items():
+            if fetched.first_block <= number <= fetched.last_block:
+                logs = LogBatch.unpack(*packed)
+                masks = self._matcher.match(logs, source_mask)
+                masks |= self._matcher.match_events(logs, source_mask & task.pending_discovery_mask)
+                earlier = fetched.logs.slice_blocks(fetched.first_block, number - 1)
+                later = fetched.logs.slice_blocks(number + 1, fetched.last_block)
+                fetched.logs = LogBatch.concatenate([earlier, logs.select(masks), later])
 
     async def _run_stage(
         self,
@@ -330,7 +353,13 @@ class TaskRunner:
         if task.is_repair:
             difference = await compare_records(self._resources.blobs, task.replaces[0], record)
         blocks = self._client.hash_links.list_unverified_blocks(record.last_block)
-        request = CommitRequest(task.chain, task.id, context, record, replaces, difference, blocks)
+        is_proven = self._fetcher is not None and not self._unproven_blocks.overlaps(
+            record.first_block, record.last_block
+        )
+        level = AssuranceLevel.PROVEN if is_proven else AssuranceLevel.FETCHED
+        request = CommitRequest(
+            task.chain, task.id, context, record, replaces, difference, blocks, level=level
+        )
         if (reason := await self._resources.link.request_commit(request)) is not None:
             raise TaskError(f"blocks {record.first_block} to {record.last_block} were rejected: {reason}")
 

@@ -104,7 +104,13 @@ class RepairDriver:
 
         async def commit_request() -> None:
             assert request.difference is not None
-            repair = Repair(request.record, request.context, request.replaces[0], request.difference)
+            repair = Repair(
+                request.record,
+                request.context,
+                request.replaces[0],
+                request.difference,
+                settled_blocks=request.settled_blocks,
+            )
             self._tracker.committing_ids.add(request.task_id)
             rejection = await self._commit_repair(request.task_id, repair)
             self._tracker.end_attempt(request.task_id)
@@ -126,6 +132,8 @@ class RepairDriver:
         except (RpcError, ObjectStoreError) as error:
             self._tracker.record_failure(attempt_id, str(error))
             return Rejection(str(error))
+        if repair.settled_blocks:
+            return await self._commit_settled_repair(repair, creation_changes)
         if (attempt := self._tracker.attempts.get(attempt_id)) is None:
             return Rejection("the repair task has lost its lease")
         repair = self._tracker.add_evidence(attempt, repair)
@@ -148,6 +156,16 @@ class RepairDriver:
                 )
         if rejection is not None:
             self._tracker.record_failure(attempt_id, *rejection)
+        return rejection
+
+    async def _commit_settled_repair(
+        self, repair: Repair, creation_changes: list[tuple[int, int]]
+    ) -> Rejection | None:
+        """It has no request. The marks of its blocks keep the watermark down until all are replaced."""
+        rejection = await self._prepare_replacement(repair, creation_changes)
+        rejection = rejection or await self._committer.commit_operation(repair)
+        if rejection is CHANGED_CHILDREN and (change := repair.difference.child_set_change) is not None:
+            return await self._invalidate_sources(change, repair.context.branch_epoch, creation_changes)
         return rejection
 
     async def _prepare_replacement(

@@ -6,8 +6,7 @@ from msgspec import UNSET, UnsetType
 
 from chainfill.rpc.endpoints.permits import EndpointStatus
 
-START_DELAY_SECONDS = 60.0
-"""After the backfill, or a change of the leader, the catch-up and the recounts come first."""
+CALLS_PER_BLOCK = 2.5
 INITIAL_CALL_COUNT = 50_000
 INITIAL_RATE = 100.0
 """For the first calls, which finish a short history within minutes."""
@@ -17,31 +16,18 @@ MAX_RATE_SHARE = 0.25
 """Of the rate that the endpoint has accepted. The check must not draw a pause that would delay the head."""
 MIN_FACTOR = 1 / 16
 FACTOR_DOUBLING_SECONDS = 600.0
-BLOCKS_PER_CALL_RATE = 0.1
-"""A step then takes the calls of about a quarter of a second."""
-MAX_BLOCK_COUNT = 64
 
 
 class CheckRate:
     def __init__(self, configured_rate: float | UnsetType) -> None:
         self.is_disabled = configured_rate == 0
-        self.rate = SUSTAINED_RATE
+        self.is_configured = configured_rate is not UNSET
+        self.rate = configured_rate or SUSTAINED_RATE
         self._configured_rate = configured_rate
-        self._start_time: float | None = None
         self._factor = 1.0
-        """It falls with each step after a refusal for the rate."""
+        """It falls with each task after a refusal for the rate."""
         self._refused_count: float = math.inf
         self._update_time = 0.0
-
-    @property
-    def block_count(self) -> int:
-        return min(math.ceil(BLOCKS_PER_CALL_RATE * self.rate), MAX_BLOCK_COUNT)
-
-    def is_due(self, now: float) -> bool:
-        """Call only while the workers have no backlog."""
-        if self._start_time is None:
-            self._start_time = now + START_DELAY_SECONDS * (self._configured_rate is UNSET)
-        return now >= self._start_time
 
     def update_rate(self, status: EndpointStatus, call_count: int, now: float) -> None:
         """`call_count` has the check's calls under all leaders."""

@@ -1,0 +1,1 @@
+"""Leases the verification of saved blocks, and commits its results."""

@@ -1,0 +1,67 @@
+"""Turns the reports of verification tasks into evidence, and finished passes into levels. No I/O."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice, product
+
+from chainfill.metastore.assurance import RECHECKED_MARK, BlockRange
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import BlockSet, select_sources
+from chainfill.metastore.manifest import RecordKind, SetAssurance
+from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.protocol import VerificationMethod, VerificationReport, VerificationTask
+
+MAX_RANGE_COUNT = 64
+"""Of one kind of evidence in one log entry. Further ranges are compared or promoted again."""
+
+
+def list_evidence(
+    definition: ChainDefinition,
+    task: VerificationTask,
+    report: VerificationReport,
+    pass_name: str,
+    recheck_name: str,
+) -> Iterator[SetAssurance]:
+    """A block check that confirms a block also saves the recheck `recheck_name` of its endpoint."""
+    if report.compared_blocks is None:
+        return
+    confirmed = BlockSet(report.unconfirmed_ranges).list_gaps(*report.compared_blocks)
+    claims = [(blocks, AssuranceLevel.PROVEN, ()) for blocks in report.proven_ranges[:MAX_RANGE_COUNT]]
+    passes = [(blocks, AssuranceLevel.FETCHED, (recheck_name,)) for blocks in confirmed[:MAX_RANGE_COUNT]]
+    if task.method is VerificationMethod.BLOCK_CHECK:
+        passes.append((report.compared_blocks, AssuranceLevel.FETCHED, (pass_name,)))
+    for kind, mask in (RecordKind.EVENTS, task.event_mask), (RecordKind.CHILDREN, task.child_mask):
+        if fingerprints := tuple(source.fingerprint for source in select_sources(definition, mask)):
+            for blocks, level, names in (*claims, *passes):
+                yield SetAssurance(fingerprints, *blocks, level, (kind,), names)
+
+
+def list_promotions(
+    state: ChainState,
+    pass_names: Sequence[str],
+    awaited_passes: Sequence[tuple[str, Iterable[BlockRange]]],
+    undecided: Sequence[BlockRange],
+) -> list[SetAssurance]:
+    """Return the blocks that have become rechecked: one pass has confirmed them, and none is awaited.
+
+    Each of `awaited_passes` has its name and the blocks that its endpoint cannot serve.
+    """
+    get_coverage = state.assurance.get_coverage
+    fingerprints = {source.fingerprint for definition in state.definitions for source in definition.sources}
+    promoted: defaultdict[tuple[BlockRange, RecordKind], list[str]] = defaultdict(list)
+    for key in product(RecordKind, sorted(fingerprints)):
+        rechecked = get_coverage(RECHECKED_MARK).get_blocks(*key)
+        confirmed = BlockSet(blocks for name in pass_names for blocks in get_coverage(name).get_blocks(*key))
+        if not (candidates := [gap for blocks in confirmed for gap in rechecked.list_gaps(*blocks)]):
+            continue
+        withheld = list(undecided)
+        for name, lacked in awaited_passes:
+            withheld += BlockSet([*get_coverage(name).get_blocks(*key), *lacked]).list_gaps(0, MAX_BLOCK)
+        withheld_blocks = BlockSet(withheld)
+        for blocks in (gap for candidate in candidates for gap in withheld_blocks.list_gaps(*candidate)):
+            promoted[blocks, key[0]].append(key[1])
+    return [
+        SetAssurance(tuple(keys), *blocks, AssuranceLevel.RECHECKED, (kind,))
+        for (blocks, kind), keys in islice(sorted(promoted.items()), MAX_RANGE_COUNT)
+    ]

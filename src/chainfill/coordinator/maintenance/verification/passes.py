@@ -1,0 +1,133 @@
+"""A *pass* is the comparison of all saved blocks with one endpoint by one method. No I/O and no clock.
+
+The blocks that a pass has compared are in the commit log. What this module keeps is only about its pace.
+"""
+
+import math
+from collections import Counter, deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from chainfill.metastore.coverage import BlockSet
+from chainfill.model.config.model import MAX_BLOCK, Endpoint
+from chainfill.protocol import VerificationMethod, VerificationReport
+
+MIN_RETRY_SECONDS = 1.0
+MAX_RETRY_SECONDS = 60.0
+MIN_DEFERRAL_SECONDS = 10.0
+DEFERRAL_GROWTH = 4
+MAX_URGENT_DEFERRAL_SECONDS = 30.0
+SKIP_GROWTH = 16
+RETAINED_FAILURES = 1024
+SILENCE_SECONDS = 20.0
+"""The level waits no longer than this for an endpoint that compares nothing."""
+MIN_SPEED_SHARE = 1 / 8
+MAX_WAIT_SECONDS = 30.0
+"""Nor for one that has less than that share of the fastest one's speed, and needs longer than this."""
+
+
+def get_pass_name(method: VerificationMethod, endpoints: Sequence[Endpoint], index: int) -> str:
+    """A new key for the same host continues the pass, unless the host has several endpoints."""
+    hosts = [endpoint.label.partition("#")[0] for endpoint in endpoints]
+    endpoint = endpoints[index]
+    is_shared = Counter(hosts)[hosts[index]] > 1
+    return f"{method} {(endpoint.stored_label or endpoint.label) if is_shared else hosts[index]}"
+
+
+@dataclass(eq=False)
+class Pass:
+    method: VerificationMethod
+    endpoint_index: int
+    name: str
+    task_count: int = 0
+    call_count: int = 0
+    block_count: int = 0
+    busy_seconds: float = 0.0
+    silent_seconds: float = 0.0
+    """For how long it has had work, and has compared none of it."""
+    tail: tuple[int, float] = MAX_BLOCK, -math.inf
+    """The highest block that could be verified when the pass last reached it, and that time."""
+    is_unavailable: bool = False
+    """It has work, but its endpoint is unhealthy or lacks the blocks."""
+    retry_time: float = -math.inf
+    excess_densities: dict[str, float] = field(default_factory=dict)
+    pruned_blocks: dict[str, list[int]] = field(default_factory=dict)
+    """Both only pass from one task to the next."""
+    undecided: BlockSet = field(default_factory=BlockSet)
+    undecided_reason: str = ""
+    failures: deque[tuple[range, str]] = field(default_factory=lambda: deque(maxlen=RETAINED_FAILURES))
+    """The last blocks that it has deferred, each with the reason."""
+    deferred: BlockSet = field(default_factory=BlockSet)
+    """It has failed on these blocks, and goes on with others first."""
+    _failure_count: int = 0
+    _deferral_count: int = 0
+    _deferral_time: float = 0.0
+
+    @property
+    def blocks_per_second(self) -> float:
+        return self.block_count / max(self.busy_seconds, 1e-3)
+
+    @property
+    def is_failing(self) -> bool:
+        return self._failure_count > 0
+
+    def is_weak(self, remaining_block_count: int, highest_speed: float) -> bool:
+        """Tell whether the level should be raised without this pass."""
+        is_slow = self.busy_seconds > SILENCE_SECONDS and self.blocks_per_second < min(
+            MIN_SPEED_SHARE * highest_speed, remaining_block_count / MAX_WAIT_SECONDS
+        )
+        return is_slow or self.silent_seconds > SILENCE_SECONDS
+
+    def record_report(self, report: VerificationReport, is_proof_required: bool, now: float) -> None:
+        self.call_count += report.call_count
+        self.excess_densities |= report.excess_densities
+        self.pruned_blocks |= report.pruned_blocks
+        for number, self.undecided_reason in sorted(report.undecided_blocks.items(), reverse=True):
+            self.undecided.add(number, number)
+        if (blocks := report.compared_blocks) is None:
+            return
+        failed = report.unconfirmed_ranges
+        for confirmed in BlockSet(failed).list_gaps(*blocks):
+            self.undecided.remove(*confirmed)
+        if is_proof_required:
+            failed = BlockSet(report.proven_ranges).list_gaps(*blocks)
+        elif self.method is VerificationMethod.BLOCK_CHECK:
+            failed = []  # It leaves out the blocks that its endpoint cannot serve.
+        reason = report.unproven_reason if is_proof_required else "no read has the stored logs"
+        for first_block, last_block in failed:
+            self._defer_blocks(first_block, last_block, reason or "it is not proven", now)
+        if failed == [blocks]:
+            self._back_off(now)
+        else:
+            self.block_count += blocks[1] - blocks[0] + 1
+            self.silent_seconds, self._failure_count = 0.0, 0
+
+    def record_failure(self, first_block: int, last_block: int, reason: str, now: float) -> None:
+        """A task has left these blocks. Ever more of them are skipped, as a pruned range needs."""
+        if self._failure_count:
+            block_count = SKIP_GROWTH ** min(self._failure_count - 1, 8)
+            self._defer_blocks(first_block, min(last_block, first_block + block_count - 1), reason, now)
+        self._back_off(now)
+
+    def find_failure(self, block_number: int) -> str | None:
+        return next((reason for blocks, reason in reversed(self.failures) if block_number in blocks), None)
+
+    def _back_off(self, now: float) -> None:
+        self.retry_time = now + min(MIN_RETRY_SECONDS * 2 ** min(self._failure_count, 8), MAX_RETRY_SECONDS)
+        self._failure_count += 1
+
+    def _defer_blocks(self, first_block: int, last_block: int, reason: str, now: float) -> None:
+        if not self.deferred:
+            self._deferral_time = now
+        self.deferred.add(first_block, last_block)
+        # The watermark waits for the lowest failure, so higher ones must not displace it.
+        if len(self.failures) < RETAINED_FAILURES or first_block <= self.deferred.find_first_present(0):
+            self.failures.append((range(first_block, last_block + 1), reason))
+
+    def resume_deferred_blocks(self, now: float, is_urgent: bool) -> None:
+        """Call while it has no other work. Each round waits longer, so hopeless blocks cost few calls."""
+        delay = MIN_DEFERRAL_SECONDS * DEFERRAL_GROWTH ** min(self._deferral_count, 16)
+        if self.deferred and now - self._deferral_time >= min(
+            delay, MAX_URGENT_DEFERRAL_SECONDS if is_urgent else delay
+        ):
+            self.deferred, self._deferral_count, self._failure_count = BlockSet(), self._deferral_count + 1, 0

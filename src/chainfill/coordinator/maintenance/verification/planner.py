@@ -1,0 +1,420 @@
+"""Cuts the verification that is left into leased tasks. No I/O and no clock.
+
+Rules:
+
+- The work of a pass is the complement of its blocks in the commit log, so it survives failovers and ends.
+- Each endpoint has its own recheck, since nothing records which of them has served a block. Blocks are
+  rechecked once all of these passes have confirmed them, except those that are weak or lack the blocks.
+- Verification waits for all other work of the workers, unless the watermark waits for it.
+"""
+
+import heapq
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from chainfill.coordinator.maintenance.verification.check_rate import CALLS_PER_BLOCK, CheckRate
+from chainfill.coordinator.maintenance.verification.levels import list_evidence, list_promotions
+from chainfill.coordinator.maintenance.verification.passes import Pass, get_pass_name
+from chainfill.coordinator.maintenance.verification.task_ranges import find_earliest_records, select_records
+from chainfill.coordinator.maintenance.verification.wrong_blocks import WrongBlocks
+from chainfill.coordinator.scheduling.gaps import (
+    Gap,
+    SourceCoverage,
+    find_gap,
+    find_lowest_unclaimed,
+    list_timelines,
+)
+from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, BlockRange
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind
+from chainfill.metastore.operations import Assure, Operation
+from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Endpoint
+from chainfill.protocol import VerificationMethod, VerificationReport, VerificationTask
+from chainfill.rpc.endpoints.permits import EndpointStatus
+
+START_DELAY_SECONDS = 45.0
+"""Without other work, before the first second read of a source. See journal/verification-tasks.md."""
+TAIL_INTERVAL_SECONDS = 15.0
+URGENT_TAIL_INTERVAL_SECONDS = 2.0
+"""New blocks are collected for this long, since each task costs at least a call for each filter."""
+RANGES_PER_TASK = 512
+"""Under a range cap."""
+CHECK_TASK_SECONDS = 10.0
+MIN_CHECK_BLOCKS = 24
+URGENT_CHECK_BLOCKS = 512
+CALLS_PER_SECOND_PER_TASK = 500
+URGENT_TASKS_PER_WORKER = 4
+GAP_EDGE_BLOCKS = 8
+MAX_GAP_COUNT = 1024
+MAX_REPAIRED_BLOCKS = 64
+_LEVELS = {
+    VerificationMethod.RECHECK: AssuranceLevel.RECHECKED,
+    VerificationMethod.BLOCK_CHECK: AssuranceLevel.PROVEN,
+}
+"""The required level that makes each method urgent."""
+
+
+class VerificationLoad(NamedTuple):
+    has_other_work: bool
+    has_spare_rate: bool
+    worker_count: int
+    endpoints: Sequence[EndpointStatus]
+
+
+@dataclass
+class VerificationLease:
+    task: VerificationTask
+    definition: ChainDefinition
+    own_pass: Pass | None
+    """None for a repair."""
+    sequence: int
+    next_block: int
+    is_tail: bool = False
+    wrong_blocks: set[int] = field(default_factory=set)
+    """The task repairs them."""
+    is_void: bool = False
+    """A report has lost a race, which is no failure of the endpoint."""
+
+
+class VerificationPlanner:
+    def __init__(
+        self,
+        state: ChainState,
+        endpoints: Sequence[Endpoint],
+        list_endpoints_with_range: Callable[[int, int], list[int]],
+        create_id: Callable[[], str],
+    ) -> None:
+        self.leases: dict[str, VerificationLease] = {}
+        self.wrong_blocks = WrongBlocks(state)
+        self.rechecks, self.block_checks = (
+            [Pass(method, index, get_pass_name(method, endpoints, index)) for index in range(len(endpoints))]
+            for method in _LEVELS
+        )
+        self._state = state
+        self._endpoints = endpoints
+        self._list_endpoints_with_range = list_endpoints_with_range
+        self._create_id = create_id
+        self._check_rates = [CheckRate(endpoint.block_check_calls_per_second) for endpoint in endpoints]
+        self._load = VerificationLoad(True, False, 0, ())
+        self._now = math.inf
+        self._idle_seconds = 0.0
+        self._implausible_gaps: list[tuple[float, int, int]] = []
+        """A heap, by the negative surprise."""
+
+    def observe_load(self, load: VerificationLoad, now: float) -> None:
+        seconds, self._load, self._now = max(0.0, now - self._now), load, now
+        if (definition := self._state.definition) and not load.has_other_work:
+            is_saved = self.get_last_block(definition) >= 0 and self._state.pending_definition is None
+            self._idle_seconds += seconds * is_saved
+            if self._idle_seconds < START_DELAY_SECONDS and is_saved and self._has_started(definition):
+                self._idle_seconds = START_DELAY_SECONDS
+        for item in self.rechecks:
+            item.busy_seconds += seconds * bool(item.task_count)
+            item.silent_seconds += seconds * bool(
+                item.task_count or item.is_unavailable or now < item.retry_time
+            )
+
+    def get_last_block(self, definition: ChainDefinition) -> int:
+        """Return the highest block that can be verified. The head follower has those above the base."""
+        blocks = self._state.get_saved_block(definition), self._state.backfill_end_block
+        last_block = min(-1 if number is None else number for number in blocks)
+        return min(last_block, self._state.suspect_ranges.first_pending_block - 1)
+
+    def get_history_start(self, own_pass: Pass) -> int:
+        endpoints = self._load.endpoints
+        return endpoints[own_pass.endpoint_index].limits.history_start if endpoints else 0
+
+    def get_compared_block(self, own_pass: Pass) -> int | None:
+        """Return the block through which `own_pass` has nothing left to do."""
+        if (definition := self._state.definition) is None or not self._is_enabled(own_pass, definition):
+            return None
+        timelines = self._list_timelines(definition, own_pass.name, self._list_lacked_blocks(own_pass, False))
+        block_number = min(find_lowest_unclaimed(timelines) - 1, self.get_last_block(definition))
+        return block_number if block_number >= min(item.start_block for item in definition.sources) else None
+
+    def lease_task(self) -> VerificationTask | None:
+        for definition in self._state.definitions:
+            if task := self._lease_repair(definition):
+                return task
+        for own_pass in sorted((*self.rechecks, *self.block_checks), key=lambda item: item.task_count):
+            for definition in self._state.definitions if self._now >= own_pass.retry_time else ():
+                if task := self._lease_comparison(own_pass, definition):
+                    return task
+        return None
+
+    def find_obsolete_tasks(self) -> list[str]:
+        """Also the tasks that have to give way to other work."""
+        return [
+            task_id
+            for task_id, lease in self.leases.items()
+            if not self.is_current(lease)
+            or (lease.task.is_background and self._load.has_other_work and not lease.wrong_blocks)
+        ]
+
+    def is_current(self, lease: VerificationLease) -> bool:
+        state, task = self._state, lease.task
+        return (
+            any(definition.version == task.definition_version for definition in state.definitions)
+            and task.fetch_epoch == state.fetch_epoch
+            and not state.is_abandoned(task.branch_epoch, task.last_block)
+        )
+
+    def release_task(self, task_id: str, error: str | None = None) -> None:
+        lease = self.leases.pop(task_id)
+        task, own_pass = lease.task, lease.own_pass
+        if error is not None and (own_pass is None or lease.wrong_blocks):
+            self.wrong_blocks.record_failure(error, self._now)
+        if own_pass is None:
+            return
+        own_pass.task_count -= 1
+        if lease.next_block > task.last_block:
+            own_pass.tail = (task.last_block, self._now) if lease.is_tail else own_pass.tail
+        elif error is not None and not (lease.is_void or lease.wrong_blocks):
+            own_pass.record_failure(lease.next_block, task.last_block, error, self._now)
+
+    def decide_operations(
+        self, lease: VerificationLease, report: VerificationReport
+    ) -> list[Operation] | None:
+        """Return the operations that save `report`, or None if its blocks have changed meanwhile."""
+        task, fingerprints = lease.task, tuple(source.fingerprint for source in lease.definition.sources)
+        wrong = (*(block.reference.block_number for block in report.wrong_blocks), *report.disputed_blocks)
+        judged = {*wrong, *report.repaired_blocks} - lease.wrong_blocks
+        if not self.is_current(lease) or any(
+            self._state.assurance.has_changed_since(lease.sequence, number, number) for number in judged
+        ):
+            return None
+        operations: list[Operation] = []
+        if (own_pass := lease.own_pass) is not None:
+            names = own_pass.name, self.rechecks[own_pass.endpoint_index].name
+            evidence = list_evidence(lease.definition, task, report, *names)
+            operations += (Assure(item, lease.sequence, task.fetch_epoch) for item in evidence)
+        repaired = tuple(filter(self.wrong_blocks.is_repairable, report.repaired_blocks))
+        for numbers, is_wrong in (wrong, True), (repaired, False):
+            operations += [MarkWrongBlocks(fingerprints, numbers, is_wrong)] if numbers else []
+        return operations
+
+    def record_report(self, lease: VerificationLease, report: VerificationReport) -> None:
+        """Call once the operations of `report` are committed."""
+        self.wrong_blocks.record_report(lease.definition.version, report)
+        lease.wrong_blocks.update(block.reference.block_number for block in report.wrong_blocks)
+        for surprise, first_block, last_block in report.implausible_gaps:
+            # A pruned history ends just below its first log, so both ends of a long gap are checked.
+            edges = (
+                (first_block, first_block + GAP_EDGE_BLOCKS - 1),
+                (last_block - GAP_EDGE_BLOCKS + 1, last_block),
+            )
+            for first, last in BlockSet(
+                (max(first, first_block), min(last, last_block)) for first, last in edges
+            ):
+                heapq.heappush(self._implausible_gaps, (-surprise, first, last))
+        self._implausible_gaps = heapq.nsmallest(MAX_GAP_COUNT, self._implausible_gaps)
+        if lease.own_pass is not None:
+            lease.next_block = report.compared_blocks[1] + 1 if report.compared_blocks else lease.next_block
+            is_proof_required = (
+                lease.task.method is VerificationMethod.BLOCK_CHECK and not lease.task.is_background
+            )
+            lease.own_pass.record_report(report, is_proof_required, self._now)
+
+    def decide_promotions(self) -> list[Operation]:
+        highest_speed = max((item.blocks_per_second for item in self.rechecks), default=0.0)
+        most_blocks = max((item.block_count for item in self.rechecks), default=0)
+        awaited = [
+            (item.name, self._list_lacked_blocks(item, True))
+            for item in self.rechecks
+            if not item.is_weak(most_blocks - item.block_count, highest_speed)
+        ]
+        undecided = [blocks for item in self.rechecks for blocks in item.undecided]
+        promotions = list_promotions(self._state, [item.name for item in self.rechecks], awaited, undecided)
+        return [Assure(item, self._state.sequence) for item in promotions]
+
+    @property
+    def _is_due(self) -> bool:
+        return self._idle_seconds >= START_DELAY_SECONDS and not self._load.has_other_work
+
+    def _has_started(self, definition: ChainDefinition) -> bool:
+        """Tell whether an earlier leader has compared blocks of each source."""
+        marks = [self._state.assurance.get_coverage(item.name) for item in self.rechecks]
+        return all(
+            any(mark.get_blocks(RecordKind.EVENTS, source.fingerprint) for mark in marks)
+            for source in definition.sources
+            if source.start_block <= self.get_last_block(definition)
+        ) and any(mark.list_sets() for mark in marks)
+
+    def _is_enabled(self, own_pass: Pass, definition: ChainDefinition) -> bool:
+        if own_pass.method is VerificationMethod.RECHECK:
+            return definition.recheck is not False or definition.required_level is AssuranceLevel.RECHECKED
+        return not self._check_rates[own_pass.endpoint_index].is_disabled
+
+    def _is_urgent(self, own_pass: Pass, definition: ChainDefinition, last_block: int) -> bool:
+        level = definition.required_level
+        return (
+            level is _LEVELS[own_pass.method]
+            and self._state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources) < last_block
+        )
+
+    def _list_lacked_blocks(self, own_pass: Pass, has_deferred: bool) -> list[BlockRange]:
+        return [(0, self.get_history_start(own_pass) - 1), *(own_pass.deferred if has_deferred else ())]
+
+    def _list_timelines(
+        self, definition: ChainDefinition, mark: str, skipped: Iterable[BlockRange]
+    ) -> list[SourceCoverage]:
+        coverages = [self._state.assurance.get_coverage(name) for name in (mark, PROVEN_MARK)]
+        skipped_blocks = BlockSet(skipped)
+        return [
+            timeline._replace(claimed=(*timeline.claimed, skipped_blocks))
+            for timeline in list_timelines(definition, RecordKind, coverages)
+        ]
+
+    def _iterate_leased_blocks(self, passes: Sequence[Pass]) -> Iterator[BlockRange]:
+        leases = (lease for lease in self.leases.values() if lease.own_pass in passes)
+        return ((lease.next_block, lease.task.last_block) for lease in leases)
+
+    def _get_max_task_count(self, own_pass: Pass, is_urgent: bool) -> int:
+        """0 while the pass has to wait."""
+        load, rate = self._load, self._check_rates[own_pass.endpoint_index]
+        is_check = own_pass.method is VerificationMethod.BLOCK_CHECK
+        if not (is_urgent or self._is_due or (is_check and rate.is_configured and not load.has_other_work)):
+            return 0
+        if own_pass.is_failing or not load.has_spare_rate:
+            return 1
+        if is_check and not is_urgent:
+            return min(load.worker_count, math.ceil(rate.rate / CALLS_PER_SECOND_PER_TASK))
+        return load.worker_count * (URGENT_TASKS_PER_WORKER if is_check else 1)
+
+    def _lease_comparison(self, own_pass: Pass, definition: ChainDefinition) -> VerificationTask | None:
+        last_block = self.get_last_block(definition)
+        is_urgent = self._is_urgent(own_pass, definition, last_block)
+        if not (is_urgent or self._is_enabled(own_pass, definition)):
+            return None
+        if own_pass.task_count >= self._get_max_task_count(own_pass, is_urgent):
+            return None
+        # One proof is enough, and the blocks that a block check has left unproven need another attempt.
+        is_proof_required = is_urgent and own_pass.method is VerificationMethod.BLOCK_CHECK
+        leased = self._iterate_leased_blocks(self.block_checks if is_proof_required else [own_pass])
+        skipped = [*self._list_lacked_blocks(own_pass, True), *leased]
+        timelines = self._list_timelines(
+            definition, PROVEN_MARK if is_proof_required else own_pass.name, skipped
+        )
+        first_block = find_lowest_unclaimed(timelines)
+        if first_block > min(last_block, own_pass.tail[0]) or is_urgent:
+            own_pass.resume_deferred_blocks(self._now, is_urgent)
+        interval = URGENT_TAIL_INTERVAL_SECONDS if is_urgent else TAIL_INTERVAL_SECONDS
+        own_pass.is_unavailable = False
+        if first_block > last_block or (
+            first_block > own_pass.tail[0] and self._now < own_pass.tail[1] + interval
+        ):
+            return None
+        if own_pass.method is VerificationMethod.RECHECK:
+            max_range = self._load.endpoints[own_pass.endpoint_index].limits.max_range
+            end_block = first_block + RANGES_PER_TASK * max_range - 1 if max_range else MAX_BLOCK
+            options: dict[str, Any] = {"excess_densities": dict(own_pass.excess_densities)}
+        else:
+            first_block, end_block, options = self._plan_block_check(
+                own_pass, timelines, first_block, is_urgent
+            )
+            options["earliest_records"] = find_earliest_records(self._state, definition)
+        gap = find_gap(timelines, first_block, min(end_block, last_block))
+        while own_pass.endpoint_index not in self._list_endpoints_with_range(*gap[:2]):
+            if gap.last_block <= gap.first_block:
+                own_pass.is_unavailable = True
+                return None
+            gap = gap._replace(last_block=(gap.first_block + gap.last_block) // 2)
+        lease = self._add_lease(definition, gap, own_pass, own_pass.endpoint_index, not is_urgent, **options)
+        lease.is_tail = lease.task.last_block == last_block
+        own_pass.task_count += 1
+        return lease.task
+
+    def _plan_block_check(
+        self, own_pass: Pass, timelines: Sequence[SourceCoverage], first_block: int, is_urgent: bool
+    ) -> tuple[int, int, dict[str, Any]]:
+        """Return the first and the last block of the next task, and its further fields."""
+        options: dict[str, Any] = {"pruned_blocks": dict(own_pass.pruned_blocks)}
+        if is_urgent:
+            block_count = MIN_CHECK_BLOCKS if own_pass.is_failing else URGENT_CHECK_BLOCKS
+            return first_block, first_block + block_count - 1, options
+        rate, sets = (
+            self._check_rates[own_pass.endpoint_index],
+            self._state.assurance.get_coverage(own_pass.name),
+        )
+        checked_count = max(
+            (sum(last - first + 1 for first, last in item) for _, item in sets.list_sets()), default=0
+        )
+        call_count = max(own_pass.call_count, int(CALLS_PER_BLOCK * checked_count))
+        rate.update_rate(self._load.endpoints[own_pass.endpoint_index], call_count, self._now)
+        options["calls_per_second"] = rate.rate / self._get_max_task_count(own_pass, False)
+        while self._implausible_gaps:
+            _, gap_start, gap_end = heapq.heappop(self._implausible_gaps)
+            gap_start = min(
+                timeline.find_unclaimed(max(gap_start, timeline.start_block)) for timeline in timelines
+            )
+            if gap_start <= min(gap_end, *map(self.get_last_block, self._state.definitions)):
+                return gap_start, gap_end, options
+        block_count = int(options["calls_per_second"] * CHECK_TASK_SECONDS / CALLS_PER_BLOCK)
+        return first_block, first_block + max(MIN_CHECK_BLOCKS, block_count) - 1, options
+
+    def _lease_repair(self, definition: ChainDefinition) -> VerificationTask | None:
+        """The tasks that find wrong blocks repair them. This is for those that have not got that far."""
+        if self._now < self.wrong_blocks.retry_time or any(
+            lease.wrong_blocks or lease.own_pass is None for lease in self.leases.values()
+        ):
+            return None
+        numbers = self.wrong_blocks.list_marked_blocks(definition, MAX_REPAIRED_BLOCKS)
+        saved_block = self._state.get_saved_block(definition) if numbers else None
+        if saved_block is None or not (numbers := [number for number in numbers if number <= saved_block]):
+            return None
+        if not (indexes := self._list_settling_endpoints(numbers[0])):
+            self.wrong_blocks.record_failure("no endpoint has it", self._now)
+            return None
+        last_block, _ = select_records(self._state, definition, numbers[0], numbers[-1])
+        known = self.wrong_blocks.get_settled_logs(definition.version, numbers[0], last_block)
+        settled_logs = {number: known.get(number) for number in numbers if number <= last_block}
+        gap = Gap(numbers[0], last_block, 0, 0)
+        return self._add_lease(definition, gap, None, indexes[0], False, settled_logs=settled_logs).task
+
+    def _list_settling_endpoints(self, block_number: int) -> list[int]:
+        """An endpoint that is kept from serving ranges may still have receipts that pass the root."""
+        indexes = self._list_endpoints_with_range(block_number, block_number)
+        return indexes + [
+            index
+            for index, status in enumerate(self._load.endpoints)
+            if status.is_healthy and index not in indexes and status.limits.history_start > block_number
+        ]
+
+    def _add_lease(
+        self,
+        definition: ChainDefinition,
+        gap: Gap,
+        own_pass: Pass | None,
+        endpoint_index: int,
+        is_background: bool,
+        **options: Any,
+    ) -> VerificationLease:
+        state, disputed = self._state, self.wrong_blocks.disputed_blocks
+        last_block, records = select_records(state, definition, gap.first_block, gap.last_block)
+        indexes = sorted({endpoint_index, *self._list_settling_endpoints(gap.first_block)})
+        task = VerificationTask(
+            id=self._create_id(),
+            chain=definition.key,
+            definition_version=definition.version,
+            branch_epoch=state.branch_epoch,
+            fetch_epoch=state.fetch_epoch,
+            method=own_pass.method if own_pass else VerificationMethod.REPAIR,
+            endpoint_index=endpoint_index,
+            first_block=gap.first_block,
+            last_block=last_block,
+            event_mask=gap.event_mask,
+            child_mask=gap.child_mask,
+            records=records,
+            limits={index: self._load.endpoints[index].limits for index in indexes},
+            is_background=is_background,
+            disputed_blocks={
+                key: count for key, count in disputed.items() if gap.first_block <= key <= last_block
+            },
+            **options,
+        )
+        self.leases[task.id] = VerificationLease(task, definition, own_pass, state.sequence, task.first_block)
+        return self.leases[task.id]

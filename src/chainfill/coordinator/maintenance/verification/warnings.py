@@ -1,0 +1,69 @@
+"""Says what verification cannot do, and what an operator can do about it. No I/O and no clock."""
+
+from collections.abc import Sequence
+
+from chainfill.coordinator.maintenance.verification.passes import Pass
+from chainfill.coordinator.maintenance.verification.planner import VerificationPlanner
+from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK
+from chainfill.metastore.chain_state import ChainState
+from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.config.model import ChainDefinition, Endpoint
+
+
+def explain_stall(
+    state: ChainState, planner: VerificationPlanner, endpoints: Sequence[Endpoint]
+) -> str | None:
+    """Return why the watermark does not pass a wrong block, or one that lacks the required level."""
+    if reason := planner.wrong_blocks.get_stall_reason():
+        return reason
+    for definition in state.definitions:
+        if (level := definition.required_level) and (
+            cause := _explain_missing_level(state, planner, endpoints, definition, level)
+        ):
+            return (
+                f'{cause}. Add an endpoint that can verify it to rpc_urls, or lower required_assurance from "'
+                f'{level.name.lower()}"'
+            )
+    return None
+
+
+def build_warning(
+    state: ChainState, planner: VerificationPlanner, endpoints: Sequence[Endpoint]
+) -> str | None:
+    """Return the first block that is undecided, or else why the recheck does not advance."""
+    if (definition := state.definition) is None:
+        return None
+    proven = state.assurance.collect_blocks(PROVEN_MARK, definition.sources)
+    for item in (*planner.rechecks, *planner.block_checks):
+        if gaps := [gap for blocks in item.undecided for gap in proven.list_gaps(*blocks)]:
+            return (
+                f"block {gaps[0][0]} may be wrong: {item.undecided_reason}. "
+                "Add an endpoint with its receipts to rpc_urls, or remove the faulty one"
+            )
+    return _explain_missing_level(state, planner, endpoints, definition, AssuranceLevel.RECHECKED)
+
+
+def _explain_missing_level(
+    state: ChainState,
+    planner: VerificationPlanner,
+    endpoints: Sequence[Endpoint],
+    definition: ChainDefinition,
+    level: AssuranceLevel,
+) -> str | None:
+    number = state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources) + 1
+    if number > planner.get_last_block(definition):
+        return None
+    passes = planner.block_checks if level is AssuranceLevel.PROVEN else planner.rechecks
+    causes = {endpoints[item.endpoint_index].label: _explain_pass(planner, item, number) for item in passes}
+    if not (all(causes.values()) or any(item.undecided.overlaps(number, number) for item in passes)):
+        return None
+    details = "; ".join(f"{label}: {cause}" for label, cause in causes.items() if cause)
+    return f"block {number} cannot be {level.name.lower()} ({details})"
+
+
+def _explain_pass(planner: VerificationPlanner, own_pass: Pass, number: int) -> str | None:
+    if own_pass.undecided.overlaps(number, number):
+        return own_pass.undecided_reason
+    if own_pass.is_unavailable or planner.get_history_start(own_pass) > number:
+        return "it is unavailable or lacks the block"
+    return own_pass.find_failure(number)

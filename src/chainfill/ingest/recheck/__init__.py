@@ -1,0 +1,1 @@
+"""The second read of saved blocks."""

@@ -1,0 +1,85 @@
+"""Reads one block by every route of one endpoint."""
+
+import contextlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from chainfill.ingest.sources.receipts.reader import VerifiedBlock, fetch_verified_blocks
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.calls import Call, CallResult
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
+
+
+class QueriedLogs(NamedTuple):
+    logs: LogBatch
+    may_be_truncated: bool
+
+
+class BlockRoutes(NamedTuple):
+    """None stands for a failure of any kind."""
+
+    header: BlockHeader | None
+    by_range: QueriedLogs | None
+    by_hash: QueriedLogs | None = None
+    receipts: VerifiedBlock | None = None
+
+
+async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], number: int) -> BlockRoutes:
+    header, by_range = await read_header(client, number), await query_by_range(client, filters, number)
+    if header is None:
+        return BlockRoutes(None, by_range)
+    [by_hash] = await query_by_hash(client, filters, [header])
+    return BlockRoutes(header, by_range, by_hash, *await fetch_verified_blocks(client, [header]))
+
+
+async def read_header(client: EndpointClient, number: int) -> BlockHeader | None:
+    with contextlib.suppress(RpcError):
+        return (await client.get_headers([number], raises_if_pruned=False))[0]
+    return None
+
+
+async def query_by_range(
+    client: EndpointClient, filters: Sequence[LogFilter], number: int
+) -> QueriedLogs | None:
+    results = await _send_calls(client, [item.build_range_call(number, number) for item in filters])
+    return _merge_results(client, filters, results, number)
+
+
+async def query_by_hash(
+    client: EndpointClient, filters: Sequence[LogFilter], headers: Sequence[BlockHeader]
+) -> list[QueriedLogs | None]:
+    """Some nodes show system logs in no other way. Others refuse or ignore the hash."""
+    calls = [item.build_block_call(header.hash) for header in headers for item in filters]
+    results, count, blocks = await _send_calls(client, calls), len(filters), []
+    for index, header in enumerate(headers):
+        own_results = results[index * count : (index + 1) * count]
+        is_ignored = any(
+            item.logs and (item.logs.block_number != header.number).any() for item in own_results
+        )
+        blocks.append(None if is_ignored else _merge_results(client, filters, own_results, header.number))
+    return blocks
+
+
+async def _send_calls(client: EndpointClient, calls: Sequence[Call]) -> list[CallResult]:
+    """A limit on addresses may stand for one on the size of a request, so long lists share no batch."""
+    if any(len(call.params[0].get("address", b"")) > 4096 for call in calls):
+        return [result for call in calls for result in await client.call([call], is_conclusive)]
+    return await client.call(calls, is_conclusive)
+
+
+def _merge_results(
+    client: EndpointClient, filters: Sequence[LogFilter], results: Sequence[CallResult], number: int
+) -> QueriedLogs | None:
+    batches = []
+    for log_filter, result in zip(filters, results, strict=True):
+        if result.logs is None:
+            return None
+        batches.append(drop_unrequested_logs(result.logs, log_filter, number, number))
+    may_be_truncated = any(is_possibly_truncated(item.raw_log_count, client.limits) for item in results)
+    with contextlib.suppress(RpcError):
+        return QueriedLogs(sort_logs(*batches), may_be_truncated)
+    return None

@@ -1,0 +1,97 @@
+"""Chooses the filters of a recheck. No I/O and no clock.
+
+They differ from those of the backfill as far as that costs no calls: each list is reversed and divided in
+another way, and the topics are left out where the listed contracts have few other logs.
+"""
+
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from chainfill.ingest.source_filters import SourceFilter
+from chainfill.ingest.sources.get_logs.plans import Group, build_plan
+from chainfill.model.matching import Matcher
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.log_filter import LogFilter
+
+OTHER_SHAPE_COST_RATIO = 0.95
+"""A filter without topics is preferred while it needs at most about 5% more calls."""
+PARTIAL_RESPONSE_CALLS = 0.5
+
+ExcessDensities = Mapping[str, float]
+"""By `FilterGroup.key`, the logs per block that its filters return besides the stored ones."""
+
+
+class FilterGroup(NamedTuple):
+    group: Group
+    has_topics: bool
+
+    @property
+    def key(self) -> str:
+        sources = sorted(source_filter.key for source_filter in self.group.source_filters)
+        return f"{'scan' if self.group.is_scan else 'list'} {self.has_topics} {' '.join(sources)}"
+
+    @property
+    def filter_count(self) -> int:
+        return self.group.filter_count if self.has_topics else self.group.list_count
+
+    def build_filters(self, matcher: Matcher) -> list[LogFilter]:
+        group = self.group
+        topic_lists: list[tuple[bytes, ...] | None] = [item.topics for item in group.topic_sets]
+        address_lists: Sequence[np.ndarray | None] = [None]
+        if not group.is_scan:
+            addresses = np.concatenate([item.get_addresses(matcher) for item in group.source_filters])
+            address_lists = np.array_split(np.ascontiguousarray(addresses[::-1]), group.list_count)
+        return [
+            LogFilter(topics and topics[::-1], addresses)
+            for topics in ((topic_lists or [group.topics]) if self.has_topics else [None])
+            for addresses in address_lists
+        ]
+
+
+class Workload(NamedTuple):
+    block_count: int
+    log_count: int
+    limits: EndpointLimits
+
+    def estimate_calls(self, plan: Sequence[FilterGroup], densities: ExcessDensities) -> float:
+        """A group that has not been measured counts as free of other logs, so it gets its trial."""
+        excess_count = self.block_count * sum(densities.get(group.key, 0.0) for group in plan)
+        filter_count = sum(group.filter_count for group in plan)
+        range_calls = max(1.0, self.block_count / (self.limits.max_range or math.inf))
+        result_calls = (self.log_count + excess_count) / self.limits.max_results
+        call_count = max(filter_count * range_calls, result_calls + PARTIAL_RESPONSE_CALLS * filter_count)
+        return call_count * (1 if all(group.has_topics for group in plan) else OTHER_SHAPE_COST_RATIO)
+
+    def choose_plan(
+        self, source_filters: Sequence[SourceFilter], densities: ExcessDensities
+    ) -> list[FilterGroup]:
+        plans = _list_plans(source_filters, self.limits)
+        return min(plans, key=lambda plan: self.estimate_calls(plan, densities))
+
+
+def build_block_filters(
+    matcher: Matcher, source_filters: Sequence[SourceFilter], limits: EndpointLimits
+) -> list[LogFilter]:
+    """Return the fewest filters with topics. Lists are preferred, as the backfill does."""
+    plans = (plan for plan in _list_plans(source_filters, limits) if all(group.has_topics for group in plan))
+    plan = min(plans, key=lambda groups: sum(group.filter_count for group in groups))
+    return [log_filter for group in plan for log_filter in group.build_filters(matcher)]
+
+
+def _list_plans(
+    source_filters: Sequence[SourceFilter], limits: EndpointLimits
+) -> Iterator[list[FilterGroup]]:
+    """Yield plans that scan for ever more sources, those with the most addresses first."""
+    required = [item for item in source_filters if item.address_count is None]
+    optional = [item for item in source_filters if item.address_count is not None]
+    optional.sort(key=lambda item: -(item.address_count or 0))
+    for scan_count in range(1 if limits.requires_address else len(optional) + 1):
+        groups = build_plan(required + optional[:scan_count], optional[scan_count:], limits).groups
+        yield [FilterGroup(group, True) for group in groups]
+        lists = [group for group in groups if not group.is_scan and group.topics]
+        # The contracts of a source with a stored part have logs that were compared earlier.
+        if lists and not any(item.has_stored_part for item in source_filters):
+            yield [FilterGroup(group, group not in lists) for group in groups]

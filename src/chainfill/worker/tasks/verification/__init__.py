@@ -1,0 +1,1 @@
+"""Runs leased verification tasks."""

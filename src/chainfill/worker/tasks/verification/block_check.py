@@ -1,0 +1,172 @@
+"""Compares each block of a task with its receipts, and with a query by hash, which may show system logs."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from chainfill.ingest.recheck.block_readings import query_by_hash, query_by_range, read_header
+from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
+from chainfill.model.logs import LogBatch
+from chainfill.protocol import VerificationTask
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_filter import build_head_filter
+from chainfill.rpc.request_context import wait_before_retry
+from chainfill.verification.blocks import can_exclude
+from chainfill.verification.comparison import compare_hashes
+from chainfill.verification.settlement import Reading
+from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable, Verdict
+from chainfill.worker.tasks.runner import TaskError
+from chainfill.worker.tasks.verification.findings import Findings
+from chainfill.worker.tasks.verification.pruned_sources import PrunedSourceCheck
+from chainfill.worker.tasks.verification.settler import EARLIER_READ
+from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions
+
+BLOCKS_PER_CALL_RATE = 0.1
+"""A window then takes the calls of about a quarter of a second."""
+MAX_WINDOW_BLOCK_COUNT = 64
+ATTEMPT_COUNT = 3
+_BLOOM_EXCLUDES = Unavailable("no receiptsRoot of the chain has been reproduced")
+
+
+class _CheckedBlock(NamedTuple):
+    header: BlockHeader
+    verdict: Verdict
+    receipt_logs: LogBatch
+    queried_logs: LogBatch | None = None
+
+    @property
+    def is_answered(self) -> bool:
+        return isinstance(self.verdict, Proven | Consistent) or self.queried_logs is not None
+
+
+class BlockCheck:
+    def __init__(
+        self,
+        task: VerificationTask,
+        stored: StoredRows,
+        findings: Findings,
+        client: EndpointClient,
+        pruned_sources: PrunedSourceCheck,
+    ) -> None:
+        self._task = task
+        self._stored = stored
+        self._findings = findings
+        self._client = client
+        self._pruned_sources = pruned_sources
+        self._bloom_filter = build_head_filter(client.sources)
+
+    async def run(self) -> None:
+        """Raises `TaskError` if the endpoint serves none of the blocks at present."""
+        task, findings, client = self._task, self._findings, self._client
+        rate, size = task.calls_per_second, MAX_WINDOW_BLOCK_COUNT
+        size = size if rate is None else min(size, 1 + int(BLOCKS_PER_CALL_RATE * rate))
+        while window := range(findings.next_block, task.last_block + 1)[:size]:
+            start_time, call_count = time.monotonic(), client.call_count
+            await self._check_window(window)
+            findings.next_block = window.stop
+            call_count = max(1, client.call_count - call_count)
+            findings.report.call_count += call_count
+            await asyncio.sleep(max(0.0, start_time + call_count / rate - time.monotonic()) if rate else 0)
+
+    async def _check_window(self, window: range) -> None:
+        blocks: dict[int, _CheckedBlock] = {}
+        for attempt in range(ATTEMPT_COUNT):
+            numbers = [number for number in window if number not in blocks or not blocks[number].is_answered]
+            if numbers:
+                await wait_before_retry(4 * attempt)
+                blocks |= {block.header.number: block for block in await self._read_blocks(numbers)}
+        if self._client.has_skipped_calls or (
+            sum(block.is_answered for block in blocks.values()) < len(window) and not await self._has_head()
+        ):
+            raise TaskError(f"it does not serve block {window.start} at present")
+        partitions, shown = await self._stored.read_rows(window), {}
+        for number in window:
+            stored = [rows.slice_blocks(number, number) for rows in partitions]
+            if (block := blocks.get(number)) is None:
+                self._record_unproven_block(number, "its header is not served", is_confirmed=False)
+            elif (readings := self._compare_block(block, stored)) is not None:
+                shown[number] = readings
+        await self._findings.settle_blocks(shown)
+        for number, block in blocks.items():
+            if (
+                isinstance(block.verdict, Unavailable)
+                and block.verdict is not _BLOOM_EXCLUDES
+                and number not in shown
+            ):
+                await self._pruned_sources.check_block(block.header, block.receipt_logs, block.queried_logs)
+
+    async def _has_head(self) -> bool:
+        try:
+            return await self._client.get_tagged_header("latest") is not None
+        except RpcError:
+            return False
+
+    async def _read_headers(self, numbers: Sequence[int]) -> list[BlockHeader]:
+        try:
+            headers = await self._client.get_headers(numbers, raises_if_pruned=False)
+        except RpcError:
+            # An error for one block must not hide the others.
+            headers = [await read_header(self._client, number) for number in numbers if len(numbers) > 1]
+        return [header for header in headers if header is not None]
+
+    async def _read_blocks(self, numbers: Sequence[int]) -> list[_CheckedBlock]:
+        client = self._client
+        if not (headers := await self._read_headers(numbers)):
+            return []
+        profile, blocks = await get_profile(client), {}
+        for header in headers:
+            if header.is_skipped or can_exclude(header, self._bloom_filter, profile):
+                is_rooted = profile.receipt_encoding is not None
+                verdict = Proven() if is_rooted else Consistent(False)
+                blocks[header.number] = _CheckedBlock(header, verdict, LogBatch.empty())
+            elif profile.receipt_encoding is None and not self._may_match(header):
+                blocks[header.number] = _CheckedBlock(header, _BLOOM_EXCLUDES, LogBatch.empty())
+        for item in await fetch_verified_blocks(
+            client, [item for item in headers if item.number not in blocks]
+        ):
+            blocks[item.header.number] = _CheckedBlock(item.header, item.verdict, item.logs)
+        has_logs_outside_root = (await get_profile(client)).has_logs_outside_root
+        queried = [header for header in headers if not header.is_skipped]
+        filters = self._findings.settler.build_filters(client, numbers[-1])
+        for header, result in zip(queried, await query_by_hash(client, filters, queried), strict=True):
+            block = blocks[header.number]
+            if result is None and (has_logs_outside_root or not isinstance(block.verdict, Proven)):
+                result = await query_by_range(client, filters, header.number)
+            if result is not None:
+                blocks[header.number] = block._replace(queried_logs=result.logs)
+            elif has_logs_outside_root:
+                blocks[header.number] = block._replace(verdict=Unavailable("its eth_getLogs fails"))
+        return list(blocks.values())
+
+    def _may_match(self, header: BlockHeader) -> bool:
+        bloom = header.logs_bloom
+        return header.has_transactions if bloom is None else self._bloom_filter.may_match_bloom(bloom)
+
+    def _compare_block(self, block: _CheckedBlock, stored: list[LogBatch]) -> list[Reading] | None:
+        """Return its reads if the block has to be settled. Only the root refutes a stored log."""
+        verdict, stored_hashes = block.verdict, hash_partitions(stored)
+        reads = [block.receipt_logs, *([] if block.queried_logs is None else [block.queried_logs])]
+        differences = [
+            compare_hashes(stored_hashes, hash_partitions(self._stored.select_expected_rows(logs)))
+            for logs in reads
+        ]
+        is_confirmed = not all(map(any, differences[0 if isinstance(verdict, Proven | Consistent) else 1 :]))
+        if isinstance(verdict, Mismatch):
+            return []
+        if any(item.extra_blocks for item in differences) or (
+            isinstance(verdict, Proven) and any(differences[0])
+        ):
+            return [Reading(self._task.endpoint_index, logs, EARLIER_READ) for logs in reads if logs]
+        if isinstance(verdict, Proven):
+            self._findings.proven.add(block.header.number, block.header.number)
+        else:
+            self._record_unproven_block(block.header.number, verdict.reason, is_confirmed)
+        return None
+
+    def _record_unproven_block(self, number: int, reason: str, is_confirmed: bool) -> None:
+        self._findings.record_unproven_reason(reason)
+        if not is_confirmed:
+            self._findings.unconfirmed.add(number, number)

@@ -1,0 +1,199 @@
+"""Reads a task's blocks again with range queries, and compares hashes of their logs with the stored ones."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from chainfill.ingest.recheck.cursor import BlockRange, Judgement, RecheckCursor
+from chainfill.ingest.recheck.filter_choice import FilterGroup, Workload
+from chainfill.ingest.recheck.gaps import find_implausible_gaps
+from chainfill.ingest.source_filters import build_source_filters
+from chainfill.metastore.coverage import get_parent_mask
+from chainfill.model.logs import LogBatch
+from chainfill.protocol import VerificationTask
+from chainfill.rpc.endpoints.permits import Outcome, QueryShape
+from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.request_context import RequestContext, wait_before_retry
+from chainfill.rpc.validation import drop_unrequested_logs, sort_logs
+from chainfill.verification.comparison import LogHashes, hash_logs
+from chainfill.verification.settlement import Reading, Undecided
+from chainfill.worker.tasks.runner import TaskError
+from chainfill.worker.tasks.verification.findings import Findings
+from chainfill.worker.tasks.verification.settler import EARLIER_READ
+from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions
+
+BACKGROUND_REQUEST_COUNT = 3
+URGENT_REQUEST_COUNT = 8
+REQUEST_TIMEOUT = 30.0
+REPLAN_COST_RATIO = 1.05
+MAX_UNCONFIRMED_RUN = 8
+"""After this many blocks in a row whose logs it does not return, the endpoint counts as lacking the range."""
+_OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED)
+
+
+class _Stream(NamedTuple):
+    group: FilterGroup
+    log_filter: LogFilter
+    cursor: RecheckCursor
+
+
+class Recheck:
+    def __init__(
+        self,
+        task: VerificationTask,
+        stored: StoredRows,
+        findings: Findings,
+        open_exchange: Callable[[int], Awaitable[RequestContext]],
+    ) -> None:
+        """`open_exchange` waits for a permit of the task's endpoint, with the given block as its priority."""
+        self._task = task
+        self._stored = stored
+        self._findings = findings
+        self._open_exchange = open_exchange
+        self._limits = task.limits[task.endpoint_index]
+        self._densities = dict(task.excess_densities)
+        source_mask = task.event_mask | get_parent_mask(stored.matcher.definition, task.child_mask)
+        self._source_filters = build_source_filters(
+            stored.matcher, source_mask, 0, task.last_block, creation_only=not task.event_mask
+        )
+        log_count = sum(record.row_count for item in stored.partitions for record in item.records)
+        self._plan = self._get_workload(log_count).choose_plan(self._source_filters, self._densities)
+        self._streams: list[_Stream] = []
+        self._unconfirmed_count = self._overload_count = 0
+        self._needs_other_plan = False
+
+    async def run(self) -> None:
+        """Return early if the next task should have other filters. Raises `TaskError`."""
+        await self._hash_stored_rows()
+        max_count = BACKGROUND_REQUEST_COUNT if self._task.is_background else URGENT_REQUEST_COUNT
+        running: set[asyncio.Task[None]] = set()
+        async with asyncio.TaskGroup() as group:
+            while True:
+                # Until the first response, the density of other logs is unknown, and so is the cost.
+                is_measured = all(stream.cursor.excess_density is not None for stream in self._streams)
+                while len(running) < (max_count if is_measured else 1) and (stream := self._choose_stream()):
+                    running.add(group.create_task(self._compare_range(stream, self._take_query(stream))))
+                if not running:
+                    break
+                _, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+        self._update_progress()
+
+    def _get_workload(self, log_count: int) -> Workload:
+        return Workload(self._task.last_block - self._findings.next_block + 1, log_count, self._limits)
+
+    async def _hash_stored_rows(self) -> None:
+        task, matcher = self._task, self._stored.matcher
+        filters = [(group, item) for group in self._plan for item in group.build_filters(matcher)]
+        parts: list[list[LogHashes]] = [[] for _ in filters]
+        async for index, rows in self._stored.iterate_rows(task.first_block, task.last_block):
+            hashes = hash_logs(rows, index)
+            for (_, log_filter), own_parts in zip(filters, parts, strict=True):
+                own_parts.append(hashes.take(log_filter.match(rows)))
+        for (group, log_filter), own_parts in zip(filters, parts, strict=True):
+            stored = LogHashes.merge(own_parts)
+            own_parts.clear()
+            density = self._densities.get(group.key)
+            cursor = RecheckCursor(
+                stored, (task.first_block, task.last_block), density and density / group.filter_count
+            )
+            self._streams.append(_Stream(group, log_filter, cursor))
+        blocks = np.concatenate([np.empty(0, np.int64), *(item.cursor.log_blocks for item in self._streams)])
+        self._findings.report.implausible_gaps += find_implausible_gaps(
+            blocks, task.first_block, task.last_block
+        )
+
+    def _choose_stream(self) -> _Stream | None:
+        streams = (
+            item for item in self._streams if item.cursor.has_unsent_blocks and not self._needs_other_plan
+        )
+        return min(streams, key=lambda stream: stream.cursor.first_unsent_block, default=None)
+
+    def _take_query(self, stream: _Stream) -> BlockRange:
+        known = (item.cursor.excess_density for item in self._streams if item.group is stream.group)
+        if stream.cursor.excess_density is None:
+            stream.cursor.excess_density = max((item for item in known if item is not None), default=None)
+        return stream.cursor.take_query(self._limits)
+
+    def _update_progress(self) -> None:
+        next_blocks = (stream.cursor.next_block for stream in self._streams)
+        self._findings.next_block = min([self._task.last_block + 1, *next_blocks])
+
+    async def _compare_range(self, stream: _Stream, query: BlockRange) -> None:
+        judgement, logs, error = await self._send_query(stream, query)
+        index = self._task.endpoint_index
+        shown = {
+            number: [Reading(index, logs.slice_blocks(number, number).copy(), EARLIER_READ)]
+            for number in judgement.extra_blocks
+        }
+        del logs
+        if (number := judgement.unconfirmed_block) is None:
+            self._unconfirmed_count = 0 if error is None and query[0] < query[1] else self._unconfirmed_count
+            await self._findings.settle_blocks(shown)
+        else:
+            [outcome] = await self._findings.settle_blocks({number: ()})
+            is_right = not isinstance(outcome, Undecided) and outcome.wrong_block is None
+            self._unconfirmed_count += is_right
+            if not isinstance(outcome, Undecided) and (
+                self._unconfirmed_count >= MAX_UNCONFIRMED_RUN or (is_right and not outcome.is_confirmed)
+            ):
+                raise TaskError(f"block {number}: {error}")
+        self._update_progress()
+        self._review_plan(stream)
+
+    async def _send_query(self, stream: _Stream, query: BlockRange) -> tuple[Judgement, LogBatch, str | None]:
+        """Return the judgement, the response's logs, and the reason if it does not confirm the blocks."""
+        _, log_filter, cursor = stream
+        with await self._open_exchange(query[0]) as context:
+            limits = self._limits = context.limits
+            if log_filter.exceeds(limits) or (log_filter.addresses is None and limits.requires_address):
+                self._stop_for_limits()
+                cursor.return_query(query)
+                return Judgement(), LogBatch.empty(), None
+            context.report.query = QueryShape(*query, log_filter.address_count, log_filter.checksum)
+            [result] = await context.send([log_filter.build_range_call(*query)], REQUEST_TIMEOUT)
+            context.report.log_count = len(result.logs or ())
+        self._findings.report.call_count += 1
+        failure = result.failure
+        if failure is not None and failure.outcome in _OVERLOAD_OUTCOMES:
+            self._overload_count += 1
+            await wait_before_retry(self._overload_count, failure.retry_after)
+            cursor.return_query(query)
+            return Judgement(), LogBatch.empty(), failure.message
+        self._overload_count = 0
+        try:
+            if result.logs is None:
+                raise InvalidResponseError(failure.message if failure else "eth_getLogs returned no array")
+            logs = sort_logs(drop_unrequested_logs(result.logs, log_filter, *query))
+        except InvalidResponseError as error:
+            return cursor.record_failure(query), LogBatch.empty(), str(error)
+        fetched = hash_partitions(self._stored.select_expected_rows(logs))
+        judgement = cursor.record_response(query, fetched, result.raw_log_count, limits)
+        is_confirmed = cursor.is_finished(query)
+        return (
+            judgement,
+            logs,
+            None if is_confirmed and not any(judgement) else "its queries lack stored logs",
+        )
+
+    def _stop_for_limits(self) -> None:
+        if self._get_workload(0).choose_plan(self._source_filters, self._densities) == self._plan:
+            raise TaskError("it accepts no filter for the sources")
+        self._needs_other_plan = True
+
+    def _review_plan(self, stream: _Stream) -> None:
+        """A filter that keeps failing, or has more other logs than expected, gives way to a cheaper one."""
+        if (density := stream.cursor.estimate_excess_density(self._limits)) is None:
+            return
+        self._densities[stream.group.key] = density * stream.group.filter_count
+        self._findings.report.excess_densities[stream.group.key] = self._densities[stream.group.key]
+        workload = self._get_workload(sum(item.cursor.count_unfinished_logs() for item in self._streams))
+        other_plan = workload.choose_plan(self._source_filters, self._densities)
+        other_calls = workload.estimate_calls(other_plan, self._densities) + sum(
+            group.filter_count for group in other_plan
+        )
+        self._needs_other_plan |= workload.estimate_calls(self._plan, self._densities) > (
+            REPLAN_COST_RATIO * other_calls
+        )

@@ -1,0 +1,218 @@
+"""Reads a block that differs from its stored rows on every endpoint, and finds out which side is wrong."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from functools import reduce
+from typing import NamedTuple
+
+import numpy as np
+
+from chainfill.ingest.recheck.block_readings import (
+    BlockRoutes,
+    QueriedLogs,
+    query_by_range,
+    read_header,
+    read_routes,
+)
+from chainfill.ingest.recheck.filter_choice import build_block_filters
+from chainfill.ingest.source_filters import build_source_filters
+from chainfill.model.logs import LogBatch
+from chainfill.protocol import VerificationTask, WrongBlock
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.permits import Contradiction
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
+from chainfill.verification.comparison import compare_hashes, have_same_logs
+from chainfill.verification.settlement import (
+    Reading,
+    Settled,
+    Undecided,
+    settle_block,
+    subtract_shown_logs,
+)
+from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable
+from chainfill.worker.tasks.runner import TaskError
+from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions
+
+OTHER_ENDPOINT_TIMEOUT = 15.0
+"""An endpoint that takes longer for one block is left out for the rest of the task."""
+HEADER_CONFIRMATION_COUNT = 8
+OMISSION_CONFIRMATION_COUNT = 3
+EARLIER_READ = Unavailable("only the logs of this read are known")
+
+
+class Outcome(NamedTuple):
+    settled: Settled
+    is_confirmed: bool
+    """An endpoint serves exactly the settled logs."""
+    wrong_block: WrongBlock | None
+    """Set if the stored rows differ from them."""
+    contradictions: dict[int, Contradiction]
+    """By endpoint index."""
+
+
+class BlockSettler:
+    def __init__(
+        self, task: VerificationTask, stored: StoredRows, clients: Mapping[int, EndpointClient]
+    ) -> None:
+        """`stored` has all sources of the definition, so that one read numbers the whole block."""
+        self._stored = stored
+        self._clients = dict(clients)
+        self._task = task
+
+    async def settle_block(self, number: int, shown: Sequence[Reading] = ()) -> Outcome | Undecided:
+        """`shown` has earlier reads. Raises `TaskError` if the block's branch is in doubt."""
+        partitions = await self._stored.read_rows(range(number, number + 1))
+        stored = reduce(_add_missing_logs, partitions, LogBatch.empty())
+        stored = stored.take(np.lexsort((stored.log_index, stored.transaction_index)))
+        results = await asyncio.gather(*(self._read_routes(index, number) for index in self._clients))
+        routes = {index: item for index, item in results if item.header or item.by_range}
+        if not routes:
+            raise TaskError(f"no endpoint serves block {number}")
+        header = _choose_header(number, stored, [item.header for item in routes.values() if item.header])
+        routes = {
+            key: item for key, item in routes.items() if not item.header or _is_same(item.header, header)
+        }
+        readings = [reading for item in routes.items() for reading in _list_readings(*item)]
+        readings = [item._replace(logs=self._select_logs(item.logs)) for item in (*readings, *shown)]
+        log_hash = _choose_log_hash(stored, header, readings)
+        readings = [item for item in readings if _get_block_hash(item.logs) in (None, log_hash)]
+        is_branch_new = _get_block_hash(stored) != log_hash
+
+        profiles = (client.limits.profile for client in self._clients.values())
+        settled = settle_block(
+            LogBatch.empty() if is_branch_new else stored,
+            readings,
+            any(profile and profile.has_logs_outside_root for profile in profiles),
+        )
+        if isinstance(settled, Undecided):
+            return settled
+        if not settled.is_proven and settled.endpoint_count < self._task.disputed_blocks.get(number, 0):
+            return Undecided("the endpoint that has another version of it does not answer")
+        logs, wrong_block = settled.logs, None
+        if any(compare_hashes(*map(hash_partitions, (partitions, self._stored.select_expected_rows(logs))))):
+            if is_branch_new and header is not None:
+                await self._confirm_header(header, [index for index, item in routes.items() if item.header])
+            wrong_block = _build_wrong_block(number, header, logs)
+        witnesses = [item for item in readings if isinstance(item.verdict, Proven | Consistent | None)]
+        witnesses = [item for item in witnesses if _is_equivalent(item.logs, logs)]
+        contradictions = {
+            index: contradiction
+            for index, item in routes.items()
+            # Right rows that only this endpoint can have served show that its fault has begun since.
+            if wrong_block or any(other.verdict is None for other in witnesses)
+            if (contradiction := await self._find_contradiction(index, item, number, logs))
+        }
+        return Outcome(settled, settled.is_proven or bool(witnesses), wrong_block, contradictions)
+
+    def build_filters(self, client: EndpointClient, last_block: int) -> list[LogFilter]:
+        matcher = self._stored.matcher
+        return build_block_filters(
+            matcher, build_source_filters(matcher, -1, 0, last_block, False), client.limits
+        )
+
+    async def _read_routes(self, index: int, number: int) -> tuple[int, BlockRoutes]:
+        client = self._clients[index]
+        try:
+            async with asyncio.timeout(
+                None if index == self._task.endpoint_index else OTHER_ENDPOINT_TIMEOUT
+            ):
+                return index, await read_routes(client, self.build_filters(client, number), number)
+        except TimeoutError:
+            self._clients.pop(index, None)
+            return index, BlockRoutes(None, None)
+
+    def _select_logs(self, logs: LogBatch) -> LogBatch:
+        matcher = self._stored.matcher
+        return logs.select(matcher.match(logs, (1 << len(matcher.definition.sources)) - 1))
+
+    async def _confirm_header(self, header: BlockHeader, endpoint_indexes: Sequence[int]) -> None:
+        """One URL may have a backend that has stopped on a fork, and whose receipts fit its own headers."""
+        clients = [self._clients[index] for index in endpoint_indexes if index in self._clients]
+        for _ in range(HEADER_CONFIRMATION_COUNT * (len(clients) == 1)):
+            if (other := await read_header(clients[0], header.number)) and not _is_same(other, header):
+                raise TaskError(f"{clients[0].endpoint.label} has two hashes for block {header.number}")
+
+    async def _find_contradiction(
+        self, index: int, routes: BlockRoutes, number: int, logs: LogBatch
+    ) -> Contradiction | None:
+        """Only a range query that keeps returning other logs than `logs` counts against its endpoint."""
+
+        def is_wrong(queried: QueriedLogs | None) -> bool:
+            return not (
+                queried is None
+                or queried.may_be_truncated
+                or _is_equivalent(self._select_logs(queried.logs), logs)
+            )
+
+        if (client := self._clients.get(index)) is None or routes.by_range is None:
+            return None
+        queried: QueriedLogs | None = routes.by_range
+        for _ in range(OMISSION_CONFIRMATION_COUNT):
+            if is_wrong(queried):
+                queried = await query_by_range(client, self.build_filters(client, number), number)
+        if not is_wrong(queried):
+            return None
+        served, receipts = self._select_logs(routes.by_range.logs), routes.receipts
+        if subtract_shown_logs(served, logs):
+            return Contradiction(number, f"it serves a log that block {number} does not have")
+        if receipts is not None and isinstance(receipts.verdict, Mismatch):
+            return Contradiction(number, f"its logs and receipts lack a log of block {number}")
+        missing = subtract_shown_logs(logs, served)
+        log_count = int(build_reference_filter(build_reference_log(missing, 0)).match(logs).sum())
+        reason = f"its queries omit a log in block {number}"
+        return Contradiction(number, reason, build_reference_log(missing, 0, log_count))
+
+
+def _add_missing_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
+    return LogBatch.concatenate([logs, subtract_shown_logs(other, logs)])
+
+
+def _is_equivalent(logs: LogBatch, other: LogBatch) -> bool:
+    """The routes of some chains differ in transaction hashes."""
+    return have_same_logs(logs, other) or (len(logs) == len(other) and not subtract_shown_logs(logs, other))
+
+
+def _is_same(header: BlockHeader, other: BlockHeader | None) -> bool:
+    return other is not None and header.hash == other.hash
+
+
+def _get_block_hash(logs: LogBatch) -> bytes | None:
+    return logs.block_hash[0].tobytes() if logs else None
+
+
+def _choose_header(number: int, stored: LogBatch, headers: Sequence[BlockHeader]) -> BlockHeader | None:
+    headers = [header for header in headers if header.hash == _get_block_hash(stored)] or headers
+    if len({header.hash for header in headers}) > 1:
+        raise TaskError(f"the endpoints have different hashes for block {number}")
+    return next(iter(headers), None)
+
+
+def _choose_log_hash(
+    stored: LogBatch, header: BlockHeader | None, readings: Sequence[Reading]
+) -> bytes | None:
+    """On some chains no log has the hash of its header, so only such a log or the root refutes another."""
+    hashes = [block_hash for item in readings if (block_hash := _get_block_hash(item.logs))]
+    proven = next((item.logs for item in readings if isinstance(item.verdict, Proven)), None)
+    if header is not None and (header.hash in hashes or (proven is not None and not proven)):
+        return header.hash
+    return _get_block_hash(proven or stored) or next(iter(hashes), None)
+
+
+def _list_readings(index: int, routes: BlockRoutes) -> list[Reading]:
+    readings = [Reading(index, item.logs) for item in (routes.by_range, routes.by_hash) if item is not None]
+    if (receipts := routes.receipts) and (receipts.logs or not isinstance(receipts.verdict, Unavailable)):
+        readings.append(Reading(index, receipts.logs, receipts.verdict))
+    return readings
+
+
+def _build_wrong_block(number: int, header: BlockHeader | None, logs: LogBatch) -> WrongBlock:
+    if not logs:
+        assert header is not None
+        return WrongBlock(ReferenceLog(number, b"", None, header.hash), logs.pack())
+    if header is not None:
+        logs = replace(logs, block_timestamp=np.full(len(logs), header.timestamp))
+    return WrongBlock(build_reference_log(logs, 0), logs.pack())

@@ -1,0 +1,103 @@
+"""The stored rows that a verification task compares, and the rows that their records should have."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
+from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import Matcher
+from chainfill.storage import BlobStore
+from chainfill.storage.record_builder import select_rows
+from chainfill.storage.record_content import read_block_rows, read_record_rows
+from chainfill.verification.comparison import LogHashes, hash_logs
+
+
+class Partition(NamedTuple):
+    """Records of one kind with the same sources. Each is compared by itself: one may lack another's log."""
+
+    kind: RecordKind
+    source_mask: int
+    """In the bits of the definition."""
+    record_mask: int
+    """The same sources in the bits of the records."""
+    records: list[ManifestEntry]
+    blocks: BlockSet
+
+    def select_stored_rows(self, rows: LogBatch) -> LogBatch:
+        return rows.select(rows.source_mask & np.uint64(self.record_mask))
+
+    def select_expected_rows(self, matcher: Matcher, logs: LogBatch) -> LogBatch:
+        """`logs` must be sorted."""
+        covered = LogBatch.concatenate([logs.slice_blocks(*blocks) for blocks in self.blocks])
+        return select_rows(matcher, self.kind, self.source_mask, covered)[0]
+
+
+class StoredRows:
+    def __init__(
+        self,
+        blobs: BlobStore,
+        matcher: Matcher,
+        records: Iterable[ManifestEntry],
+        event_mask: int = -1,
+        child_mask: int = -1,
+    ) -> None:
+        """`records` must be ordered by first block."""
+        self.matcher = matcher
+        self.partitions = _list_partitions(matcher.definition, records, event_mask, child_mask)
+        self._blobs = blobs
+
+    async def iterate_rows(self, first_block: int, last_block: int) -> AsyncIterator[tuple[int, LogBatch]]:
+        """Yield small batches, each with the index of its partition."""
+        for index, partition in enumerate(self.partitions):
+            async for rows in read_record_rows(self._blobs, *partition.records):
+                yield index, partition.select_stored_rows(rows.slice_blocks(first_block, last_block))
+                await asyncio.sleep(0)  # Cached and inline records never yield, and heartbeats must go on.
+
+    async def read_rows(self, blocks: range) -> list[LogBatch]:
+        """Return the rows of a few `blocks`, by partition."""
+        batches = []
+        for partition in self.partitions:
+            records = (
+                item
+                for item in partition.records
+                if item.first_block < blocks.stop and blocks[0] <= item.last_block
+            )
+            rows = LogBatch.concatenate(
+                [await read_block_rows(self._blobs, item, blocks) for item in records]
+            )
+            batches.append(partition.select_stored_rows(rows))
+        return batches
+
+    def select_expected_rows(self, logs: LogBatch) -> list[LogBatch]:
+        """Return, by partition, those of the sorted `logs` that it should have."""
+        return [partition.select_expected_rows(self.matcher, logs) for partition in self.partitions]
+
+
+def hash_partitions(batches: Sequence[LogBatch]) -> LogHashes:
+    return LogHashes.merge([hash_logs(rows, index) for index, rows in enumerate(batches)])
+
+
+def _list_partitions(
+    definition: ChainDefinition, records: Iterable[ManifestEntry], event_mask: int, child_mask: int
+) -> list[Partition]:
+    groups: defaultdict[tuple[RecordKind, tuple[str, ...]], list[ManifestEntry]] = defaultdict(list)
+    for record in records:
+        groups[record.kind, record.sources].append(record)
+    partitions = []
+    for (kind, fingerprints), members in groups.items():
+        bits = {
+            1 << index: 1 << fingerprints.index(source.fingerprint)
+            for index, source in enumerate(definition.sources)
+            if (event_mask if kind is RecordKind.EVENTS else child_mask) >> index & 1
+            and source.fingerprint in fingerprints
+        }
+        if bits:
+            blocks = BlockSet((record.first_block, record.last_block) for record in members)
+            partitions.append(Partition(kind, sum(bits), sum(bits.values()), members, blocks))
+    return partitions
