@@ -175,6 +175,8 @@ class TaskStatus(Struct, frozen=True, tag=0):
     """Fetched by the task so far."""
     scanned_block: int = -1
     """The task has asked for all logs through this block, though their completeness may be unproven."""
+    topic_counts: dict[int, int] = {}
+    """The worker's `TopicCounts.masks` for the chain."""
 
     @property
     def is_fetching(self) -> bool:

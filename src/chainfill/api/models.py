@@ -46,6 +46,7 @@ class ChainStatus(Struct):
     last_error_time: float | None
     finality_warning: str | None
     config_warning: str | None
+    source_warnings: list[str] = []
 
 
 class ChainList(Struct):

@@ -12,6 +12,7 @@ import msgspec
 
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
+from chainfill.api.source_warnings import list_source_warnings
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import PRUNE_REASON, RecordKind
@@ -122,6 +123,9 @@ async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
             with contextlib.suppress(OutdatedSnapshotError):
                 await _add_event_counts(chain, status, deadline)
                 break
+    if progress:
+        masks = progress.topic_counts.get(chain.reader.replica.chain_key, {})
+        status.source_warnings = list_source_warnings(chain.reader.replica.state, masks)
     leader_reason = progress.failure_reasons.get(chain.reader.replica.chain_key) if progress else None
     if reason := chain.boundary.failure_reason or leader_reason:
         return msgspec.structs.replace(status, state="stalled", stall_reason=reason)

@@ -38,6 +38,12 @@ class ChainCache:
             on_failure()
             raise
 
+    def merge_topic_counts(self, previous: dict[str, dict[int, int]]) -> dict[str, dict[int, int]]:
+        """Return by chain key the `TopicCounts.masks`, with those that a leader has published before."""
+        for key, (_, children) in self._chains.items():
+            children.topic_counts.add_masks(previous.get(key, {}))
+        return previous | {key: dict(index.topic_counts.masks) for key, (_, index) in self._chains.items()}
+
     async def follow_chains(self, active: ActiveConfig) -> None:
         """Follow the commit log of each configured chain, until cancelled."""
         while True:

@@ -196,6 +196,7 @@ class Term:
                 worker_counts=worker_counts,
                 lost_worker_nodes=find_lost_worker_nodes(progress, worker_counts),
                 chains=self.dispatcher.get_progress(),
+                topic_counts=self._cache.merge_topic_counts(progress.topic_counts if progress else {}),
                 failure_reasons={
                     self._chains[name].definition.key: reason
                     for name, boundary in self._boundaries.items()

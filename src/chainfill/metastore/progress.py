@@ -45,6 +45,8 @@ class Progress(Struct, frozen=True):
     """By chain key. A chain that has failed on the leader may be unable to commit a stall reason."""
     lost_worker_nodes: dict[str, float] = {}
     """The Unix time at which each last had a connected worker."""
+    topic_counts: dict[str, dict[int, int]] = {}
+    """`TopicCounts.masks` by chain key. Each leader continues those of the previous one."""
 
 
 def find_lost_worker_nodes(previous: Progress | None, worker_counts: dict[str, int]) -> dict[str, float]:

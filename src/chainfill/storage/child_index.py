@@ -9,6 +9,7 @@ from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.model.matching import Children, ChildSet, Matcher
+from chainfill.model.matching.topic_counts import TopicCounts
 from chainfill.storage import BlobStore
 
 CONCURRENT_READS = 16
@@ -25,6 +26,8 @@ class ChildIndex:
         self.coverage = Coverage()
         """The blocks whose children are loaded."""
         self.branch_epoch = 0
+        self.topic_counts = TopicCounts()
+        """What the matchers have seen."""
         self._unions: defaultdict[str, set[str]] = defaultdict(set)
         """For a part's fingerprint, the keys of the divided sources' sets that include its children."""
         self._blobs = blobs
@@ -32,7 +35,7 @@ class ChildIndex:
         self._lock = asyncio.Lock()
 
     def create_matcher(self, definition: ChainDefinition) -> Matcher:
-        return Matcher(definition, self.get_child_sets(definition))
+        return Matcher(definition, self.get_child_sets(definition), self.topic_counts)
 
     def get_child_sets(self, definition: ChainDefinition) -> dict[str, ChildSet]:
         """Return the sets of the sources with factories, by fingerprint."""

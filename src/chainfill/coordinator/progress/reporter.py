@@ -70,6 +70,7 @@ class ProgressReporter:
 
     def record_status(self, status: TaskStatus) -> None:
         """Call before the scheduler takes `status`."""
+        self._children.topic_counts.add_masks(status.topic_counts)
         if self._estimator is None:
             self._estimator = BackfillEstimator(self._state)
         lease = self._leases[status.task_id]

@@ -1,7 +1,8 @@
 """A hash table from a log's first topic and topic count to the sources that declare such an event.
 
 The table is one array: the slot count, the slots, and the entries. A slot has the byte offset of an entry, or
-0 when empty. An entry has a topic and a mask for each topic count. Entry 0 stands for every undeclared topic.
+0 when empty. An entry has a topic, a mask for each topic count, and a byte for each that a lookup sets.
+Entry 0 stands for every undeclared topic.
 Topics are Keccak digests from the config, so their first word is a hash that chain data cannot make collide.
 """
 
@@ -12,11 +13,13 @@ from numpy.typing import NDArray
 
 from chainfill.model.config.model import Source
 from chainfill.model.logs import MAX_TOPIC_COUNT
+from chainfill.model.matching.topic_counts import get_topic_key
 from chainfill.runtime.jit import inline_subroutine
-from chainfill.runtime.memory import WORD_SIZE, compare_words, load64
+from chainfill.runtime.memory import WORD_SIZE, compare_words, load64, store8
 
 _WORD_COUNT = 4
-_ENTRY_SIZE = WORD_SIZE + 8 * (MAX_TOPIC_COUNT + 1)
+_SEEN_OFFSET = WORD_SIZE + 8 * (MAX_TOPIC_COUNT + 1)
+_ENTRY_SIZE = _SEEN_OFFSET + 8
 
 
 def build_event_table(sources: Sequence[Source]) -> NDArray[np.uint64]:
@@ -44,9 +47,28 @@ def build_event_table(sources: Sequence[Source]) -> NDArray[np.uint64]:
             else:
                 # A known contract's log with another layout is kept, and is served with a decode error.
                 source_masks[event_indexes[event.topic0], 1:] |= bit
-    return np.concatenate(
-        [np.array([len(slots)], np.uint64), slots, np.hstack([topics, source_masks]).ravel()]
-    )
+    entries = np.hstack([topics, source_masks, np.zeros((len(topics), 1), np.uint64)])
+    return np.concatenate([np.array([len(slots)], np.uint64), slots, entries.ravel()])
+
+
+class SeenTopicCounts:
+    """Reads from an event table with which topic counts the events of `"*"` sources were looked up."""
+
+    def __init__(self, table: NDArray[np.uint64], sources: Sequence[Source]) -> None:
+        self._entries = table[1 + int(table[0]) :].view(np.uint8).reshape(-1, _ENTRY_SIZE)
+        self._seen_bytes = self._entries[:, _SEEN_OFFSET:]
+        self._previous_bytes = self._seen_bytes.tobytes()
+        self._topics = {event.topic0 for item in sources if item.matches_any_address for event in item.events}
+
+    def read_new_masks(self) -> dict[int, int]:
+        """Return them as in `TopicCounts.masks`, or nothing if they are those of the previous call."""
+        if (seen_bytes := self._seen_bytes.tobytes()) == self._previous_bytes:
+            return {}
+        self._previous_bytes = seen_bytes
+        masks = np.packbits(self._seen_bytes, axis=1, bitorder="little").ravel().tolist()
+        topics = (entry[:WORD_SIZE].tobytes() for entry in self._entries)
+        pairs = zip(topics, masks, strict=True)
+        return {get_topic_key(topic): mask for topic, mask in pairs if mask and topic in self._topics}
 
 
 @inline_subroutine
@@ -58,4 +80,6 @@ def find_event_sources(table: int, topic: int, topic_count: int) -> int:
         if compare_words(entries + load64(slots + 8 * index), topic) == 0:
             break
         index = index + 1 & slot_mask
-    return load64(entries + load64(slots + 8 * index) + WORD_SIZE + 8 * min(topic_count, MAX_TOPIC_COUNT))
+    entry, topic_count = entries + load64(slots + 8 * index), min(topic_count, MAX_TOPIC_COUNT)
+    store8(entry + _SEEN_OFFSET + topic_count, 1)
+    return load64(entry + WORD_SIZE + 8 * topic_count)

@@ -27,8 +27,9 @@ from chainfill.model.matching.address_table import (
     view_words,
 )
 from chainfill.model.matching.children import Children, ChildSet
-from chainfill.model.matching.event_table import build_event_table
+from chainfill.model.matching.event_table import SeenTopicCounts, build_event_table
 from chainfill.model.matching.kernels import WORK_LENGTH, match_sources
+from chainfill.model.matching.topic_counts import TopicCounts
 
 _pack_mask = struct.Struct("Q").pack
 
@@ -37,13 +38,21 @@ class Matcher:
     """Bit i of every mask means `definition.sources[i]`.
 
     `child_sets` has one set for each source with factories, by fingerprint. Each call reads them anew.
+    Each call adds to `topic_counts`.
     """
 
-    def __init__(self, definition: ChainDefinition, child_sets: Mapping[str, ChildSet]) -> None:
+    def __init__(
+        self,
+        definition: ChainDefinition,
+        child_sets: Mapping[str, ChildSet],
+        topic_counts: TopicCounts | None = None,
+    ) -> None:
         self.definition = definition
         self.child_sets = child_sets
         sources = definition.sources
         self._events = build_event_table(sources)
+        self._topic_counts = topic_counts
+        self._seen_counts = SeenTopicCounts(self._events, sources)
         self._declared_addresses = _build_address_table(sources)
         declared_mask = sum(1 << index for index, source in enumerate(sources) if source.addresses)
         self._declared_lookup = _pack_mask(declared_mask) + describe_table(self._declared_addresses)
@@ -99,6 +108,8 @@ class Matcher:
         output, work = np.empty(len(logs), np.uint64), np.empty(WORK_LENGTH, np.int64)
         masks = _convert_to_signed(source_mask), _convert_to_signed(any_address_mask)
         match_sources(logs.descriptor, self._events, self._block_ranges, lookups, *masks, work, output)
+        if self._any_address_mask and self._topic_counts is not None:
+            self._topic_counts.add_masks(self._seen_counts.read_new_masks())
         return output
 
     def _iterate_sources(self, source_mask: int) -> Iterator[tuple[int, Source]]:

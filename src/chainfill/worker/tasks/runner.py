@@ -139,6 +139,7 @@ class TaskRunner:
             task.last_block,
             row_count=self._row_count,
             scanned_block=self._reported_block,
+            topic_counts=dict(self._view.children.topic_counts.masks),
         )
         if fetcher is not None and self.is_fetching and self._reported_block >= task.first_block:
             status = msgspec.structs.replace(status, remaining_calls=fetcher.remaining_calls)
