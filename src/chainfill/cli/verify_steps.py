@@ -1,6 +1,7 @@
 """The steps of `chainfill verify`, which reads the stored side through the HTTP API."""
 
 import asyncio
+import sys
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import closing
@@ -53,6 +54,11 @@ class StoredChain:
 
     def resolve_range(self, first_block: int | None, last_block: int | None) -> BlockRange:
         finalized_block = self.status["finalized_block"]
+        if warning := self.status.get("finality_warning"):
+            print(
+                f"Checking up to the watermark, so a reorg can cause differences: {warning}", file=sys.stderr
+            )
+            finalized_block = self.status["watermark"]
         if finalized_block is None:
             raise ChainfillError(f"No finalized block of {self._definition.name} is stored yet.")
         if first_block is None:
@@ -167,6 +173,11 @@ def print_report(chain_name: str, report: VerificationReport) -> None:
         f"{chain_name}: {report.difference_count:,} differences in {report.event_count:,} events "
         f"of {report.block_count:,} blocks."
     )
+    if report.proven_block_count is not None:
+        print(
+            f"The reference is proven complete for {report.proven_block_count:,} of {report.block_count:,} "
+            "blocks, by their headers' receiptsRoot or bloom."
+        )
     if report.renumbered_count:
         print(
             f"The reference gives {report.renumbered_count:,} events another transaction_index or log_index. "

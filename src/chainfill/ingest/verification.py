@@ -10,23 +10,20 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.ingest.blocks.block_query import fetch_receipt_logs
 from chainfill.ingest.log_source import FetchedRange
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
+from chainfill.ingest.sources.receipts.source import ReceiptsSource
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 from chainfill.model.matching import ChildSet, Matcher
-from chainfill.rpc.client import BlockHeader, ChainClient
+from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
-from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_comparison import find_renumbered, match_logs
-from chainfill.rpc.request_context import wait_before_retry
 
 CONCURRENT_RANGE_COUNT = 8
-RECEIPT_WINDOW_BLOCKS = 32
-MAX_RECEIPT_ATTEMPTS = 12
 MAX_LISTED_DIFFERENCES = 100
 MAX_REPAIR_GAP = 1_000
 
@@ -54,6 +51,8 @@ class ChildDifference(NamedTuple):
 @dataclass
 class VerificationReport:
     block_count: int = 0
+    proven_block_count: int | None = None
+    """Those whose reference is proven complete. None unless it is receipts."""
     event_count: int = 0
     difference_count: int = 0
     renumbered_count: int = 0
@@ -107,14 +106,22 @@ class Verifier:
         await _run_concurrently(self._fetch(part, self._source_mask, False, compare) for part in parts)
 
     async def compare_with_receipts(self, ranges: Sequence[BlockRange]) -> None:
-        for first_block, last_block in _split_ranges(ranges, RECEIPT_WINDOW_BLOCKS):
-            headers = await self._client.get_finalized_headers(range(first_block, last_block + 1))
-            logs = LogBatch.concatenate(await asyncio.gather(*map(self._fetch_receipts, headers)))
-            for _ in range(max(source.depth for source in self._sources)):
-                self._add_children(logs)
-            await self._compare(
-                logs.select(self._matcher.match(logs, self._source_mask)), first_block, last_block
+        """Receipts that fail their root are never compared: the source waits for right ones."""
+        mask = self._source_mask
+        child_mask = sum(1 << index for index, source in enumerate(self._sources) if source.factories)
+        self.report.proven_block_count = 0
+        for blocks in ranges:
+            source = ReceiptsSource(
+                self._client, self._matcher, mask, child_mask, *blocks, required_level=None
             )
+            async with aclosing(aiter(source)) as fetched_ranges:
+                async for fetched in fetched_ranges:
+                    logs, first_block, last_block = fetched.logs, fetched.first_block, fetched.last_block
+                    for _ in range(max(source.depth for source in self._sources)):
+                        self._add_children(logs)
+                    await self._compare(logs.select(self._matcher.match(logs, mask)), first_block, last_block)
+                    if fetched.level is AssuranceLevel.PROVEN:
+                        self.report.proven_block_count += last_block - first_block + 1
 
     def compare_children(self, stored: Mapping[str, ChildSet], ranges: Sequence[BlockRange]) -> None:
         """Call it last. Children are fetched apart from their creation events, so only they may be wrong."""
@@ -157,22 +164,6 @@ class Verifier:
             async for fetched in fetched_ranges:
                 self._hint = fetcher.hint
                 await consume(fetched)
-
-    async def _fetch_receipts(self, header: BlockHeader) -> LogBatch:
-        endpoint_count = len(self._client.chain.endpoints)
-        for attempt in range(MAX_RECEIPT_ATTEMPTS):
-            client = self._client.select_endpoint((header.number + attempt) % endpoint_count, header.number)
-            try:
-                logs = await fetch_receipt_logs(client, header)
-            except RpcError as error:
-                failure = error
-                await wait_before_retry(attempt)
-                continue
-            if logs is not None:
-                logs.block_timestamp[:] = header.timestamp
-                return logs
-            failure = client.build_error(f"it has no receipts for block {header.number}")
-        raise failure
 
     def _add_children(self, logs: LogBatch) -> None:
         _, children = self._matcher.find_children(logs, self._source_mask)

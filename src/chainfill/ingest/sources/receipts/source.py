@@ -39,7 +39,8 @@ class ReceiptsSource:
     """A `LogSource` that costs a header for each block, and its receipts unless the header excludes a match.
 
     The arguments and the rows are as for `RangeFetcher`. It stalls at a block for which no endpoint gives
-    `required_level`. With `FETCHED`, receipts that are only `Consistent` do.
+    `required_level`. With `FETCHED`, receipts that are only `Consistent` do. With None, so do receipts that
+    may be incomplete if no root can tell, which is only for a caller that stores nothing.
     """
 
     discovery_gain = 0.0
@@ -55,7 +56,7 @@ class ReceiptsSource:
         last_block: int,
         *,
         creation_only: bool = False,
-        required_level: AssuranceLevel = AssuranceLevel.PROVEN,
+        required_level: AssuranceLevel | None = AssuranceLevel.PROVEN,
     ) -> None:
         self.last_block = last_block
         self._client = client
@@ -162,5 +163,5 @@ class ReceiptsSource:
             first_block,
             last_header.number,
             None if last_header.is_skipped else last_header.hash,
-            min(block.level for block in blocks),
+            blocks[0].level,
         )

@@ -19,7 +19,7 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter, unite_filters
 from chainfill.verification.blocks import can_exclude, is_empty_block
 from chainfill.verification.profiles import is_known_chain
-from chainfill.verification.verdicts import Consistent, Proven, VerifiedBlock
+from chainfill.verification.verdicts import Consistent, Proven, Unavailable, VerifiedBlock
 
 AVOIDANCE_SECONDS = 30.0
 """After it has failed a block, an endpoint is the first choice again this much later."""
@@ -50,8 +50,11 @@ class Window:
         return [self.headers[number] for number in self.numbers if number not in self.finished]
 
     def take_finished_prefix(self, last_block: int) -> list[FinishedBlock]:
-        blocks = []
+        """Its blocks have one level."""
+        blocks: list[FinishedBlock] = []
         while self.numbers and self.numbers[0] in self.finished and self.numbers[0] <= last_block:
+            if blocks and self.finished[self.numbers[0]].level is not blocks[0].level:
+                break
             blocks.append(self.finished.pop(self.numbers[0]))
             self.numbers = self.numbers[1:]
         return blocks
@@ -63,7 +66,7 @@ class WindowReader:
         client: ChainClient,
         filters: Sequence[LogFilter],
         select_rows: Callable[[LogBatch], LogBatch],
-        required_level: AssuranceLevel,
+        required_level: AssuranceLevel | None,
         priority: int,
     ) -> None:
         self._client = client
@@ -114,8 +117,10 @@ class WindowReader:
         client = self._clients[index]
         blocks = await self._verify_blocks(client, headers)
         window.peak_bytes = max(window.peak_bytes, sum(map(_estimate_bytes, blocks)) // len(blocks))
-        causes = {block.header.number: cause for block in blocks if (cause := self._find_defect(block))}
         profile = await get_profile(client)
+        causes = {
+            block.header.number: cause for block in blocks if (cause := self._find_defect(block, profile))
+        }
         for run in _split_runs([block for block in blocks if block.header.number not in causes]):
             try:
                 outside_logs = await self._read_outside_logs(index, run, profile)
@@ -155,19 +160,23 @@ class WindowReader:
             return {}
         return await self._outside_readers[index].add_logs(blocks, profile)
 
-    def _find_defect(self, block: VerifiedBlock) -> str | None:
+    def _find_defect(self, block: VerifiedBlock, profile: ChainProfile) -> str | None:
         if isinstance(verdict := block.verdict, Proven):
             return None
+        if isinstance(verdict, Unavailable) and self._required_level is None:
+            is_undecidable = verdict.is_partial and profile.receipt_encoding is None
+            if is_undecidable or (verdict.has_receipts and block.logs):
+                return None
         if not isinstance(verdict, Consistent):
             return f"{verdict.reason}. Add an endpoint that has these receipts to rpc_urls"
-        if _get_level(block) >= self._required_level:
+        if self._required_level is None or _get_level(block) >= self._required_level:
             return None
         return f"they cannot be proven, since {verdict.reason}. Lower required_assurance, or add an endpoint"
 
 
 def _get_level(block: VerifiedBlock) -> AssuranceLevel:
     """A chain may start with more empty blocks than any probe could pass."""
-    is_empty = is_empty_block(block.header) and not block.logs
+    is_empty = is_empty_block(block.header) and block.is_complete and not block.logs
     return AssuranceLevel.PROVEN if is_empty or isinstance(block.verdict, Proven) else AssuranceLevel.FETCHED
 
 
