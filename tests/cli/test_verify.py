@@ -58,6 +58,7 @@ def test_lists_exactly_the_missing_events(deployment, uses_receipts):
     assert [(int(block), int(index)) for block, index in listed] == expected[:100]
     assert f"sim: {len(expected):,} differences" in result.stdout
     assert f"chainfill repair sim --from-block {expected[0][0]} --to-block {expected[-1][0]}" in result.stdout
+    assert ("proven complete for 1,401 of 1,401 blocks" in result.stdout) == uses_receipts
     assert result.exit_code == 1
 
 

@@ -5,7 +5,10 @@ import re
 import pytest
 from typer.testing import CliRunner
 
+from chainfill.cli import verify_steps
 from chainfill.cli.main import app
+from chainfill.rpc.errors import RpcError
+from chainfill.testbed.http import request_json
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_discovery_repair import (
     CHILD_SOURCES,
@@ -61,3 +64,26 @@ def test_timestamps_come_from_headers_if_the_logs_of_the_reference_have_none(tes
     assert re.findall(r"^\w+ \((\w+)\): block (\d+)", result.stdout, re.MULTILINE) == [
         ("block_timestamp", "100")
     ]
+
+
+def test_receipts_that_fail_their_root_are_never_the_reference(testbed, monkeypatch):
+    settings = {"chain.block_count": 300, "chain.event_count": 1_500, "chain.block_time": 0}
+    simulator = testbed.start_simulator("small", settings, arguments=["--endpoint", "default"] * 2)
+    honest_url, damaged_url = simulator.chain.get_status()["rpc_urls"]
+    text = re.sub(r"rpc_urls = \[[^]]*]", f'rpc_urls = ["{honest_url}"]', simulator.config_path.read_text())
+    simulator.config_path.write_text(text)
+    indexer = testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_status(lambda status: (status["finalized_block"] or 0) >= 200, "block 200 to be final")
+    monkeypatch.setattr(verify_steps, "STALL_TIMEOUT_SECONDS", 0)
+    arguments = "--to-block", "200", "--receipts", "--rpc-url", damaged_url
+
+    def damage_receipts(share):
+        provider = {"receipt_damage_share": share}
+        request_json(f"{simulator.chain.url}/control/sim/provider", {"endpoint": 1}, provider)
+
+    damage_receipts(0.2)
+    result = run_verify(indexer, simulator.config_path, *arguments)
+    assert "sim: 0 differences" in result.stdout and "proven complete for 201 of 201 blocks" in result.stdout
+    damage_receipts(1)
+    with pytest.raises(RpcError, match=r"Cannot read the reference: .*(receiptsRoot|bloom)"):
+        run_verify(indexer, simulator.config_path, *arguments)

@@ -128,7 +128,9 @@ async def test_chain_without_a_root_is_fetched_but_never_proven(monkeypatch):
     async with open_network(CHAIN, has_root=False) as network:
         ranges = await collect_ranges(create_source(network, AssuranceLevel.FETCHED))
         check_ranges(network, ranges)
-        assert {item.level for item in ranges} == {AssuranceLevel.FETCHED}
+        assert {item.level for item in ranges if item.first_block not in CHAIN.skipped} == {
+            AssuranceLevel.FETCHED
+        }
         ranges, reason = await read_until_stall(network, monkeypatch)
         assert not ranges and "required_assurance" in reason
 
@@ -182,3 +184,10 @@ async def test_read_ahead_is_bounded_by_bytes(monkeypatch):
         async with aclosing(aiter(source)) as fetched_ranges:
             leads = [source.scanned_block - item.last_block async for item in fetched_ranges]
         assert max(leads[4:]) < 10
+
+
+async def test_log_that_a_stale_bloom_hides_on_an_unknown_chain_is_read():
+    fault = replace_blooms(1, lambda call: call.block == DAMAGED_BLOCK)
+    async with open_network(CHAIN, [fault]) as network:
+        check_ranges(network, await collect_ranges(create_source(network)))
+        assert network.permits.get_profile("test").has_inexact_blooms

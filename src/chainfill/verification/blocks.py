@@ -69,7 +69,7 @@ def build_verified_block(header: BlockHeader, receipts: Receipts, profile: Chain
     if defects & structure.UNORDERED:
         receipts = structure.sort_receipts(receipts)
         defects = structure.find_defects(header, receipts)
-    verdict = _verify_root(header, receipts, profile, defects)
+    verdict = _verify_root(header, receipts, profile, defects, relisted_count)
     if isinstance(verdict, Consistent):
         verdict = _verify_structure(header, receipts, profile, defects, relisted_count, verdict)
     try:
@@ -103,14 +103,16 @@ def _order_logs(logs: LogBatch, is_proven: bool, defects: int) -> LogBatch:
         return sort_logs(separate_positions(logs))
 
 
-def _verify_root(header: BlockHeader, receipts: Receipts, profile: ChainProfile, defects: int) -> Verdict:
+def _verify_root(
+    header: BlockHeader, receipts: Receipts, profile: ChainProfile, defects: int, relisted_count: int
+) -> Verdict:
     """`Consistent` only says that the root cannot decide."""
     encoding, root = profile.receipt_encoding, header.receipts_root
     if encoding is None:
         return Consistent(False)
     if header.is_skipped:
         return Proven()
-    if root is None or (root == EMPTY_ROOT and header.logs_bloom is not None):
+    if root is None or (root == EMPTY_ROOT and _needs_receipts(header, receipts, profile, relisted_count)):
         return Consistent(False, "the header has no receiptsRoot of its own transactions")
     if unknown_types := list_types(receipts) - RECEIPT_TYPES[encoding]:
         return Unavailable(f"receipt type {min(unknown_types):#x} has no known encoding", has_receipts=True)
@@ -118,8 +120,6 @@ def _verify_root(header: BlockHeader, receipts: Receipts, profile: ChainProfile,
     if profile.has_logs_outside_root and (is_system := find_system_receipts(header, receipts)).any():
         candidates.insert(0, receipts.select(~is_system))
     if any(has_root(candidate, root, encoding) for candidate in candidates):
-        if root == EMPTY_ROOT and header.has_transactions and profile.has_deferred_blooms:
-            return Consistent(False, "the chain's roots may be of earlier blocks")
         if candidates[0] is not receipts:
             defects = structure.find_defects(header, candidates[0])
         if defect := _describe_transaction_defect(header, candidates[0], defects):
@@ -137,6 +137,15 @@ def _verify_root(header: BlockHeader, receipts: Receipts, profile: ChainProfile,
     if reason := explain_unprovable(header, candidates[0], profile):
         return Consistent(False, reason)
     return Mismatch("the receipts do not reproduce the header's receiptsRoot")
+
+
+def _needs_receipts(
+    header: BlockHeader, receipts: Receipts, profile: ChainProfile, relisted_count: int
+) -> bool:
+    """Tell whether the rest of the header contradicts an empty root."""
+    has_only_system_receipts = profile.has_logs_outside_root and find_system_receipts(header, receipts).all()
+    has_transactions = (header.transaction_count or 0) > relisted_count and not has_only_system_receipts
+    return has_transactions or header.logs_bloom is not None
 
 
 def _describe_transaction_defect(header: BlockHeader, receipts: Receipts, defects: int) -> str | None:

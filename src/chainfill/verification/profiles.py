@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from chainfill.model.chain_profile import ChainProfile, ReceiptEncoding, merge_profiles
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.parser.receipts import BLOOM, STATE_ROOT, Receipts
 from chainfill.verification import structure
@@ -17,10 +18,12 @@ from chainfill.verification.encodings import (
     find_system_receipts,
     list_types,
 )
-from chainfill.verification.receipts_root import EMPTY_ROOT, compute_blooms
+from chainfill.verification.receipts_root import EMPTY_ROOT, compute_blooms, compute_receipts_root
 from chainfill.verification.verdicts import Consistent, Proven, Verdict
 
 MIN_OTHER_HASH_BLOCKS = 2
+MAX_SETTLED_BLOCKS = 4
+"""A deferred root may cover several blocks."""
 
 
 class KnownChain(NamedTuple):
@@ -92,6 +95,21 @@ def has_other_log_hashes(blocks: Sequence[tuple[BlockHeader, Receipts]]) -> bool
     ]
     expected, mask = structure.OTHER_LOG_HASH, structure.OTHER_LOG_HASH | structure.OTHER_BLOCK
     return len(defects) >= MIN_OTHER_HASH_BLOCKS and all(defect & mask == expected for defect in defects)
+
+
+def has_deferred_roots(blocks: Sequence[tuple[BlockHeader, Receipts]]) -> bool:
+    """Tell whether a root is that of earlier blocks, which damage cannot bring about.
+
+    `blocks` are ascending, and none reproduces its own root.
+    """
+    for first in range(len(blocks)):
+        for end in range(first + 1, min(first + MAX_SETTLED_BLOCKS + 1, len(blocks))):
+            parts = [receipts for _, receipts in blocks[first:end]]
+            table = np.concatenate([part.table for part in parts])
+            root = compute_receipts_root(Receipts(table, LogBatch.concatenate([part.logs for part in parts])))
+            if len(table) and any(header.receipts_root == root for header, _ in blocks[end:]):
+                return True
+    return False
 
 
 def _find_proving_profile(

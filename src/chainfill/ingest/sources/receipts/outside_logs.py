@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,6 +16,12 @@ from chainfill.rpc.validation import drop_unrequested_logs, separate_positions, 
 from chainfill.verification.verdicts import VerifiedBlock
 
 
+class QueriedLogs(NamedTuple):
+    extended_blocks: dict[int, LogBatch]
+    """All logs of the blocks that gain any, by number."""
+    responses: list[LogBatch]
+
+
 class OutsideLogReader:
     """Reads from one endpoint. The verified logs are witnesses: a response that lacks one is not used."""
 
@@ -23,14 +30,12 @@ class OutsideLogReader:
         self._filter = log_filter
         self._max_range: int | None = None
 
-    async def add_logs(
-        self, blocks: Mapping[int, VerifiedBlock], profile: ChainProfile
-    ) -> dict[int, LogBatch]:
-        """Return all logs of those `blocks` that gain any. The numbers are consecutive.
+    async def query_blocks(self, blocks: Mapping[int, VerifiedBlock], profile: ChainProfile) -> QueriedLogs:
+        """The numbers of `blocks` are consecutive.
 
         Raises `RpcError` only if the chain is known to have such logs. Otherwise this is a search for them.
         """
-        found: dict[int, LogBatch] = {}
+        found = QueriedLogs({}, [])
         first_block, last_block = min(blocks), max(blocks)
         while first_block <= last_block:
             size = min(self._max_range or len(blocks), self._client.limits.max_range or len(blocks))
@@ -50,11 +55,12 @@ class OutsideLogReader:
                     raise
                 self._max_range = None
                 return found
+            found.responses.append(logs)
             for number in np.unique(logs.block_number).tolist():
                 if added := _select_outside_logs(blocks[number], logs.slice_blocks(number, number), profile):
-                    found[number] = _merge_logs(blocks[number], added)
+                    found.extended_blocks[number] = _merge_logs(blocks[number], added)
             first_block, self._max_range = numbers.stop, size + 1 + size // 8
-        if found and not profile.has_logs_outside_root:
+        if found.extended_blocks and not profile.has_logs_outside_root:
             self._client.report(profile=ChainProfile(has_logs_outside_root=True))
         return found
 

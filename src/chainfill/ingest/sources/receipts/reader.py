@@ -19,7 +19,12 @@ from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.parser.receipts import Receipts, convert_receipts
 from chainfill.verification.blocks import build_verified_block, is_empty_block
-from chainfill.verification.profiles import extend_profile, get_known_profile, has_other_log_hashes
+from chainfill.verification.profiles import (
+    extend_profile,
+    get_known_profile,
+    has_deferred_roots,
+    has_other_log_hashes,
+)
 from chainfill.verification.structure import OTHER_BLOCK, find_defects
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable, Verdict, VerifiedBlock
 
@@ -36,6 +41,10 @@ MIN_SUSPENSION = 2.0
 MAX_SUSPENSION = 120.0
 PREFERENCE_TIMEOUT = 60.0
 """After this many seconds, a cheaper method that has never served receipts is tried again."""
+DEFERRAL_BLOCK_COUNT = 16
+MISMATCH_INTERVAL = 20.0
+"""The costly reactions to defective receipts are repeated only after this many seconds."""
+MAX_REMEMBERED_BLOCKS = 1_024
 
 _BLOCK_METHOD, _TRANSACTION_METHOD = "eth_getBlockReceipts", "eth_getTransactionReceipt"
 _OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED)
@@ -58,6 +67,9 @@ class _EndpointState:
     """Until then the endpoint is not asked: it has never served receipts, not even of recent blocks."""
     suspension: float = MIN_SUSPENSION
     failure: Verdict = _UNREAD
+    deferral_check_time: float = -math.inf
+    transaction_read_times: dict[bytes, float] = field(default_factory=dict)
+    """By block hash, where the receipts of the whole block were defective."""
     sample_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_BATCHES))
 
@@ -70,10 +82,16 @@ class _BlockRead:
     receipts: Receipts = _NO_RECEIPTS
     is_overloaded: bool = False
     """Another method would only add calls."""
+    accepts_mismatch: bool = False
+
+    @property
+    def is_proven(self) -> bool:
+        return isinstance(self.block.verdict, Proven)
 
     @property
     def is_pending(self) -> bool:
-        return not (self.block.is_complete or self.is_overloaded)
+        is_accepted = self.accepts_mismatch and isinstance(self.block.verdict, Mismatch)
+        return not (self.block.is_complete or self.is_overloaded or is_accepted)
 
 
 _states: WeakKeyDictionary[EndpointClient, _EndpointState] = WeakKeyDictionary()
@@ -98,6 +116,8 @@ async def fetch_verified_blocks(
     reads = await reader.read_blocks(headers)
     if reader.may_lack_methods and any(read.is_pending for read in reads):
         await reader.read_sample(is_for_profile=False)
+    if any(isinstance(read.block.verdict, Mismatch) for read in reads):
+        await reader.check_deferral(reads)
     return [read.block for read in reads]
 
 
@@ -132,8 +152,8 @@ class _Reader:
                 head = await self._client.get_tagged_header("latest")
                 if head is None or (is_for_profile and not self.lacks_profile):  # A permit has brought one.
                     return
-                reads = await self.read_blocks(await self._choose_sample(head))
-                if has_other_log_hashes([(read.block.header, read.receipts) for read in reads]):
+                reads = await self.read_blocks(await self._choose_sample(head), accepts_mismatch=True)
+                if is_for_profile and has_other_log_hashes(_list_contents(reads)):
                     self._record_profile(
                         merge_profiles(self.profile, ChainProfile(has_other_log_hashes=True))
                     )
@@ -144,6 +164,30 @@ class _Reader:
                     state.suspension_end_time = time.monotonic() + state.suspension
                     state.suspension = min(2 * state.suspension, MAX_SUSPENSION)
 
+    async def check_deferral(self, failed_reads: Sequence[_BlockRead]) -> None:
+        """If the newest roots are those of earlier blocks, as after a fork, judge `failed_reads` again."""
+        state, profile = self._state, self.profile
+        if (
+            profile.receipt_encoding is None
+            or time.monotonic() < state.deferral_check_time + MISMATCH_INTERVAL
+        ):
+            return
+        state.deferral_check_time = time.monotonic()
+        with contextlib.suppress(RpcError):
+            if (head := await self._client.get_tagged_header("latest")) is None:
+                return
+            numbers = range(max(0, head.number - DEFERRAL_BLOCK_COUNT), head.number + 1)
+            headers = list(filter(None, await self._client.get_headers(numbers, raises_if_pruned=False)))
+            newest = [header for header in headers if header.logs_bloom is not None][-1:]
+            if not newest or (await self.read_blocks(newest, accepts_mismatch=True))[0].is_proven:
+                return
+            reads = await self.read_blocks(headers, accepts_mismatch=True)
+            if has_deferred_roots(_list_contents([read for read in reads if not read.is_proven])):
+                self._record_profile(merge_profiles(self.profile, ChainProfile(has_deferred_blooms=True)))
+                for read in failed_reads:
+                    if isinstance(read.block.verdict, Mismatch):
+                        read.block = build_verified_block(read.block.header, read.receipts, self.profile)
+
     async def _choose_sample(self, head: BlockHeader) -> list[BlockHeader]:
         headers: list[BlockHeader] = []
         for distances in SAMPLE_DISTANCES:
@@ -153,11 +197,16 @@ class _Reader:
                 headers += [header for header in found if header and header.has_transactions]
         return sorted(headers, key=lambda header: header.logs_bloom is None)[:SAMPLE_SIZE]
 
-    async def read_blocks(self, headers: Sequence[BlockHeader]) -> list[_BlockRead]:
+    async def read_blocks(
+        self, headers: Sequence[BlockHeader], accepts_mismatch: bool = False
+    ) -> list[_BlockRead]:
         state = self._state
         is_suspended = not state.served_methods and time.monotonic() < state.suspension_end_time
         verdict = state.failure if is_suspended else _UNREAD
-        reads = [_BlockRead(VerifiedBlock(header, verdict, LogBatch.empty())) for header in headers]
+        reads = [
+            _BlockRead(VerifiedBlock(header, verdict, LogBatch.empty()), accepts_mismatch=accepts_mismatch)
+            for header in headers
+        ]
         profile = self.profile
         for read in reads:
             header = read.block.header
@@ -209,6 +258,15 @@ class _Reader:
 
     async def _read_transactions(self, read: _BlockRead) -> None:
         header = read.block.header
+        if len(
+            read.receipts.table
+        ):  # Each retry of a defective block would take a call for each transaction.
+            read_times = self._state.transaction_read_times
+            if time.monotonic() < read_times.get(header.hash, -math.inf) + MISMATCH_INTERVAL:
+                return
+            if len(read_times) >= MAX_REMEMBERED_BLOCKS:
+                read_times.clear()
+            read_times[header.hash] = time.monotonic()
         if not header.has_transactions or not (hashes := await self._fetch_transaction_hashes(header)):
             return
         results: dict[int, CallResult] = {}
@@ -286,6 +344,10 @@ class _Reader:
         if profile != self._state.profile:
             self._state.profile = profile
             self._client.report(profile=profile)
+
+
+def _list_contents(reads: Sequence[_BlockRead]) -> list[tuple[BlockHeader, Receipts]]:
+    return [(read.block.header, read.receipts) for read in reads]
 
 
 def _rank_evidence(block: VerifiedBlock) -> tuple[bool, bool, bool, int]:

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from chainfill.ingest.sources.receipts.outside_logs import OutsideLogReader
+from chainfill.ingest.sources.receipts.outside_logs import OutsideLogReader, QueriedLogs
 from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.chain_profile import ChainProfile
@@ -26,6 +26,8 @@ AVOIDANCE_SECONDS = 30.0
 BYTES_PER_TRANSACTION = 1_500
 BYTES_PER_LOG_BYTE = 4
 """Both estimate a response and its parsed form together."""
+_EXCLUDED = Proven()
+"""Told by its identity from the verdict of a block whose receipts were read."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,29 +114,49 @@ class WindowReader:
             if not pending or await self._read_blocks(window, pending, index):
                 return
 
-    async def _read_blocks(self, window: Window, headers: Sequence[BlockHeader], index: int) -> bool:
+    async def _read_blocks(
+        self, window: Window, headers: Sequence[BlockHeader], index: int, trusts_blooms: bool = True
+    ) -> bool:
         """Return whether the endpoint has served all of them."""
         client = self._clients[index]
-        blocks = await self._verify_blocks(client, headers)
+        blocks = await (self._verify_blocks if trusts_blooms else fetch_verified_blocks)(client, headers)
         window.peak_bytes = max(window.peak_bytes, sum(map(_estimate_bytes, blocks)) // len(blocks))
         profile = await get_profile(client)
         causes = {
             block.header.number: cause for block in blocks if (cause := self._find_defect(block, profile))
         }
+        doubted = []
         for run in _split_runs([block for block in blocks if block.header.number not in causes]):
             try:
-                outside_logs = await self._read_outside_logs(index, run, profile)
+                queried = await self._read_outside_logs(index, run, profile)
             except RpcError as error:
                 causes[min(run)] = str(error).removeprefix(f"{client.endpoint.label}: ")
                 continue
+            matched_blocks = {
+                number
+                for logs in queried.responses
+                if logs
+                for number in self._select_rows(logs).block_number.tolist()
+            }
             for number, block in run.items():
-                logs = outside_logs.get(number, block.logs)
+                if (
+                    block.verdict is _EXCLUDED
+                    and number in matched_blocks
+                    and number not in queried.extended_blocks
+                ):
+                    doubted.append(block.header)
+                    continue
+                logs = queried.extended_blocks.get(number, block.logs)
                 window.finished[number] = FinishedBlock(
                     block.header, logs and self._select_rows(logs), _get_level(block)
                 )
+        # Their blooms may be stale or deferred, which only their receipts can show.
+        is_doubt_resolved = not doubted or await self._read_blocks(
+            window, doubted, index, trusts_blooms=False
+        )
         if causes:
             window.failure, self._failure_times[index] = (index, causes[min(causes)]), time.monotonic()
-        return not causes
+        return is_doubt_resolved and not causes
 
     async def _verify_blocks(
         self, client: EndpointClient, headers: Sequence[BlockHeader]
@@ -148,17 +170,17 @@ class WindowReader:
         ]
         blocks = {block.header.number: block for block in await fetch_verified_blocks(client, candidates)}
         return [
-            blocks.get(item.number) or VerifiedBlock(item, Proven(), LogBatch.empty()) for item in headers
+            blocks.get(item.number) or VerifiedBlock(item, _EXCLUDED, LogBatch.empty()) for item in headers
         ]
 
     async def _read_outside_logs(
         self, index: int, blocks: dict[int, VerifiedBlock], profile: ChainProfile
-    ) -> dict[int, LogBatch]:
+    ) -> QueriedLogs:
         """An unknown chain may have such logs too, and only `eth_getLogs` would show it."""
         is_known = is_known_chain(self._client.chain.definition.chain_id) and profile.receipt_encoding
         if not self._filters or (is_known and not profile.has_logs_outside_root):
-            return {}
-        return await self._outside_readers[index].add_logs(blocks, profile)
+            return QueriedLogs({}, [])
+        return await self._outside_readers[index].query_blocks(blocks, profile)
 
     def _find_defect(self, block: VerifiedBlock, profile: ChainProfile) -> str | None:
         if isinstance(verdict := block.verdict, Proven):
