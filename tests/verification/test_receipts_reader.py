@@ -145,14 +145,11 @@ async def test_blocks_of_anvil_are_proven(tmp_path):
         anvil.wait_until_ready()
         token = anvil.deploy("ERC20", 1_000)
         anvil.call("evm_setAutomine", False)
-        for nonce, amount, fees in (
-            (1, 1, {}),
-            (2, 10**9, {}),
-            (3, 2, {"gasPrice": 10**10}),
-        ):  # The second reverts.
-            token.functions.transfer(anvil.web3.eth.accounts[1], amount).transact(
-                {"gas": 100_000, "nonce": nonce} | fees
-            )
+        for account, amount, fees in zip(
+            anvil.web3.eth.accounts, (1, 1, 0), ({}, {}, {"gasPrice": 10**10}), strict=False
+        ):
+            # The second account has no tokens, so its transfer reverts.
+            token.functions.transfer(account, amount).transact({"from": account, "gas": 100_000} | fees)
         anvil.call("anvil_mine", 2)
         chain = ChainConfig(
             ChainDefinition("test", 31_337, "version", (SOURCE,)), (Endpoint(anvil.url, "anvil"),)

@@ -39,6 +39,10 @@ def is_damaged(log, _):
     return log.block == DAMAGED_BLOCK and log.address == OWN and log.row % 2
 
 
+def is_system(log, _):
+    return log.is_system
+
+
 def create_source(network, required_level=AssuranceLevel.PROVEN, last_block=LAST_BLOCK):
     matcher = Matcher(network.client.chain.definition, {})
     return ReceiptsSource(network.client, matcher, 1, 0, 0, last_block, required_level=required_level)
@@ -141,7 +145,16 @@ async def test_chain_whose_recent_blocks_are_empty_is_proven():
 
 
 @pytest.mark.parametrize("chain_id", [POLYGON, 424_242])
-@pytest.mark.parametrize("faults", [[], [cap_range(3)]])
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [],
+        [cap_range(3)],
+        [Omit(is_system, Route.RANGE)],
+        [Omit(is_system, Route.HASH)],
+        [Reply(Error("x"), Route.HASH)],
+    ],
+)
 async def test_adds_the_logs_outside_the_root(chain_id, faults):
     async with open_network(
         replace(CHAIN, logless=(), system=[7, 53, 54, 190], chain_id=chain_id), faults

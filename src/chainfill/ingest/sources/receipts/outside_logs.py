@@ -11,9 +11,12 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.errors import PositionConflictError, RpcError
 from chainfill.rpc.headers import compute_checksums
+from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs, separate_positions, sort_logs
 from chainfill.verification.verdicts import VerifiedBlock
+
+HASH_ATTEMPTS = 3
 
 
 class QueriedLogs(NamedTuple):
@@ -29,13 +32,64 @@ class OutsideLogReader:
         self._client = client
         self._filter = log_filter
         self._max_range: int | None = None
+        self._has_answered_hash = False
 
     async def query_blocks(self, blocks: Mapping[int, VerifiedBlock], profile: ChainProfile) -> QueriedLogs:
-        """The numbers of `blocks` are consecutive.
+        """The numbers of `blocks` are consecutive. Some nodes serve such logs only by range, others by hash.
 
         Raises `RpcError` only if the chain is known to have such logs. Otherwise this is a search for them.
         """
-        found = QueriedLogs({}, [])
+        responses = await self._query_ranges(blocks, profile) + await self._query_hashes(blocks, profile)
+        extended: dict[int, VerifiedBlock] = {}
+        for logs in responses:
+            for number in np.unique(logs.block_number).tolist():
+                served = logs.slice_blocks(number, number)
+                block = extended.get(number, blocks[number])
+                if added := subtract_logs(_select_outside_logs(blocks[number], served, profile), block.logs):
+                    extended[number] = VerifiedBlock(block.header, block.verdict, _merge_logs(block, added))
+        if extended and not profile.has_logs_outside_root:
+            self._client.report(profile=ChainProfile(has_logs_outside_root=True))
+        return QueriedLogs({number: block.logs for number, block in extended.items()}, responses)
+
+    def _list_filters(self) -> list[LogFilter]:
+        limits, log_filter = self._client.limits, self._filter
+        if log_filter.address_count > limits.max_addresses and not limits.requires_address:
+            log_filter = LogFilter(log_filter.topics, None)
+        return log_filter.partition(limits)
+
+    async def _query_hashes(
+        self, blocks: Mapping[int, VerifiedBlock], profile: ChainProfile
+    ) -> list[LogBatch]:
+        """An endpoint that has never answered such a query may not support it, so one call decides."""
+        headers = [block.header for block in blocks.values() if not block.header.is_skipped]
+        pending = [(header, part) for header in headers for part in self._list_filters()]
+        responses, failure_count = [], 0
+        while pending and failure_count < HASH_ATTEMPTS:
+            batch = pending[: len(pending) if self._has_answered_hash else 1]
+            calls = [part.build_block_call(header.hash) for header, part in batch]
+            failed = []
+            for (header, part), result in zip(
+                batch, await self._client.call(calls, is_conclusive), strict=True
+            ):
+                if result.logs is None:
+                    failed.append((header, part))
+                elif result.logs:
+                    responses.append(drop_unrequested_logs(result.logs, part, header.number, header.number))
+            self._has_answered_hash |= len(failed) < len(batch)
+            failure_count += len(failed) == len(batch)
+            pending = pending[len(batch) :] + failed
+        if pending and self._has_answered_hash and profile.has_logs_outside_root:
+            raise self._client.build_error(f"eth_getLogs fails for the hash of block {pending[0][0].number}")
+        return (
+            [logs.take(logs.block_number.argsort(kind="stable"))]
+            if (logs := LogBatch.concatenate(responses))
+            else []
+        )
+
+    async def _query_ranges(
+        self, blocks: Mapping[int, VerifiedBlock], profile: ChainProfile
+    ) -> list[LogBatch]:
+        responses: list[LogBatch] = []
         first_block, last_block = min(blocks), max(blocks)
         while first_block <= last_block:
             size = min(self._max_range or len(blocks), self._client.limits.max_range or len(blocks))
@@ -54,25 +108,19 @@ class OutsideLogReader:
                 if profile.has_logs_outside_root:
                     raise
                 self._max_range = None
-                return found
-            found.responses.append(logs)
-            for number in np.unique(logs.block_number).tolist():
-                if added := _select_outside_logs(blocks[number], logs.slice_blocks(number, number), profile):
-                    found.extended_blocks[number] = _merge_logs(blocks[number], added)
+                break
+            responses.append(logs)
             first_block, self._max_range = numbers.stop, size + 1 + size // 8
-        if found.extended_blocks and not profile.has_logs_outside_root:
-            self._client.report(profile=ChainProfile(has_logs_outside_root=True))
-        return found
+        return responses
 
     async def _query_range(self, numbers: range) -> LogBatch:
-        client, log_filter = self._client, self._filter
-        if log_filter.address_count > client.limits.max_addresses and not client.limits.requires_address:
-            log_filter = LogFilter(log_filter.topics, None)
         parts = []
-        for part in log_filter.partition(client.limits):
-            [result] = await client.call([part.build_range_call(numbers[0], numbers[-1])], is_conclusive)
+        for part in self._list_filters():
+            [result] = await self._client.call(
+                [part.build_range_call(numbers[0], numbers[-1])], is_conclusive
+            )
             if result.logs is None:
-                raise client.build_error(
+                raise self._client.build_error(
                     result.failure.message if result.failure else "eth_getLogs has no result"
                 )
             parts.append(drop_unrequested_logs(result.logs, part, numbers[0], numbers[-1]))
