@@ -25,3 +25,5 @@ invalid entry, and `file.json#Contract` selects one.
 
 Workers send the bytes with their task status, and the leader carries them over from the previous progress record, so a restart keeps the warning.
 They are not in a backup. After a restore or an upgrade, a source that has rows gets no warning until one of its events has matched again.
+
+Matching 1,000 logs of a `"*"` source took 4.6, 4.8 and 5.6 ns a log before, and 5.4, 5.5 and 9.4 ns after (the best of 200 repeats, three alternating runs on a busy machine).

@@ -34,4 +34,10 @@ A time limit alone does not guarantee progress, since it is checked between batc
 are limited too: a quarter after each aborted transaction, twice as many after each quick commit. A table is isolated only at the second abort in a row, so that
 a restart of the database leaves no outdated row above a watermark.
 
+| 1.74 million rows into PostgreSQL 17, one run each on a busy machine | Before | After |
+|---|---|---|
+| No timeout (two runs) | 5.9 s, 5.2 s | 5.0 s, 5.0 s |
+| `transaction_timeout = 500ms` | Exits after 2.2 s | 12.5 s |
+| All rows replaced by another deployment's, at 250 ms | Not run | 33.4 s |
+
 **Tests.** `tests/sinks/test_blocked_tables.py`.
