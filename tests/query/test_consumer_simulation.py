@@ -19,7 +19,13 @@ from chainfill.coordinator.scheduling.copy_planner import CopyPlanner
 from chainfill.coordinator.scheduling.gaps import find_gap, find_lowest_unclaimed, list_timelines
 from chainfill.metastore import chain_state, refetched_rows
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import MarkRestored, ProposeDefinition, RecordKind, SetFinalized
+from chainfill.metastore.manifest import (
+    MarkRestored,
+    ProposeDefinition,
+    RecordKind,
+    SetFinalized,
+    SetUncheckedBlocks,
+)
 from chainfill.metastore.operations import ActivateConfig, Append, FetchContext, Prune, build_mutations
 from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_unused_fingerprints
 from chainfill.model.logs import LogBatch
@@ -89,6 +95,11 @@ class OperatedChain(StoredChain):
             for builder in build_head_records(index, parts, gap, block_logs, bytes(32), 1 << 20):
                 context = FetchContext(parts.version, 0, LAST_BLOCK, input_fingerprints=fingerprints)
                 self.run_operation(Append(await builder.save(self.blobs, parts.key, 0), context))
+        # The leader repairs these blocks of a source that returns. Here that finds no difference.
+        if fingerprints := tuple(
+            self.state.unchecked_blocks.keys() & {item.fingerprint for item in parts.sources}
+        ):
+            self.commit(SetUncheckedBlocks(fingerprints, 0, LAST_BLOCK, is_unchecked=False))
         if self.state.pending_definition:
             self.run_operation(ActivateConfig(0.0))
         self.definition = self.state.query_definition
@@ -180,7 +191,16 @@ class TableReader:
         self.cursor = FeedCursor("", chain.definition.version, chain.snapshot.feed_position, LAST_BLOCK)
 
 
-async def run_seed(directory, seed):
+def change_blocks(random, sources, *_):
+    """The ranges overlap, so that no source ends below its factories' start."""
+    source = random.choice(list(sources.values()))
+    if random.random() < 0.3:
+        source["start_block"] = random.choice([0, random.randrange(30)])
+    elif source.pop("end_block", None) is None or random.random() < 0.7:
+        source["end_block"] = random.randint(max(30, source["start_block"]), LAST_BLOCK + 5)
+
+
+async def run_seed(directory, seed, change_source=change_source):
     random, configs = Random(seed), [create_sources()]
     chain = OperatedChain(directory, random, build_definition(configs[0]))
     consumers = [Reader(create_selection(*query)) for query in QUERIES * 2] + [TableReader(), TableReader()]
@@ -210,6 +230,11 @@ async def test_consumers_notice_every_changed_row(tmp_path, monkeypatch, seed):
         for module in (chain_state, refetched_rows, cursor_checks):
             monkeypatch.setattr(module, "RETAINED_DEFINITIONS", 2)
     await run_seed(tmp_path, seed)
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_consumers_notice_every_row_that_a_block_range_changes(tmp_path, seed):
+    await run_seed(tmp_path, seed, change_blocks)
 
 
 @pytest.mark.parametrize(

@@ -81,6 +81,7 @@ class SourceStatus(Struct):
     factories: list[Factory]
     events: list[EventDeclaration]
     start_block: int
+    end_block: int | None
     watermark: int | None
     discovery_frontier: int | None
     saved_event_count: int

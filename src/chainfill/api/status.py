@@ -275,6 +275,7 @@ def _describe_source(state: ChainState, definition: ChainDefinition, source: Sou
         factories=[_describe_factory(definition, rule) for rule in source.factories],
         events=[_describe_event(table) for table in list_tables(definition) if table.source == source.name],
         start_block=source.start_block,
+        end_block=None if source.end_block == MAX_BLOCK else source.end_block,
         watermark=get_prefix_end(*RecordKind),
         discovery_frontier=get_prefix_end(RecordKind.CHILDREN),
         saved_event_count=state.get_snapshot(definition).count_events(parts),

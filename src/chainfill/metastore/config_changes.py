@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from functools import cache
 from itertools import combinations, permutations
 
+from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.model.abi.model import Event
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
@@ -39,11 +40,15 @@ class _Comparison:
             old, new = self._get_sources(name)
             for addresses, first_block, last_block in _list_address_changes(old, new):
                 yield _create_change((old, new), first_block, last_block, addresses, old.events + new.events)
+            for first_block, last_block in _list_child_block_changes(old, new):
+                yield _create_change((old, new), first_block, last_block, None, old.events + new.events)
             if events := (set(old.events) ^ set(new.events)) | _find_reordered_events(old, new):
                 first_block = min(old.start_block, new.start_block)
                 yield _create_change((old, new), first_block, MAX_BLOCK, _list_addresses(old, new), events)
             if (first_block := self._find_child_change(name)) < MAX_BLOCK:
                 yield _create_change((old, new), first_block, MAX_BLOCK, None, old.events + new.events)
+            if old.factories and new.factories and old.end_block != new.end_block:
+                first_block = min(first_block, old.end_block + 1, new.end_block + 1)
             if (first_block := min(first_block, self._find_renamed_creation(name))) < MAX_BLOCK:
                 sources = frozenset({old.fingerprint, new.fingerprint} - {""})
                 yield Change(ChangeReason.CONFIG, first_block - 1, sources=sources, kind=RecordKind.CHILDREN)
@@ -64,7 +69,7 @@ class _Comparison:
         return min((source.start_block for source in sources), default=MAX_BLOCK)
 
     def _compute_child_change(self, name: str) -> int:
-        """Return the first block in which the source's set of children can differ, or `MAX_BLOCK`."""
+        """Return the first block in which the source's rules can announce other children, or `MAX_BLOCK`."""
         old, new = self._get_sources(name)
         if old.fingerprint == new.fingerprint:
             return MAX_BLOCK
@@ -75,6 +80,9 @@ class _Comparison:
         blocks = [self._get_start_block(parent for parent, _, _ in old_rules ^ new_rules)]
         for parent, _, _ in old_rules & new_rules:
             blocks += [first_block for _, first_block, _ in _list_address_changes(*self._get_sources(parent))]
+            blocks += [
+                first_block for first_block, _ in _list_child_block_changes(*self._get_sources(parent))
+            ]
             blocks.append(self._find_child_change(parent))
         return min(blocks)
 
@@ -156,15 +164,30 @@ def _list_address_changes(old: Source, new: Source) -> Iterator[tuple[frozenset[
     """Yield declared addresses (None for all) with a block range in which only one source matches them."""
     for source, other in ((old, new), (new, old)):
         if source.matches_any_address and not other.matches_any_address:
-            yield None, source.start_block, MAX_BLOCK
+            yield None, source.start_block, source.end_block
         elif addresses := frozenset(source.addresses).difference(other.addresses):
-            yield addresses, source.start_block, MAX_BLOCK
-    lower_block, higher_block = sorted((old.start_block, new.start_block))
-    if lower_block < higher_block:
+            yield addresses, source.start_block, source.end_block
+    blocks = _list_block_changes((old.start_block, old.end_block), (new.start_block, new.end_block))
+    for first_block, last_block in blocks:
         if old.matches_any_address and new.matches_any_address:
-            yield None, lower_block, higher_block - 1
+            yield None, first_block, last_block
         elif addresses := frozenset(old.addresses).intersection(new.addresses):
-            yield addresses, lower_block, higher_block - 1
+            yield addresses, first_block, last_block
+
+
+def _list_child_block_changes(old: Source, new: Source) -> list[tuple[int, int]]:
+    """Return the block ranges in which only one source matches the logs of a child that both have."""
+    if not (old.factories and new.factories):
+        return []
+    first_block = min(old.start_block, new.start_block)
+    return _list_block_changes(
+        *((max(first_block, item.child_start_block), item.end_block) for item in (old, new))
+    )
+
+
+def _list_block_changes(old: tuple[int, int], new: tuple[int, int]) -> list[tuple[int, int]]:
+    """Return the blocks that are in only one of two ranges."""
+    return BlockSet([old]).list_gaps(*new) + BlockSet([new]).list_gaps(*old)
 
 
 def create_part_change(

@@ -99,7 +99,7 @@ class Coverage:
         self, kind: RecordKind, source: Source, first_block: int, last_block: int
     ) -> list[tuple[int, int]]:
         """Return the ranges from `first_block` to `last_block` that `source` needs and lacks."""
-        first_block = max(first_block, source.start_block)
+        first_block = max(first_block, get_start_block(kind, source))
         last_block = min(last_block, get_end_block(kind, source))
         if first_block > last_block or (kind is RecordKind.CHILDREN and not source.factories):
             return []
@@ -133,7 +133,7 @@ class Coverage:
         """Return the last block of the gap-free prefix, which begins at the source's start block."""
         if kind is RecordKind.CHILDREN and not source.factories:
             return MAX_BLOCK
-        end = self._sets[kind, source.fingerprint].find_first_missing(source.start_block) - 1
+        end = self._sets[kind, source.fingerprint].find_first_missing(get_start_block(kind, source)) - 1
         return MAX_BLOCK if end >= get_end_block(kind, source) else end
 
     def find_missing_blocks(self, definition: ChainDefinition) -> BlockSet:
@@ -152,17 +152,19 @@ class Coverage:
         )
 
 
+def get_start_block(kind: RecordKind, source: Source) -> int:
+    return source.start_block if kind is RecordKind.EVENTS else source.discovery_start_block
+
+
 def get_end_block(kind: RecordKind, source: Source) -> int:
     return source.end_block if kind is RecordKind.EVENTS else source.discovery_end_block
 
 
-def list_blocks_past_end(kind: RecordKind, source: Source) -> list[BlockSet]:
-    """Return, as at most one set, the blocks that need no record because `source` has ended."""
-    if (end_block := get_end_block(kind, source)) == MAX_BLOCK:
-        return []
-    blocks = BlockSet()
-    blocks.add(end_block + 1, MAX_BLOCK)
-    return [blocks]
+def list_unneeded_blocks(kind: RecordKind, source: Source) -> list[BlockSet]:
+    """Return, as at most one set, the blocks after its end, and those that only its discovery needs."""
+    first_block = source.child_start_block if kind is RecordKind.EVENTS else 0
+    blocks = BlockSet([(0, first_block - 1), (get_end_block(kind, source) + 1, MAX_BLOCK)])
+    return [blocks] if blocks else []
 
 
 def select_sources(definition: ChainDefinition, source_mask: int) -> list[Source]:

@@ -15,6 +15,7 @@ from chainfill.metastore.config_changes import (
     list_shared_events,
 )
 from chainfill.metastore.copy_origins import CopyOrigin
+from chainfill.metastore.coverage import get_start_block
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.metastore.source_dependencies import find_used_fingerprints
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
@@ -90,12 +91,14 @@ def _list_replaced_parts(
                     )
 
 
-def _get_first_fetched_block(origins: Mapping[str, CopyOrigin], part: Source, other_parts: _Parts) -> int:
+def _get_first_fetched_block(
+    origins: Mapping[str, CopyOrigin], part: Source, other_parts: _Parts, kind: RecordKind = RecordKind.EVENTS
+) -> int:
     """Return the first block in which the rows of `part` are not a copy of those of `other_parts`."""
-    origin = origins.get(part.fingerprint)
+    origin, start_block = origins.get(part.fingerprint), get_start_block(kind, part)
     if origin is None or not origin.fingerprints <= other_parts.keys():
-        return part.start_block
-    return max(part.start_block, origin.first_fetched_block)
+        return start_block
+    return max(start_block, origin.first_fetched_block)
 
 
 def _list_replaced_events(
@@ -125,10 +128,10 @@ def _find_rediscovered_block(origins: Mapping[str, CopyOrigin], old_parts: _Part
         for key, part in own_parts.items():
             if part.factories and key not in other_parts:
                 copy_ends = (
-                    _get_first_fetched_block(origins, other, own_parts)
+                    _get_first_fetched_block(origins, other, own_parts, RecordKind.CHILDREN)
                     for other_key, other in other_parts.items()
                     if other.factories and other_key in origins and key in origins[other_key].fingerprints
                 )
-                first_block = _get_first_fetched_block(origins, part, other_parts)
+                first_block = _get_first_fetched_block(origins, part, other_parts, RecordKind.CHILDREN)
                 blocks.append(max(first_block, min(copy_ends, default=0)))
     return min(blocks)

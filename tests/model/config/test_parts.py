@@ -1,6 +1,8 @@
 """Through any series of config changes, answers equal those of a store that was filled under the last one."""
 
+from copy import deepcopy
 from dataclasses import replace
+from functools import cache
 from random import Random
 from unittest.mock import patch
 
@@ -11,6 +13,8 @@ from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.prefetcher import BlockLogs
 from chainfill.coordinator.scheduling.gaps import find_gap, find_lowest_unclaimed, list_timelines
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.change_feed import Scope, find_deepest_change
+from chainfill.metastore.config_changes import find_config_changes
 from chainfill.metastore.manifest import (
     ActivateDefinition,
     AddRecord,
@@ -19,7 +23,8 @@ from chainfill.metastore.manifest import (
     Rollback,
 )
 from chainfill.model.abi import parse_signature
-from chainfill.model.config import MAX_SOURCES_PER_CHAIN
+from chainfill.model.config import MAX_SOURCES_PER_CHAIN, ConfigError
+from chainfill.model.config.parts import find_copy_origins
 from chainfill.query.children import ChildLister, build_child_filter
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import ScanRange
@@ -59,9 +64,9 @@ def build_definition(sources):
             for parent, parameter in source.get("factories", [])
         )
         text += f"factories = [{', '.join(rules)}]\n"
-        if addresses := source["addresses"]:
-            addresses = "*" if addresses == "*" else list(map(format_hex, addresses))
-            text += f"chains.test = {{ addresses = {addresses!r}, start_block = {source['start_block']} }}\n"
+        addresses = "*" if source["addresses"] == "*" else list(map(format_hex, source["addresses"]))
+        blocks = ", ".join(f"{key} = {source[key]}" for key in ("start_block", "end_block") if key in source)
+        text += f"chains.test = {{ addresses = {addresses!r}, {blocks} }}\n"
     return parse_definition(text)
 
 
@@ -191,6 +196,104 @@ async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(
             shared_addresses = set(sources["Factory"]["addresses"]) & set(sources["Other"]["addresses"])
             for index in fetched - child_events - new_matches:
                 assert shared_addresses and index in dict(answers["Factory"] + answers["Other"])
+
+
+def list_matches(sources, logs):
+    """Return the log indexes of each source, by the matching rule, for sources with named events."""
+    rows = [
+        (int(block), bytes(address), bytes(topics[0]), bytes(topics[1][12:]), bytes(topics[2][12:]))
+        for block, address, topics in zip(logs.block_number, logs.address, logs.topics, strict=True)
+    ]
+    parents = {parent for source in sources.values() for parent, _ in source.get("factories", [])}
+
+    @cache
+    def find_rows(name):
+        source = sources[name]
+        creations = {}
+        for parent, parameter in source.get("factories", []):
+            for block, _, topic, child, owner in (rows[index] for index in find_rows(parent)):
+                if topic == parse_signature(CREATED).topic0:
+                    address = child if parameter == "child" else owner
+                    creations[address] = min(block, creations.get(address, block))
+        topics = {parse_signature(text).topic0 for text in source["events"] + [CREATED] * (name in parents)}
+        return [
+            index
+            for index, (block, address, topic, *_) in enumerate(rows)
+            if topic in topics
+            and source["start_block"] <= block <= source.get("end_block", block)
+            and (
+                source["addresses"] == "*"
+                or address in source["addresses"]
+                or creations.get(address, 99) <= block
+            )
+        ]
+
+    return {name: find_rows(name) for name in sources}
+
+
+@pytest.mark.parametrize("seed", range(8))
+async def test_block_ranges_give_exact_answers_and_report_each_difference(tmp_path, seed):
+    random, sources = Random(seed), create_sources()
+    sources["Factory"] |= {"start_block": 5, "addresses": CONTRACTS[:3]}
+    sources["Other"]["start_block"] = 5
+    logs = generate_logs(random)
+    chain = IndexedChain(tmp_path / "changed", build_definition(sources), logs)
+    await chain.apply_definition(chain.definition)
+    for step in range(20):
+        previous, previous_answers, edited = chain.definition, await chain.read_answers(), deepcopy(sources)
+        for _ in range(random.randint(1, 3)):
+            source = random.choice(list(edited.values()))
+            match random.randrange(6):
+                case 0:
+                    change_source(random, edited, NAMED_EVENTS, random.random() < 0.5, 0)
+                case 1:
+                    source.pop("end_block", None)
+                case 2:
+                    source["start_block"] = random.choice([0, random.randrange(40)])
+                case _:
+                    source["end_block"] = random.randint(source["start_block"], LAST_BLOCK + 10)
+        try:
+            definition, sources = build_definition(edited), edited
+        except ConfigError:
+            continue
+
+        await chain.apply_definition(definition)
+
+        answers = await chain.read_answers()
+        assert {name: [index for index, _ in answers[name]] for name in sources} == list_matches(
+            sources, logs
+        )
+        assert await chain.count_events() == len(answers["events"])
+        reference = IndexedChain(tmp_path / str(step), definition, logs)
+        await reference.apply_definition(definition)
+        assert answers == await reference.read_answers()
+        changes = find_config_changes(previous, definition)
+        for kind, key in ((RecordKind.EVENTS, "events"), (RecordKind.CHILDREN, "children")):
+            for index, *_ in set(map(tuple, answers[key])) ^ set(map(tuple, previous_answers[key])):
+                block, addresses = int(logs.block_number[index]), frozenset([bytes(logs.address[index])])
+                scope = Scope(block, block, addresses=addresses if key == "events" else None, kind=kind)
+                assert find_deepest_change(changes, scope), (step, key, block)
+
+
+@pytest.mark.parametrize("name", ["Any", "Factory", "Child", "Grandchild"])
+async def test_raised_end_block_fetches_only_new_matches_and_a_lowered_one_is_covered(tmp_path, name):
+    sources = {key: source | {"start_block": 5} for key, source in create_sources().items() if key != "Other"}
+    sources = {name: sources[name]} if name == "Any" else {key: sources[key] for key in list(sources)[1:]}
+
+    def build_with_end(end_block):
+        return build_definition(sources | {name: sources[name] | {"end_block": end_block}})
+
+    chain = IndexedChain(tmp_path, build_with_end(30), generate_logs(Random(1)))
+    await chain.apply_definition(chain.definition)
+    added = await chain.apply_definition(build_with_end(50))
+    assert added and min(added) >= 31 * 40
+
+    stored = list(chain.state.match_rules.values())
+    rules = chain.state.divide_definition(build_with_end(20))[1]
+    assert set(rules) - set(stored)
+    assert all(find_copy_origins(rule, stored, stored + rules) for rule in rules)
+    rules = chain.state.divide_definition(build_with_end(55))[1]
+    assert not any(find_copy_origins(rule, stored, stored + rules) for rule in set(rules) - set(stored))
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from msgspec import UNSET, Struct, UnsetType
 from chainfill.api.admission.control import LargePageSlot, is_large_page
 from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import Chain, Context
+from chainfill.api.jsonrpc.coverage import UncoveredFilterError
 from chainfill.api.jsonrpc.criteria import Criteria
 from chainfill.api.jsonrpc.errors import (
     INVALID_REQUEST,
@@ -255,7 +256,13 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
             if first_block > last_block:
                 raise InvalidRequestError(f"fromBlock ({first_block}) is above toBlock ({last_block}).")
             async with self._context.admission.admit_lookup() as slot:
-                await criteria.check_coverage(self._chain, snapshot, first_block)
+                covered_block = await criteria.check_coverage(self._chain, snapshot, first_block)
+                if covered_block < last_block:
+                    raise UncoveredFilterError(
+                        f"The filter is indexed through block {covered_block}, where a source has its "
+                        f"end_block, and toBlock is {last_block}.",
+                        last_covered_block=covered_block,
+                    )
                 event_filter = selection.get_filter(snapshot.definition)
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block), slot)
                 result = await encode_in_slices(len(logs), lambda *rows: format_logs(logs.slice(*rows)))

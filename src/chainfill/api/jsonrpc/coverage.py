@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from chainfill.metastore.coverage import BlockSet
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.model.logs import MAX_TOPIC_COUNT
 from chainfill.model.matching import ChildSet
@@ -31,6 +32,8 @@ class LateChildError(UncoveredFilterError):
     def __init__(self, message: str, **details: int) -> None:
         super().__init__(message, **details)
         self.children: set[tuple[bytes, int]] = set()
+        self.last_block = MAX_BLOCK
+        """The last covered block in that case."""
         self.is_undecided = False
         """The leader has not answered in time."""
 
@@ -43,22 +46,20 @@ class RpcFilter:
     """Per position; empty means any. As in geth, a log needs a topic at each position."""
 
 
-def _find_wildcard_start(definition: ChainDefinition, topic0: bytes, min_topic_count: int) -> int | None:
+def _list_wildcard_blocks(
+    definition: ChainDefinition, topic0: bytes, min_topic_count: int
+) -> list[tuple[int, int]]:
     """A wildcard source also matches on the topic count, so each count that the filter admits needs one."""
-    starts = [
-        min(
-            (
-                source.start_block
-                for source in definition.sources
-                if source.matches_any_address
-                for event in source.events
-                if event.topic0 == topic0 and event.topic_count == topic_count and not event.anonymous
-            ),
-            default=-1,
-        )
-        for topic_count in range(min_topic_count, MAX_TOPIC_COUNT + 1)
-    ]
-    return None if -1 in starts else max(starts)
+    gaps = []
+    for topic_count in range(min_topic_count, MAX_TOPIC_COUNT + 1):
+        gaps += BlockSet(
+            (source.start_block, source.end_block)
+            for source in definition.sources
+            if source.matches_any_address
+            for event in source.events
+            if event.topic0 == topic0 and event.topic_count == topic_count and not event.anonymous
+        ).list_gaps(0, MAX_BLOCK)
+    return BlockSet(gaps).list_gaps(0, MAX_BLOCK)
 
 
 def _find_source_starts(
@@ -100,7 +101,8 @@ def can_cover(definition: ChainDefinition, log_filter: RpcFilter) -> bool:
 
 def check_coverage(
     definition: ChainDefinition, child_sets: Mapping[str, ChildSet], log_filter: RpcFilter, first_block: int
-) -> None:
+) -> int:
+    """Return the block through which the filter is covered from `first_block` on."""
     check_topics(log_filter)
     addresses = log_filter.addresses
     source_starts = [_find_source_starts(item, addresses, child_sets) for item in definition.sources]
@@ -108,20 +110,31 @@ def check_coverage(
         starts for source, starts in zip(definition.sources, source_starts, strict=True) if source.factories
     ]
     late_error: LateChildError | None = None
+    last_block = MAX_BLOCK
     for topic0 in dict.fromkeys(log_filter.topics[0]):
-        wildcard_start = _find_wildcard_start(definition, topic0, len(log_filter.topics))
+        wildcard_blocks = _list_wildcard_blocks(definition, topic0, len(log_filter.topics))
         declaring_starts = [
-            starts
+            (starts, source.end_block)
             for source, starts in zip(definition.sources, source_starts, strict=True)
             if _declares_topic(source, topic0)
         ]
         for address in addresses or [b""]:
-            candidates = [wildcard_start, *(starts.get(address) for starts in declaring_starts)]
-            start_block = min((block for block in candidates if block is not None), default=None)
-            if start_block is not None and start_block <= first_block:
+            blocks = BlockSet(
+                wildcard_blocks
+                + [(starts[address], end) for starts, end in declaring_starts if address in starts]
+            )
+            start_block = blocks.find_first_present(first_block)
+            last_block = min(last_block, blocks.find_first_missing(start_block) - 1)
+            if start_block == first_block:
                 continue
             emitter = f"address 0x{address.hex()}" if address else "every address and topic count"
-            if start_block is None:
+            if blocks and start_block > MAX_BLOCK:
+                end_block = list(blocks)[-1][1]
+                raise UncoveredFilterError(
+                    f"Topic 0x{topic0.hex()} is indexed for {emitter} only through block {end_block}.",
+                    last_covered_block=end_block,
+                )
+            if not blocks:
                 factories = any(
                     item.factories and _declares_topic(item, topic0) for item in definition.sources
                 )
@@ -136,4 +149,6 @@ def check_coverage(
             late_error = late_error or LateChildError(message, first_covered_block=start_block)
             late_error.children.add((address, start_block))
     if late_error is not None:
+        late_error.last_block = last_block
         raise late_error
+    return last_block

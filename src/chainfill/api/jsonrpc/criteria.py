@@ -10,6 +10,7 @@ from chainfill.api.context import Chain
 from chainfill.api.jsonrpc.coverage import LateChildError, RpcFilter, UncoveredFilterError, check_coverage
 from chainfill.api.jsonrpc.objects import FilterObject, decode_alternatives
 from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.query.children import load_children
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.selection import Selection
@@ -42,27 +43,32 @@ class Criteria:
         """A selection also has the state of one cursor, so only its filters are shared."""
         return Selection(self._selection.get_filter)
 
-    async def check_coverage(self, chain: Chain, snapshot: Snapshot, first_block: int) -> None:
-        """Raise `UncoveredFilterError` unless every matching log from `first_block` on is stored."""
+    async def check_coverage(self, chain: Chain, snapshot: Snapshot, first_block: int) -> int:
+        """Return the block through which every matching log from `first_block` on is indexed.
+
+        Raises `UncoveredFilterError` if those of `first_block` are not.
+        """
         definition = snapshot.definition
         version = definition.cache_key, snapshot.feed_position.log_id, snapshot.feed_position.epoch
         if version == self._covered_version and first_block >= self._covered_block:
-            return
+            return MAX_BLOCK
+        last_block = -1
         with contextlib.suppress(UncoveredFilterError):
-            check_coverage(definition, {}, self.log_filter, first_block)
+            last_block = check_coverage(definition, {}, self.log_filter, first_block)
+        if last_block < MAX_BLOCK:
+            watermark = -1 if snapshot.watermark is None else snapshot.watermark
+            await load_children(chain.children, snapshot, min(first_block, watermark))
+            child_sets = chain.children.get_child_sets(definition)
+            try:
+                last_block = check_coverage(definition, child_sets, self.log_filter, first_block)
+            except LateChildError as error:
+                if not (is_shown := await chain.deployments.check_children(error.children)):
+                    error.is_undecided = is_shown is None
+                    raise
+                last_block = error.last_block
+        if last_block == MAX_BLOCK:
             self._covered_version, self._covered_block = version, first_block
-            return
-        watermark = -1 if snapshot.watermark is None else snapshot.watermark
-        await load_children(chain.children, snapshot, min(first_block, watermark))
-        try:
-            check_coverage(
-                definition, chain.children.get_child_sets(definition), self.log_filter, first_block
-            )
-        except LateChildError as error:
-            if not (is_shown := await chain.deployments.check_children(error.children)):
-                error.is_undecided = is_shown is None
-                raise
-        self._covered_version, self._covered_block = version, first_block
+        return last_block
 
 
 @functools.lru_cache(maxsize=CACHE_SIZE)

@@ -156,21 +156,24 @@ class LogWatch:
         self._state.sequence = reader.replica.state.sequence
         return reader.select_snapshot(self._selection, cursor)
 
-    async def _is_covered(self, snapshot: Snapshot, first_block: int) -> bool:
-        """Return False while that may still change, and otherwise end the watch."""
+    async def _find_covered_block(self, snapshot: Snapshot, first_block: int) -> int:
+        """Return the last covered block from `first_block` on.
+
+        If `first_block` is not covered, return -1 while that may still change, and otherwise end the watch.
+        """
         reader, state = self._chain.reader, self._state
         try:
             async with reader.guard_reads():
-                await self._criteria.check_coverage(self._chain, snapshot, first_block)
+                covered_block = await self._criteria.check_coverage(self._chain, snapshot, first_block)
         except UncoveredFilterError as error:
             now = time.monotonic()
             state.uncovered_time = None if _is_indexing(reader) else state.uncovered_time or now
             is_overdue = now - (state.uncovered_time or now) > UNKNOWN_CHILD_SECONDS
             if is_overdue or not _can_become_covered(reader, self._criteria, error):
                 raise FilterNotFoundError(str(error)) from None
-            return False
+            return -1
         state.uncovered_time = None
-        return True
+        return covered_block
 
     async def _find_last_unchanged_block(self, snapshot: Snapshot, ancestor_block: int) -> int | None:
         """Compare the sent logs with the stored ones, since a change names a superset of its rows."""
@@ -210,7 +213,10 @@ class LogWatch:
                     f"only those above block {self._sent_logs.dropped_block} were kept."
                 )
             may_lose_logs = change.reason is ChangeReason.CONFIG and state.last_log_block > ancestor_block
-            if may_lose_logs and not await self._is_covered(snapshot, ancestor_block + 1):
+            if (
+                may_lose_logs
+                and await self._find_covered_block(snapshot, ancestor_block + 1) < state.last_log_block
+            ):
                 raise FilterNotFoundError("The config no longer indexes the filter's logs.")
             if change.reason is not ChangeReason.REORG:
                 # Without the comparison, the rollback is only deeper than needed.
@@ -235,7 +241,8 @@ class LogWatch:
         last_block = snapshot.finalized_block if is_finalized_only else reader.get_confirmed_block(snapshot)
         if last_block is None or (last_block := min(last_block, self._to_block)) < follower.next_block:
             return ()
-        if not await self._is_covered(snapshot, follower.next_block):
+        last_block = min(last_block, await self._find_covered_block(snapshot, follower.next_block))
+        if last_block < follower.next_block:
             return ()
         chunk, position = await follower.read_next_page(snapshot, last_block)
         hold_bytes(len(chunk))

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from chainfill.coordinator.progress.density import DensityProfile
 from chainfill.coordinator.scheduling.scheduler import Lease
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import BlockSet, get_end_block
+from chainfill.metastore.coverage import BlockSet, get_end_block, get_start_block
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config.model import MAX_BLOCK, Source
 from chainfill.protocol import Task, TaskStatus
@@ -137,7 +137,9 @@ class BackfillEstimator:
     def _find_unsaved_blocks(self, kind: RecordKind) -> BlockSet:
         def list_gaps(source: Source) -> list[tuple[int, int]]:
             blocks = self._state.coverage.get_blocks(kind, source.fingerprint)
-            return blocks.list_gaps(source.start_block, min(self.last_block, get_end_block(kind, source)))
+            return blocks.list_gaps(
+                get_start_block(kind, source), min(self.last_block, get_end_block(kind, source))
+            )
 
         sources = (item for item in self.definition.sources if kind is RecordKind.EVENTS or item.factories)
         return BlockSet({gap for source in sources for gap in list_gaps(source)})

@@ -11,7 +11,7 @@ from chainfill.metastore.coverage import BlockSet, get_gate_mask, select_sources
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.fingerprints import MatchRule
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
-from chainfill.model.config.parts import find_covering_rules
+from chainfill.model.config.parts import find_copy_origins
 
 MAX_INPUT_ROWS = 1 << 20
 MAX_INPUT_RECORDS = 256
@@ -94,6 +94,10 @@ class CopyPlanner:
                 item for item in rules.items() if item[0] != fingerprint and self._get_prefix_end(item) >= 0
             ]
             keys = {rule: key for key, rule in sorted(stored, key=self._get_prefix_end, reverse=True)}
-            covering = find_covering_rules(rules[fingerprint], keys) if fingerprint in rules else []
+            covering = (
+                find_copy_origins(rules[fingerprint], list(keys), rules.values())
+                if fingerprint in rules
+                else []
+            )
             self._origins[fingerprint] = {keys[rule]: rule for rule in covering}
         return self._origins[fingerprint]

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from chainfill.metastore.coverage import BlockSet, Coverage, list_blocks_past_end
+from chainfill.metastore.coverage import BlockSet, Coverage, get_start_block, list_unneeded_blocks
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
@@ -49,10 +49,10 @@ def list_timelines(
         SourceCoverage(
             kind,
             1 << index,
-            source.start_block,
+            get_start_block(kind, source),
             (
                 *(coverage.get_blocks(kind, source.fingerprint) for coverage in coverages),
-                *list_blocks_past_end(kind, source),
+                *list_unneeded_blocks(kind, source),
             ),
             BlockSet() if memo is None else memo.get_blocks(kind, source.fingerprint),
         )

@@ -110,7 +110,7 @@ class WorkerSession:
         # Records above a gap open no gate yet, so each frontier says what has been sent.
         ranges = {
             source.fingerprint: (
-                known.frontiers.get(source.fingerprint, source.start_block - 1) + 1,
+                known.frontiers.get(source.fingerprint, source.discovery_start_block - 1) + 1,
                 min(last_block, state.coverage.get_prefix_end(RecordKind.CHILDREN, source)),
             )
             for definition in state.definitions

@@ -80,7 +80,7 @@ def check_gate(entry: PendingEntry, record: ManifestEntry, context: FetchContext
         committed = state.coverage.get_blocks(RecordKind.CHILDREN, source.fingerprint)
         added = entry.added_coverage.get_blocks(RecordKind.CHILDREN, source.fingerprint)
         for gap in committed.list_gaps(
-            source.start_block, min(record.last_block, source.discovery_end_block)
+            source.discovery_start_block, min(record.last_block, source.discovery_end_block)
         ):
             frontier = min([frontier, *(first_block - 1 for first_block, _ in added.list_gaps(*gap))])
     if frontier < record.last_block:

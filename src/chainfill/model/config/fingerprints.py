@@ -28,11 +28,17 @@ class MatchRule(msgspec.Struct, frozen=True):
     start_block: int
     block_timestamps: bool
     end_block: int = MAX_BLOCK
+    child_start_block: int = 0
+    """See `Source.child_start_block`."""
 
     @property
     def contract_digest(self) -> str:
         """Omits the events, so that adding one to a factory leaves its children's fingerprints alone."""
-        blocks = self.start_block if self.end_block == MAX_BLOCK else (self.start_block, self.end_block)
+        blocks: object = self.start_block
+        if self.child_start_block:
+            blocks = self.start_block, self.end_block, self.child_start_block
+        elif self.end_block != MAX_BLOCK:
+            blocks = self.start_block, self.end_block
         return _compute_digest(
             self.chain_id, sorted(self.addresses), self.matches_any_address, blocks, sorted(self.factories)
         )
@@ -59,6 +65,8 @@ def build_match_rule(
         frozenset(get_event_key(event, source.matches_any_address) for event in source.events),
         source.start_block,
         block_timestamps,
+        source.end_block,
+        source.child_start_block,
     )
 
 

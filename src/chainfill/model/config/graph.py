@@ -7,7 +7,13 @@ import msgspec
 
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.fingerprints import add_version, build_match_rule
-from chainfill.model.config.model import MAX_SOURCES_PER_CHAIN, ChainDefinition, FactoryRule, Source
+from chainfill.model.config.model import (
+    MAX_BLOCK,
+    MAX_SOURCES_PER_CHAIN,
+    ChainDefinition,
+    FactoryRule,
+    Source,
+)
 from chainfill.model.config.schema import ChainTable
 from chainfill.model.config.sources import DeclaredSource, Deployment
 
@@ -83,21 +89,21 @@ def _build_source(
     deployment = declared.deployments.get(chain, Deployment())
     factories = [factory for factory in dict.fromkeys(declared.factories) if factory.parent in built]
     parents = [built[factory.parent] for factory in factories]
-    start_block = deployment.start_block or 0
+    start_block = parent_start_block = deployment.start_block or 0
     if parents:
         if deployment.matches_any_address:
             raise ConfigError(f'{key}.addresses: "*" already includes the children; remove it or `factories`')
         parent_start_block = min(parent.start_block for parent in parents)
-        if start_block > parent_start_block:
-            raise ConfigError(
-                f"{key}.start_block: {start_block} is above the start_block of its factories, "
-                f"{parent_start_block}, and children are indexed from their creation; "
-                "lower it, or move the addresses to a source of their own"
-            )
         if not deployment.addresses:
-            start_block = parent_start_block
+            start_block = max(start_block, parent_start_block)
     elif not deployment.addresses and not deployment.matches_any_address:
         raise ConfigError(f'{key}.addresses: expected at least one address, or "*"')
+    end_block = MAX_BLOCK if deployment.end_block is None else deployment.end_block
+    if end_block < start_block:
+        owner = (
+            "its start_block" if start_block == deployment.start_block else "the start_block of its factories"
+        )
+        raise ConfigError(f"{key}.end_block: {end_block} is below {owner}, {start_block}")
     return Source(
         name=name,
         fingerprint="",
@@ -107,4 +113,7 @@ def _build_source(
         start_block=start_block,
         factories=tuple(FactoryRule(names.index(f.parent), f.event, f.path) for f in factories),
         depth=max((parent.depth + 1 for parent in parents), default=0),
+        end_block=end_block,
+        discovery_end_block=min(end_block, max(item.end_block for item in parents)) if parents else MAX_BLOCK,
+        parent_start_block=parent_start_block if parent_start_block < start_block else msgspec.UNSET,
     )

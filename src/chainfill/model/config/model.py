@@ -33,16 +33,28 @@ class Source(Struct, frozen=True):
     addresses: tuple[bytes, ...]
     matches_any_address: bool
     start_block: int
-    """No log below it matches. For a source with only factories, the lowest of its parents."""
+    """No log below it matches. For a source with only factories, at least the lowest of its parents."""
     factories: tuple[FactoryRule, ...]
     depth: int
     """0 without factories, else 1 more than the deepest parent."""
     end_block: int = MAX_BLOCK
-    """No log above it matches. Lower only in the part that a lowered `start_block` added."""
+    """No log above it matches, and no contract that is announced above it is a child."""
     discovery_end_block: int = MAX_BLOCK
-    """The highest `end_block` of its parents."""
+    """The highest `end_block` of its parents, or its own if that is lower."""
     part_indexes: tuple[int, ...] = ()
     """Of its parts in `ChainDefinition.divided`."""
+    parent_start_block: int | UnsetType = UNSET
+    """The lowest `start_block` of its parents, if that is below its own.
+    Unset otherwise, so that stored definitions keep their versions."""
+
+    @property
+    def discovery_start_block(self) -> int:
+        return self.start_block if self.parent_start_block is UNSET else self.parent_start_block
+
+    @property
+    def child_start_block(self) -> int:
+        """No log of a child below it matches. 0 if all match from their creation."""
+        return 0 if self.parent_start_block is UNSET else self.start_block
 
 
 class ChainDefinition(Struct, frozen=True):

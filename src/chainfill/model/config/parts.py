@@ -13,6 +13,7 @@ Rules:
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cache
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from chainfill.model.config.fingerprints import (
@@ -32,6 +33,7 @@ from chainfill.model.config.model import (
 from chainfill.model.config.regions import Region, subtract_regions
 
 _ANY_ADDRESS = frozenset([b"*"])
+_ANY_EVENT = frozenset([(b"*", -1)])
 
 
 def divide_sources(
@@ -68,7 +70,35 @@ def find_covering_rules(rule: MatchRule, candidates: Iterable[MatchRule]) -> lis
     return [] if addresses or children else chosen
 
 
+def find_copy_origins(
+    rule: MatchRule, candidates: Sequence[MatchRule], known_rules: Iterable[MatchRule]
+) -> list[MatchRule]:
+    """Like `find_covering_rules`, but the children of a factory also cover those of it with fewer blocks.
+
+    `known_rules` has the parents of `rule` and of `candidates`.
+    """
+    if (covering := find_covering_rules(rule, candidates)) or not rule.factories:
+        return covering
+    parents = {item.contract_digest: replace(item, events=_ANY_EVENT) for item in known_rules}
+    stored_keys = {key for item in candidates if item.events & rule.events for key in item.factories}
+    keys: set[RuleKey] = set()
+    for key in rule.factories:
+        digests = sorted(item[0] for item in stored_keys if item != key and item[1:] == key[1:])
+        wider = []
+        if (own := parents.get(key[0])) is not None:
+            others = [parents[digest] for digest in digests if digest in parents]
+            others = [item for item in others if item.addresses <= own.addresses or not own.addresses]
+            wider = find_copy_origins(own, others, parents.values())
+        keys |= {(parent.contract_digest, key[1], key[2]) for parent in wider} or {key}
+    return find_covering_rules(replace(rule, factories=frozenset(keys)), candidates)
+
+
 def can_share_logs(left: MatchRule, right: MatchRule) -> bool:
+    """Two parents with one creation event count as one, since either may be a narrowed copy of the other."""
+    left, right = (
+        replace(rule, factories=frozenset(("", layout, path) for _, layout, path in rule.factories))
+        for rule in (left, right)
+    )
     return not _are_disjoint(left, right)
 
 
@@ -98,7 +128,7 @@ class _StoredParts:
         self.build_whole_rule = build_whole_rule
         self.build_missing_parts = cache(_build_missing_parts)
         self._narrows_addresses = narrows_addresses
-        self._narrow_addresses = cache(_narrow_addresses)
+        self._narrow_rule = cache(_narrow_rule)
         self._count_rows = count_rows
         self._is_subset = cache(_is_subset)
         self._are_disjoint = cache(_are_disjoint)
@@ -125,7 +155,7 @@ class _StoredParts:
         chosen = self._drop_overlapping_parts(chosen)
         if self._narrows_addresses:
             unused = (rule for rule in self.rules if rule not in subsets and self._count_rows(rule))
-            kept = [item for rule in unused if (item := self._narrow_addresses(rule, whole))]
+            kept = [item for rule in unused if (item := self._narrow_rule(rule, whole))]
             if kept and not find_covering_rules(whole, self.rules):
                 chosen = self._drop_overlapping_parts(chosen + kept)
         return chosen
@@ -188,6 +218,8 @@ class _Division:
     ) -> None:
         # Sources that share a part may name its events differently, and factory rules refer to either.
         events = dict.fromkeys((*self._parts.get(rule, source).events, *source.events))
+        parent_start_block = min((parent.start_block for parent, _ in factories), default=MAX_BLOCK)
+        parent_end_block = max((parent.end_block for parent, _ in factories), default=MAX_BLOCK)
         self._parts[rule] = replace(
             source,
             fingerprint=rule.fingerprint,
@@ -198,7 +230,8 @@ class _Division:
             start_block=rule.start_block,
             end_block=rule.end_block,
             factories=tuple(replace(item, parent_index=self.indexes[parent]) for parent, item in factories),
-            discovery_end_block=max((parent.end_block for parent, _ in factories), default=MAX_BLOCK),
+            discovery_end_block=min(parent_end_block, rule.end_block) if factories else MAX_BLOCK,
+            parent_start_block=parent_start_block if parent_start_block < rule.start_block else UNSET,
             depth=self._depths[rule],
         )
 
@@ -209,8 +242,8 @@ def _get_address_region(rule: MatchRule) -> Region[bytes]:
 
 
 def _get_child_region(rule: MatchRule) -> Region[RuleKey]:
-    """Children match from their creation, whatever the blocks of the declared addresses."""
-    return Region(rule.factories, rule.events, 0, MAX_BLOCK)
+    """Children match from their creation, so a lower `start_block` adds none of their logs."""
+    return Region(rule.factories, rule.events, rule.child_start_block, rule.end_block)
 
 
 def _is_subset(rule: MatchRule, whole: MatchRule) -> bool:
@@ -221,10 +254,15 @@ def _is_subset(rule: MatchRule, whole: MatchRule) -> bool:
     )
 
 
-def _narrow_addresses(rule: MatchRule, whole: MatchRule) -> MatchRule | None:
-    """Return a rule for the logs of the declared addresses that both match, if there are any."""
+def _narrow_rule(rule: MatchRule, whole: MatchRule) -> MatchRule | None:
+    """Return `rule` through the end of `whole`, or else for the declared addresses' logs that both match."""
+    if rule.start_block <= whole.end_block < rule.end_block:
+        rule = replace(rule, end_block=whole.end_block)
+        if _is_subset(rule, whole):
+            return rule
     narrowed = replace(
         rule,
+        child_start_block=0,
         addresses=rule.addresses & whole.addresses,
         factories=frozenset(),
         events=rule.events & whole.events,
@@ -254,6 +292,7 @@ def _build_missing_parts(
             events=region.events,
             start_block=region.first_block,
             end_block=region.last_block,
+            child_start_block=0,
         )
         for region in subtract_regions(_get_address_region(whole), map(_get_address_region, reused))
     ]
@@ -263,8 +302,13 @@ def _build_missing_parts(
             addresses=frozenset(),
             factories=region.contracts,
             events=region.events,
-            start_block=min(block for key, block in parent_start_blocks if key in region.contracts),
+            start_block=max(
+                region.first_block,
+                min(block for key, block in parent_start_blocks if key in region.contracts),
+            ),
+            end_block=region.last_block,
+            child_start_block=region.first_block,
         )
         for region in subtract_regions(_get_child_region(whole), map(_get_child_region, reused))
     ]
-    return address_parts + child_parts
+    return [part for part in address_parts + child_parts if part.start_block <= part.end_block]

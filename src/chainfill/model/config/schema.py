@@ -51,6 +51,7 @@ class SourceTable(Struct):
 class DeploymentTable(Struct):
     addresses: list[str] | str = []
     start_block: BlockNumber | None = None
+    end_block: BlockNumber | None = None
 
 
 class FactoryTable(Struct):

@@ -25,6 +25,7 @@ class Deployment:
     addresses: tuple[bytes, ...] = ()
     matches_any_address: bool = False
     start_block: int | None = None
+    end_block: int | None = None
 
 
 @dataclass(frozen=True)
@@ -116,9 +117,9 @@ def _declare_source(
 def _declare_deployment(table: DeploymentTable, key: str) -> Deployment:
     texts = [table.addresses] if isinstance(table.addresses, str) else table.addresses
     if [text.strip() for text in texts] == ["*"]:
-        return Deployment((), True, table.start_block)
+        return Deployment((), True, table.start_block, table.end_block)
     addresses = {parse_address(text, f"{key}.addresses[{index}]") for index, text in enumerate(texts)}
-    return Deployment(tuple(sorted(addresses)), False, table.start_block)
+    return Deployment(tuple(sorted(addresses)), False, table.start_block, table.end_block)
 
 
 def select_events(text: str, abi: Abi, known_events: Sequence[Event], key: str) -> list[Event]:

@@ -1,6 +1,6 @@
 """The rule that decides which sources a log belongs to.
 
-A log matches a source if it is one of the source's events, is at or after the source's start block, and
+A log matches a source if it is one of the source's events, is within the source's blocks, and
 comes from a declared address, or from a child at or after the block of the child's first creation event.
 
 - A named event is identified by its first topic. A source with any address also requires the topic count,
@@ -94,6 +94,7 @@ class Matcher:
         for index, rule in rules:
             rows = _find_rows(parent_matches, 1 << rule.parent_index)
             rows = _filter_event_rows(logs, rows, rule.event, self.definition.sources[rule.parent_index])
+            rows = rows[logs.block_number[rows] <= self.definition.sources[index].end_block]
             if len(rows):
                 creation_masks[rows] |= np.uint64(1 << index)
                 rows, addresses = abi.extract_addresses(logs, rows, rule.event, rule.path)

@@ -21,7 +21,7 @@ from typing import NamedTuple
 from chainfill.coordinator.maintenance.repair.creation_changes import list_creation_keys
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import clear_checked_blocks
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_gate_mask
+from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_gate_mask, get_start_block
 from chainfill.metastore.manifest import (
     ManifestEntry,
     ObjectBlob,
@@ -396,11 +396,11 @@ class RepairTracker:
             for source in definition.sources:
                 if kind is RecordKind.CHILDREN and not source.factories:
                     continue
-                end_block = get_end_block(kind, source)
+                start_block, end_block = get_start_block(kind, source), get_end_block(kind, source)
                 if definition.end_block is not None:
                     end_block = min(end_block, definition.end_block)
                 for first_block, last_block in pending.get_blocks(kind, source.fingerprint):
-                    blocks = max(first_block, source.start_block, min_block), min(last_block, end_block)
+                    blocks = max(first_block, start_block, min_block), min(last_block, end_block)
                     if blocks[0] <= blocks[1]:
                         yield source.fingerprint, blocks
 
