@@ -85,6 +85,7 @@ def main():
     parser.add_argument("--jobs", "-j", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1, help="of the chain, the faults and the indexer")
     parser.add_argument("--hold", type=float, default=0, help="virtual seconds that each outcome must last")
+    parser.add_argument("--recheck-delay", type=float, default=3, help="replaces the indexer's 45 seconds")
     parser.add_argument("--log", action="store_true", help="write the indexer's log to stderr")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
@@ -93,7 +94,7 @@ def main():
     from tests.scenarios.deployment import prepare_process
     from tests.scenarios.table import CASES
 
-    prepare_process()
+    prepare_process(options.recheck_delay)
     gc.freeze()
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s", datefmt="%M:%S")
     logging.getLogger().setLevel(logging.INFO if options.log else logging.CRITICAL)

@@ -11,6 +11,7 @@ from chainfill.api import server
 from chainfill.cli.run import run_embedded
 from chainfill.coordinator import service
 from chainfill.coordinator.election_thread import ElectionThread
+from chainfill.coordinator.maintenance.verification import planner
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.model.config import load_config
 from chainfill.query import warm_up as query_warm_up
@@ -72,12 +73,13 @@ def _connect_without_sync(*arguments, connect=sqlite3.connect, **options):
     return connection
 
 
-def prepare_process():
+def prepare_process(recheck_delay):
     """Load the kernels, and replace what needs another process, a thread or a disk's latency."""
     for step in worker_warm_up.WARM_UP_STEPS + query_warm_up.WARM_UP_STEPS:
         step()
     supervisor.ForkClient = _TaskLauncher
     service.start_election_thread = _start_election
+    mock.patch.object(planner, "START_DELAY_SECONDS", recheck_delay).start()
     server.warm_up = lambda: None
     sqlite3.connect = _connect_without_sync
     os.fsync = os.fdatasync = lambda _: None

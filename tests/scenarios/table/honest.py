@@ -51,6 +51,12 @@ def add_bloom_bits(bloom, predicate):
     )
 
 
+def require_history_start_block(row):
+    """Return a row that may stall, and one that has the setting which the stall names."""
+    vouched_row = replace(row, name=f"{row.name}_vouched", endpoint_options={"history_start_block": 0})
+    return replace(row, expected=STALLED), vouched_row
+
+
 ROWS = [
     Scenario("plain", EXACT, new_block_count=5, max_call_count=2_000),
     Scenario(
@@ -277,16 +283,26 @@ ROWS = [
     Scenario(
         "chain_starts_late_beside_a_lagging_backend", EXACT, [Backend(0.3, Lag(BOUNDARY + 5))], LATE_CHAIN
     ),
-    Scenario("old_headers_are_null", EXACT, [NO_OLD_HEADERS]),
-    *(
+    *require_history_start_block(Scenario("old_headers_are_null", EXACT, [NO_OLD_HEADERS])),
+    *require_history_start_block(
         Scenario(
-            f"old_headers_are_null_deployment_at_{number}",
+            "only_old_headers_are_refused",
             EXACT,
-            [NO_OLD_HEADERS],
-            Chain(own=range(number, 6_000, 2), other=range(1, 6_000)),
-            start_block=1_200,
+            [Reply(GETH_PRUNED, Route.HEADER, lambda call: 0 < call.block < BOUNDARY)],
         )
+    ),
+    *(
+        row
         for number in (1_800, 2_500)
+        for row in require_history_start_block(
+            Scenario(
+                f"old_headers_are_null_deployment_at_{number}",
+                EXACT,
+                [NO_OLD_HEADERS],
+                Chain(own=range(number, 6_000, 2), other=range(1, 6_000)),
+                start_block=1_200,
+            )
+        )
     ),
     Scenario(
         "old_headers_are_null_deployment_at_the_first_one",

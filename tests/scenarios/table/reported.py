@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from tests.scenarios.chain import OWN, SECOND, TOPIC, Chain, Scattered, format_transaction_hash
+from tests.scenarios.chain import OWN, SECOND, TOPIC, Chain, Scattered, format_hash, format_transaction_hash
 from tests.scenarios.commitments import compute_bloom, format_bloom
 from tests.scenarios.faults import (
     ADDRESS_REQUIRED,
@@ -10,6 +10,7 @@ from tests.scenarios.faults import (
     ERIGON_PRUNED,
     FULL_BLOOMS,
     GETH_PRUNED,
+    INTERNAL_ERROR,
     UNKNOWN_BLOCK,
     All,
     Alter,
@@ -47,6 +48,8 @@ from tests.scenarios.table.common import (
 BUSY_CHAIN = Chain(other=Scattered(0.7), logless=Scattered(3), has_state_roots=False)
 PRUNING_ERRORS = {"geth": GETH_PRUNED, "erigon": ERIGON_PRUNED, "cosmos": COSMOS_PRUNED}
 RETAINED_CHAIN = replace(BUSY_CHAIN, last_block=2_000, own=range(7, 2_000, 7))
+REPORT_CHAIN = Chain(600, own=Scattered(1.5), other=Scattered(1), logless=Scattered(3), has_state_roots=False)
+STATE_SYNC_CHAIN = replace(REPORT_CHAIN, system=range(4, 601, 16))
 NULL_ROUNDS = range(3, 6_000, 7)
 NULL_ROUND = Error("requested epoch was a null round")
 
@@ -64,6 +67,11 @@ def refuse_other_blocks(logs, _):
     if any(log.block < 1_500 and log.block % 7 for log in logs):
         raise ReplyError(GETH_PRUNED)
     return logs
+
+
+def follow_report(name, faults, report, chain=REPORT_CHAIN, **options):
+    """A backfill and ten new blocks are exact."""
+    return Scenario(name, EXACT, faults, chain, report, new_block_count=10, **options)
 
 
 ROWS = [
@@ -154,12 +162,6 @@ ROWS = [
         ],
         RETAINED_CHAIN,
         "reth's --prune.receiptslogfilter",
-    ),
-    Scenario(
-        "only_old_headers_are_refused",
-        EXACT,
-        [Reply(GETH_PRUNED, Route.HEADER, lambda call: 0 < call.block < BOUNDARY)],
-        report="geth's history pruning",
     ),
     Scenario(
         "log_index_has_a_hole",
@@ -290,7 +292,7 @@ ROWS = [
             )
         ],
         replace(HEAD_CHAIN, own=range(5, 321, 5), other=()),
-        "Monad",
+        "cosmos/ethermint#247",
         new_block_count=NEW_BLOCK_COUNT,
     ),
     *(
@@ -322,10 +324,12 @@ ROWS = [
         EXACT,
         [Alter(match_all, format_foreign_hash, Route.DATA)],
         HEAD_CHAIN,
-        "XDC",
+        "XinFinOrg/XDPoSChain#229",
         new_block_count=10,
     ),
-    Scenario("address_is_required", EXACT, [ADDRESS_REQUIRED], BUSY_CHAIN, "PublicNode", new_block_count=10),
+    Scenario(
+        "address_is_required", EXACT, [ADDRESS_REQUIRED], BUSY_CHAIN, "public endpoints", new_block_count=10
+    ),
     Scenario(
         "new_block_has_no_logs_at_first",
         EXACT,
@@ -339,7 +343,7 @@ ROWS = [
         EXACT,
         [FULL_BLOOMS, until_block(LATE_BLOCK + 1, omit_blocks([LATE_BLOCK], Route.DATA))],
         HEAD_CHAIN,
-        "Lotus",
+        "filecoin-project/lotus#12078",
         new_block_count=NEW_BLOCK_COUNT,
     ),
     Scenario(
@@ -354,7 +358,7 @@ ROWS = [
             )
         ],
         HEAD_CHAIN,
-        "Hedera",
+        "crypto-org-chain/cronos#1263",
         new_block_count=NEW_BLOCK_COUNT,
         max_lag_blocks=7,
     ),
@@ -405,5 +409,92 @@ ROWS = [
         HEAD_CHAIN,
         "l2beat/l2beat#10113",
         new_block_count=NEW_BLOCK_COUNT,
+    ),
+    follow_report(
+        "queries_without_an_address_get_one_log",
+        [EditLogs(lambda logs, call: logs if call.addresses else logs[:1])],
+        "oasisprotocol/oasis-web3-gateway#142",
+    ),
+    follow_report(
+        "wide_ranges_lack_some_blocks",
+        [Omit(lambda log, call: len(call.blocks) > 100 and log.block % 2)],
+        "NethermindEth/nethermind#1980",
+    ),
+    follow_report(
+        "wide_ranges_are_empty",
+        [Omit(lambda _, call: len(call.blocks) > 100)],
+        "filecoin-project/ref-fvm#1206",
+    ),
+    follow_report(
+        "filters_find_nothing_in_a_tenth",
+        [omit_blocks(range(240, 300))],
+        "openethereum/parity-ethereum#11005",
+    ),
+    follow_report(
+        "topic_filters_omit_state_sync_logs",
+        [Omit(lambda log, call: log.is_system and call.topics)],
+        "erigontech/erigon#16339",
+        STATE_SYNC_CHAIN,
+    ),
+    follow_report(
+        "state_sync_logs_have_index_0",
+        [Alter(lambda log, _: log.is_system, {"logIndex": "0x0"})],
+        "erigontech/erigon#17249",
+        STATE_SYNC_CHAIN,
+    ),
+    follow_report(
+        "receipts_are_null",
+        [Reply(None, Route.RECEIPTS)],
+        "hiero-ledger/hiero-json-rpc-relay#5695",
+        replace(REPORT_CHAIN, own=[*range(3, 601, 3), *[301] * 50]),
+    ),
+    follow_report(
+        "receipts_have_other_transaction_hashes",
+        [Alter(match_all, lambda log: {"transactionHash": format_hash(5, log.row)}, Route.RECEIPTS)],
+        "loomnetwork/loomchain#1514",
+    ),
+    *(
+        follow_report(
+            f"two_headers_are_{name}",
+            [Reply(reply, Route.HEADER, lambda call: call.block in (300, 591))],
+            report,
+        )
+        for name, reply, report in (
+            ("null", None, "aurora-is-near/aurora-engine#624"),
+            ("errors", INTERNAL_ERROR, "cosmos/evm#1107"),
+        )
+    ),
+    follow_report(
+        "alternative_topics_match_nothing",
+        [Omit(lambda _, call: len(call.topics) > 1)],
+        "skalenetwork/skaled#1030",
+        topic_count=3,
+    ),
+    follow_report(
+        "to_block_is_exclusive",
+        [Omit(lambda log, call: log.block == call.blocks[-1], Route.RANGE)],
+        "filecoin-project/ref-fvm#1285",
+    ),
+    follow_report("logs_are_repeated", [EditLogs(lambda logs, _: logs * 2)], "filecoin-project/ref-fvm#1350"),
+    follow_report(
+        "hash_filters_without_an_address_are_empty",
+        [Omit(lambda _, call: not call.addresses, Route.HASH)],
+        "evmos/ethermint#861",
+    ),
+    follow_report("hash_filters_fail", [Reply(INTERNAL_ERROR, Route.HASH)], "okx/exchain#619"),
+    follow_report(
+        "block_receipts_have_one_log_each",
+        [Omit(lambda log, _: log.index > 0, Route.BLOCK_RECEIPTS)],
+        "hiero-ledger/hiero-json-rpc-relay#5043",
+        replace(REPORT_CHAIN, has_shared_transactions=True),
+    ),
+    follow_report(
+        "block_receipts_fail", [Reply(INTERNAL_ERROR, Route.BLOCK_RECEIPTS)], "sei-protocol/sei-chain#1815"
+    ),
+    follow_report("block_receipts_are_empty", [Reply([], Route.BLOCK_RECEIPTS)], "paradigmxyz/reth#7626"),
+    follow_report(
+        "headers_by_hash_are_null",
+        [Reply(None, Route.HEADER, lambda call: call.is_by_hash)],
+        "crypto-org-chain/cronos#856",
     ),
 ]
