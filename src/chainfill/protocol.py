@@ -114,7 +114,7 @@ class VerificationTask(Struct, frozen=True):
     """By the number of each block that is marked as wrong. None if an earlier leader had them."""
     disputed_blocks: dict[int, int] = {}
     """As in the report. Without a proof, fewer endpoints cannot settle them."""
-    excess_densities: dict[str, float] = {}
+    excess_rates: dict[str, tuple[float, float]] = {}
     """See `FilterGroup.key`."""
     earliest_records: tuple[ManifestEntry, ...] = ()
     """Those with the first event of each source."""
@@ -152,7 +152,7 @@ class VerificationReport(Struct, tag=18):
     wrong_blocks: list[WrongBlock] = []
     repaired_blocks: list[int] = []
     """They were marked as wrong, and all of their records now have the settled logs."""
-    excess_densities: dict[str, float] = {}
+    excess_rates: dict[str, tuple[float, float]] = {}
     pruned_blocks: dict[str, list[int]] = {}
     implausible_gaps: list[tuple[float, int, int]] = []
     """See `ImplausibleGap`."""

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from chainfill.ingest.recheck.excess import ExcessRate
 from chainfill.ingest.source_filters import SourceFilter
 from chainfill.ingest.sources.get_logs.plans import Group, build_plan
 from chainfill.model.matching import Matcher
@@ -20,8 +21,8 @@ OTHER_SHAPE_COST_RATIO = 0.95
 """A filter without topics is preferred while it needs at most about 5% more calls."""
 PARTIAL_RESPONSE_CALLS = 0.5
 
-ExcessDensities = Mapping[str, float]
-"""By `FilterGroup.key`, the logs per block that its filters return besides the stored ones."""
+ExcessRates = Mapping[str, ExcessRate]
+"""By `FilterGroup.key`, the logs that each of its filters returns besides the stored ones."""
 
 
 class FilterGroup(NamedTuple):
@@ -56,20 +57,23 @@ class Workload(NamedTuple):
     log_count: int
     limits: EndpointLimits
 
-    def estimate_calls(self, plan: Sequence[FilterGroup], densities: ExcessDensities) -> float:
+    def estimate_calls(self, plan: Sequence[FilterGroup], rates: ExcessRates) -> float:
         """A group that has not been measured counts as free of other logs, so it gets its trial."""
-        excess_count = self.block_count * sum(densities.get(group.key, 0.0) for group in plan)
         filter_count = sum(group.filter_count for group in plan)
+        excess_count = sum(
+            group.filter_count
+            * rates[group.key].estimate_count(self.block_count, self.log_count // filter_count)
+            for group in plan
+            if group.key in rates
+        )
         range_calls = max(1.0, self.block_count / (self.limits.max_range or math.inf))
         result_calls = (self.log_count + excess_count) / self.limits.max_results
         call_count = max(filter_count * range_calls, result_calls + PARTIAL_RESPONSE_CALLS * filter_count)
         return call_count * (1 if all(group.has_topics for group in plan) else OTHER_SHAPE_COST_RATIO)
 
-    def choose_plan(
-        self, source_filters: Sequence[SourceFilter], densities: ExcessDensities
-    ) -> list[FilterGroup]:
+    def choose_plan(self, source_filters: Sequence[SourceFilter], rates: ExcessRates) -> list[FilterGroup]:
         plans = _list_plans(source_filters, self.limits)
-        return min(plans, key=lambda plan: self.estimate_calls(plan, densities))
+        return min(plans, key=lambda plan: self.estimate_calls(plan, rates))
 
 
 def build_block_filters(

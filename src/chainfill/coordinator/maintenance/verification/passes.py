@@ -50,7 +50,7 @@ class Pass:
     is_unavailable: bool = False
     """It has work, but its endpoint is unhealthy or lacks the blocks."""
     retry_time: float = -math.inf
-    excess_densities: dict[str, float] = field(default_factory=dict)
+    excess_rates: dict[str, tuple[float, float]] = field(default_factory=dict)
     pruned_blocks: dict[str, list[int]] = field(default_factory=dict)
     """Both only pass from one task to the next."""
     undecided: BlockSet = field(default_factory=BlockSet)
@@ -80,7 +80,7 @@ class Pass:
 
     def record_report(self, report: VerificationReport, is_proof_required: bool, now: float) -> None:
         self.call_count += report.call_count
-        self.excess_densities |= report.excess_densities
+        self.excess_rates |= report.excess_rates
         self.pruned_blocks |= report.pruned_blocks
         for number, self.undecided_reason in sorted(report.undecided_blocks.items(), reverse=True):
             self.undecided.add(number, number)

@@ -311,7 +311,7 @@ class VerificationPlanner:
         if own_pass.method is VerificationMethod.RECHECK:
             max_range = self._load.endpoints[own_pass.endpoint_index].limits.max_range
             end_block = first_block + RANGES_PER_TASK * max_range - 1 if max_range else MAX_BLOCK
-            options: dict[str, Any] = {"excess_densities": dict(own_pass.excess_densities)}
+            options: dict[str, Any] = {"excess_rates": dict(own_pass.excess_rates)}
         else:
             first_block, end_block, options = self._plan_block_check(
                 own_pass, timelines, first_block, is_urgent

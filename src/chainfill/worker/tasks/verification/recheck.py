@@ -7,10 +7,12 @@ from typing import NamedTuple
 import numpy as np
 
 from chainfill.ingest.recheck.cursor import BlockRange, Judgement, RecheckCursor
+from chainfill.ingest.recheck.excess import ExcessModel, ExcessRate
 from chainfill.ingest.recheck.filter_choice import FilterGroup, Workload
 from chainfill.ingest.recheck.gaps import find_implausible_gaps
 from chainfill.ingest.source_filters import build_source_filters
 from chainfill.metastore.coverage import get_parent_mask
+from chainfill.metastore.manifest import RecordKind
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask
 from chainfill.rpc.endpoints.permits import Outcome, QueryShape
@@ -28,7 +30,7 @@ from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_par
 BACKGROUND_REQUEST_COUNT = 3
 URGENT_REQUEST_COUNT = 8
 REQUEST_TIMEOUT = 30.0
-REPLAN_COST_RATIO = 1.05
+REPLAN_COST_RATIO = 1.1
 MAX_UNCONFIRMED_RUN = 8
 """After this many blocks in a row whose logs it does not return, the endpoint counts as lacking the range."""
 _OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED)
@@ -54,28 +56,31 @@ class Recheck:
         self._findings = findings
         self._open_exchange = open_exchange
         self._limits = task.limits[task.endpoint_index]
-        self._densities = dict(task.excess_densities)
+        self._rates = {key: ExcessRate(*rate) for key, rate in task.excess_rates.items()}
         source_mask = task.event_mask | get_parent_mask(stored.matcher.definition, task.child_mask)
         self._source_filters = build_source_filters(
             stored.matcher, source_mask, 0, task.last_block, creation_only=not task.event_mask
         )
         log_count = sum(record.row_count for item in stored.partitions for record in item.records)
-        self._plan = self._get_workload(log_count).choose_plan(self._source_filters, self._densities)
+        self._plan = self._get_workload(log_count).choose_plan(self._source_filters, self._rates)
+        self._models = {group.key: ExcessModel(self._rates.get(group.key)) for group in self._plan}
         self._streams: list[_Stream] = []
         self._unconfirmed_count = self._overload_count = 0
-        self._needs_other_plan = False
+        self._last_block = task.last_block
+        """It falls if the next task should have other filters."""
 
     async def run(self) -> None:
-        """Return early if the next task should have other filters. Raises `TaskError`."""
+        """Raises `TaskError`."""
         await self._hash_stored_rows()
         max_count = BACKGROUND_REQUEST_COUNT if self._task.is_background else URGENT_REQUEST_COUNT
         running: set[asyncio.Task[None]] = set()
         async with asyncio.TaskGroup() as group:
             while True:
-                # Until the first response, the density of other logs is unknown, and so is the cost.
-                is_measured = all(stream.cursor.excess_density is not None for stream in self._streams)
+                # Until the first response, the number of other logs is unknown, and so is the cost.
+                is_measured = all(model.has_measured for model in self._models.values())
                 while len(running) < (max_count if is_measured else 1) and (stream := self._choose_stream()):
-                    running.add(group.create_task(self._compare_range(stream, self._take_query(stream))))
+                    query = stream.cursor.take_query(self._limits)
+                    running.add(group.create_task(self._compare_range(stream, query)))
                 if not running:
                     break
                 _, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
@@ -85,37 +90,32 @@ class Recheck:
         return Workload(self._task.last_block - self._findings.next_block + 1, log_count, self._limits)
 
     async def _hash_stored_rows(self) -> None:
-        task, matcher = self._task, self._stored.matcher
-        filters = [(group, item) for group in self._plan for item in group.build_filters(matcher)]
-        parts: list[list[LogHashes]] = [[] for _ in filters]
+        task, no_blocks = self._task, np.empty(0, np.int64)
+        filters = [
+            (group, item) for group in self._plan for item in group.build_filters(self._stored.matcher)
+        ]
+        hashes: list[list[LogHashes]] = [[] for _ in filters]
+        blocks = [[no_blocks] for _ in filters]
         async for index, rows in self._stored.iterate_rows(task.first_block, task.last_block):
-            hashes = hash_logs(rows, index)
-            for (_, log_filter), own_parts in zip(filters, parts, strict=True):
-                own_parts.append(hashes.take(log_filter.match(rows)))
-        for (group, log_filter), own_parts in zip(filters, parts, strict=True):
-            stored = LogHashes.merge(own_parts)
-            own_parts.clear()
-            density = self._densities.get(group.key)
+            row_hashes = hash_logs(rows, index)
+            # A creation log is among the events too.
+            is_counted = self._stored.partitions[index].kind is RecordKind.EVENTS or not task.event_mask
+            for (_, log_filter), own_hashes, own_blocks in zip(filters, hashes, blocks, strict=True):
+                own_hashes.append(row_hashes.take(log_filter.match(rows)))
+                own_blocks += [own_hashes[-1].block_number] * is_counted
+        for group, log_filter in filters:
+            stored, log_blocks = LogHashes.merge(hashes.pop(0)), np.sort(np.concatenate(blocks.pop(0)))
             cursor = RecheckCursor(
-                stored, (task.first_block, task.last_block), density and density / group.filter_count
+                stored, log_blocks, (task.first_block, task.last_block), self._models[group.key]
             )
             self._streams.append(_Stream(group, log_filter, cursor))
-        blocks = np.concatenate([np.empty(0, np.int64), *(item.cursor.log_blocks for item in self._streams)])
-        self._findings.report.implausible_gaps += find_implausible_gaps(
-            blocks, task.first_block, task.last_block
-        )
+        log_blocks = np.concatenate([no_blocks, *(item.cursor.log_blocks for item in self._streams)])
+        gaps = find_implausible_gaps(log_blocks, task.first_block, task.last_block)
+        self._findings.report.implausible_gaps += gaps
 
     def _choose_stream(self) -> _Stream | None:
-        streams = (
-            item for item in self._streams if item.cursor.has_unsent_blocks and not self._needs_other_plan
-        )
+        streams = (item for item in self._streams if item.cursor.first_unsent_block <= self._last_block)
         return min(streams, key=lambda stream: stream.cursor.first_unsent_block, default=None)
-
-    def _take_query(self, stream: _Stream) -> BlockRange:
-        known = (item.cursor.excess_density for item in self._streams if item.group is stream.group)
-        if stream.cursor.excess_density is None:
-            stream.cursor.excess_density = max((item for item in known if item is not None), default=None)
-        return stream.cursor.take_query(self._limits)
 
     def _update_progress(self) -> None:
         next_blocks = (stream.cursor.next_block for stream in self._streams)
@@ -179,21 +179,21 @@ class Recheck:
         )
 
     def _stop_for_limits(self) -> None:
-        if self._get_workload(0).choose_plan(self._source_filters, self._densities) == self._plan:
+        if self._get_workload(0).choose_plan(self._source_filters, self._rates) == self._plan:
             raise TaskError("it accepts no filter for the sources")
-        self._needs_other_plan = True
+        self._last_block = -1
 
     def _review_plan(self, stream: _Stream) -> None:
         """A filter that keeps failing, or has more other logs than expected, gives way to a cheaper one."""
-        if (density := stream.cursor.estimate_excess_density(self._limits)) is None:
+        if (rate := stream.cursor.estimate_excess_rate(self._limits)) is None:
             return
-        self._densities[stream.group.key] = density * stream.group.filter_count
-        self._findings.report.excess_densities[stream.group.key] = self._densities[stream.group.key]
+        self._rates[stream.group.key] = self._findings.report.excess_rates[stream.group.key] = rate
         workload = self._get_workload(sum(item.cursor.count_unfinished_logs() for item in self._streams))
-        other_plan = workload.choose_plan(self._source_filters, self._densities)
-        other_calls = workload.estimate_calls(other_plan, self._densities) + sum(
-            group.filter_count for group in other_plan
+        other_plan = workload.choose_plan(self._source_filters, self._rates)
+        other_calls = workload.estimate_calls(other_plan, self._rates) + sum(
+            item.filter_count for item in other_plan
         )
-        self._needs_other_plan |= workload.estimate_calls(self._plan, self._densities) > (
-            REPLAN_COST_RATIO * other_calls
-        )
+        if workload.estimate_calls(self._plan, self._rates) > REPLAN_COST_RATIO * other_calls:
+            # The next task would repeat what has been compared above the first gap.
+            last_finished_block = max(item.cursor.last_finished_block for item in self._streams)
+            self._last_block = min(self._last_block, last_finished_block if len(self._streams) == 1 else -1)
