@@ -38,6 +38,7 @@ def check_repair(entry: PendingEntry, repair: Repair) -> Rejection | None:
         check_branch(entry, repair.record, repair.context)
         or check_gate(entry, repair.record, repair.context)
         or check_replaced_range(entry, repair.record, (repair.replaced_id,))
+        or check_settled_blocks(entry, repair)
         or check_repaired_rows(entry, repair)
         or check_objects(entry, repair.record)
     )
@@ -137,6 +138,17 @@ def check_compacted_rows(entry: PendingEntry, compact: Compact) -> Rejection | N
             f"but their records list {expected.total()}; run `{_format_repair_command(entry, record)}`",
             stalls_chain=True,
         )
+    return None
+
+
+def check_settled_blocks(entry: PendingEntry, repair: Repair) -> Rejection | None:
+    """Settled logs need no second fetch and may be fewer, but only in blocks that are marked as wrong."""
+    if not (numbers := repair.settled_blocks):
+        return None
+    if not all(entry.state.assurance.has_wrong_block(number, number) for number in numbers):
+        return Rejection("a settled block is not marked as wrong")
+    if repair.difference.is_presumed:
+        return Rejection("the stored rows cannot be read")
     return None
 
 
