@@ -34,6 +34,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Finalized events of {{ $labels.chain }} were replaced by a repair or a deep reorg. See `last_error` in its status, and the leader's log."}
 
+      - alert: ChainfillVerificationBlocked
+        expr: max by (chain) (chainfill_verification_blocked) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Blocks of {{ $labels.chain }} cannot be verified. See `verification_warning` in its status."}
+
       - alert: ChainfillEndpointUnhealthy
         expr: max by (chain, endpoint) (chainfill_endpoint_healthy) == 0
         for: 5m

@@ -17,7 +17,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.election import acquire_leadership
 from chainfill.metastore.manifest import BlockId, InlineBlob, ManifestEntry, RecordKind, RowCount
-from chainfill.metastore.progress import PROGRESS_KEY, ChainProgress, Progress
+from chainfill.metastore.progress import PROGRESS_KEY, ChainProgress, Progress, VerificationProgress
 from chainfill.model.abi import parse_signature
 from chainfill.model.config import parse_config
 from chainfill.model.matching import Children
@@ -268,7 +268,7 @@ class ScriptedLeader:
         self.definition = config.chains["test"].definition
         await self.commit(records.ProposeDefinition(self.definition))
 
-    async def publish_progress(self, endpoint_error=None):
+    async def publish_progress(self, endpoint_error=None, verification_warning=None):
         endpoint = EndpointStatus(
             "rpc.example", not endpoint_error, endpoint_error, 250.0, 1200, 3, 1, 0, 110, EndpointLimits(2000)
         )
@@ -277,6 +277,9 @@ class ScriptedLeader:
             CallCount("eth_getLogs", CallPurpose.RECHECK, 400),
             CallCount("eth_getBlockReceipts", CallPurpose.RECHECK, 100),
         ]
-        chain = ChainProgress([(30, 44)], 1, 1234.0, 125.0, [msgspec.to_builtins(endpoint)])
+        verification = VerificationProgress(warning=verification_warning)
+        chain = ChainProgress(
+            [(30, 44)], 1, 1234.0, 125.0, [msgspec.to_builtins(endpoint)], None, verification
+        )
         progress = Progress("node0", 1, time.time(), {"node0": 2}, {"test": chain})
         await self.store.transact({}, {PROGRESS_KEY: msgspec.msgpack.encode(progress)})

@@ -53,6 +53,16 @@ async def test_calls_are_shown_by_method_and_purpose(server, leader):
     assert sum_samples(await scrape_metrics(server), "chainfill_endpoint_calls_total", **labels) == 400
 
 
+async def test_blocked_verification_shows_in_the_status_and_the_metrics(server, leader):
+    await leader.publish_progress(verification_warning="block 7 is undecided")
+
+    async def get_warning():
+        return (await server.get(""))["verification_warning"]
+
+    assert await wait_until_async(get_warning, timeout=30) == "block 7 is undecided"
+    assert sum_samples(await scrape_metrics(server), "chainfill_verification_blocked") == 1
+
+
 async def test_server_that_has_never_read_the_log_omits_the_chain(deployment, monkeypatch):
     monkeypatch.setattr(CommitLog, "read", AsyncMock(side_effect=MetadataUnavailableError("no quorum")))
     families = await scrape_metrics(await deployment.start_server())

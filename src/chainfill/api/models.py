@@ -46,6 +46,8 @@ class ChainStatus(Struct):
     last_error_time: float | None
     finality_warning: str | None
     config_warning: str | None
+    verification_warning: str | None
+    repaired_block_count: int
     source_warnings: list[str] = []
 
 

@@ -13,6 +13,7 @@ import msgspec
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
 from chainfill.api.source_warnings import list_source_warnings
+from chainfill.metastore.assurance import LEVEL_MARKS
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import PRUNE_REASON, RecordKind
@@ -199,6 +200,8 @@ def _build_chain_status(
         config_warning=context.settings.read_config_warning(),
         last_error=last_error.reason if last_error else None,
         last_error_time=last_error.unix_time if last_error else None,
+        verification_warning=progress.verification.warning if progress else None,
+        repaired_block_count=state.assurance.repaired_block_count,
         finality_warning=state.get_finality_warning(),
     )
 
@@ -266,6 +269,8 @@ def _describe_source(state: ChainState, definition: ChainDefinition, source: Sou
         end = min(
             state.tip.number, *(state.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
         )
+        if RecordKind.EVENTS in kinds and (mark := LEVEL_MARKS.get(definition.required_level)):
+            end = min(end, state.assurance.get_prefix_end(mark, parts))
         return state.exclude_incomplete_blocks(end, source.start_block) if end >= source.start_block else None
 
     return models.SourceStatus(

@@ -58,6 +58,8 @@ def show_status(
     fields = {
         "watermark": "watermark",
         "finalized": "finalized_block",
+        "rechecked": "rechecked_block",
+        "proven": "proven_block",
         "discovery": "discovery_frontier",
         "head": "head_block",
         "events": "event_count",
@@ -67,9 +69,10 @@ def show_status(
         print(f"{status['chain']}: {format_state(status)}")
         if status["last_error"]:
             print(f"  last error: {status['last_error']}")
-        if status.get("finality_warning"):
-            print(f"  warning: {status['finality_warning']}")
+        warnings = [status.get("finality_warning"), status.get("verification_warning")]
+        for warning in filter(None, [*warnings, *status.get("source_warnings", ())]):
+            print(f"  warning: {warning}")
         for label, field in fields.items():
-            print(f"  {label:<10}{format_count(status[field]):>16}")
+            print(f"  {label:<10}{format_count(status.get(field)):>16}")
     if statuses and statuses[0].get("config_warning"):
         print(f"warning: {statuses[0]['config_warning']}")

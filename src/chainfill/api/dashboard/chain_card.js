@@ -9,6 +9,7 @@ const ENDPOINT_COUNTS = {
   Refused: "refused_count",
   Errors: "error_count",
   Omissions: "omission_count",
+  "Checked block": "checked_block",
 };
 
 /** Only a `fraction` of 1 gives 100%. */
@@ -143,7 +144,8 @@ export function updateChainCard(card, status, activity) {
   card.querySelector(".identity").textContent =
     `chain id ${status.chain_id}, replication factor ${status.replication_factor}` +
     (isChanging ? ", backfilling a config change" : "");
-  const problem = status.stall_reason ?? status.finality_warning;
+  const warnings = [status.finality_warning, status.verification_warning, status.config_warning, ...status.source_warnings];
+  const problem = status.stall_reason ?? warnings.filter(Boolean).join("\n");
   Object.assign(card.querySelector(".alert"), { textContent: problem, hidden: !problem });
   showLastError(card, status);
   updateChildren(card.querySelector(".figures"), createFigures(status));

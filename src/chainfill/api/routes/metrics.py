@@ -34,6 +34,10 @@ STATUS_GAUGES = {
     "events": ("event_count", "Events at or below the watermark."),
     "saved_events": ("saved_event_count", "Saved events, also those above the watermark."),
     "children": ("child_count", "Discovered child contracts."),
+    "repaired_blocks_total": (
+        "repaired_block_count",
+        "Blocks that the verification has found wrong and repaired.",
+    ),
     "saved_ratio": ("saved_fraction", "Share of the backfill's work that is saved."),
     "backfill_remaining_seconds": ("estimated_seconds_left", "Estimated time to the end of the backfill."),
 }
@@ -90,6 +94,8 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
         yield _create_metric(name, description, ["chain"], (([s.chain], getattr(s, field)) for s in statuses))
     states = (([s.chain, state], s.state == state) for s in statuses for state in get_args(IndexingState))
     yield _create_metric("chain_state", "1 for the chain's current state.", ["chain", "state"], states)
+    warnings = (([s.chain], s.verification_warning is not None) for s in statuses)
+    yield _create_metric("verification_blocked", "1 if the verification cannot go on.", ["chain"], warnings)
     names = {status.chain for status in statuses}
     replicas = [([name], chain.reader.replica) for name, chain in context.chains.items() if name in names]
     change_counts = ((labels, replica.state.feed.change_count) for labels, replica in replicas)
