@@ -1,5 +1,6 @@
 """Block headers as `eth_getBlockByNumber` returns them."""
 
+import binascii
 import contextlib
 import re
 from typing import Any
@@ -113,9 +114,9 @@ def _parse_root(value: Any) -> bytes | None:
 def _parse_transactions(hashes: Any) -> bytes | None:
     if isinstance(hashes, list):
         with contextlib.suppress(TypeError, ValueError):
-            content = bytes.fromhex("".join(hashes).replace("0x", ""))
-            if len(content) == 32 * len(hashes):
-                return compute_checksums(np.frombuffer(content, np.int64).reshape(-1, 4)).tobytes()
+            texts = np.frombuffer("".join(hashes).encode(), np.uint8).reshape(len(hashes), len("0x") + 64)
+            content = binascii.unhexlify(texts[:, len("0x") :].tobytes())
+            return compute_checksums(np.frombuffer(content, np.int64).reshape(-1, 4)).tobytes()
     return None
 
 
