@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from chainfill.testbed.http import HttpError, open_response
+from chainfill.testbed.http import HttpError, open_response, request_json
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_repair import run_repair
 from tests.harness.copies import PollingCopy, TableCopy
@@ -253,20 +253,78 @@ def test_null_timestamp_differs_from_a_value(chain, apply_sources, command, is_r
     assert copy.rollbacks == [49]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only one stored copy has the timestamp")
-def test_log_of_two_sources_has_one_timestamp_under_every_filter(chain, apply_sources):
+def list_served_timestamps(api, source_names):
+    """Return the timestamp of the one log of block 50, as each kind of read gives it."""
+    blocks = {"from_block": 50, "to_block": 50}
+    filters = [{}, *({"source": name} for name in source_names)]
+    events = [event for item in filters for event in api.list_events(timeout=30, **blocks, **item)]
+    events += [event for item in filters for event in api.stream_events(**blocks, **item)]
+    timestamps = [event["block_timestamp"] for event in events]
+    for table in ("events", *(f"{name}_Ping" for name in source_names)):
+        query = f"SELECT epoch(block_timestamp) FROM main.{table} WHERE block_number = 50"
+        timestamps += request_json(f"{api.url}/v1/sql", body={"query": query})["rows"][0]
+    assert len(timestamps) == 3 * len(filters)
+    return set(timestamps)
+
+
+@pytest.mark.parametrize("is_first_timed", [True, False])
+def test_log_of_two_sources_has_one_timestamp_under_every_filter(chain, apply_sources, is_first_timed):
+    def set_timestamp(has_timestamp):
+        log["blockTimestamp"] = hex(chain.get_timestamp(50))
+        if not has_timestamp:
+            del log["blockTimestamp"]
+
     log, chain_settings = chain.add_log(50, build_ping(CHILD)), "block_timestamps = false\n"
-    log["blockTimestamp"] = hex(chain.get_timestamp(50))
+    set_timestamp(is_first_timed)
     api = apply_sources(sources := format_source("First", [CHILD]), chain_settings).api
-    del log["blockTimestamp"]
+    copies = [PollingCopy(api, source="First"), PollingCopy(api), TableCopy(api)]
+    set_timestamp(not is_first_timed)
 
     apply_sources(sources + format_source("Second", "*"), chain_settings)
 
-    [event], [filtered_event] = (
-        api.list_events(from_block=50, to_block=50, timeout=30, **filters)
-        for filters in ({}, {"source": "Second"})
+    assert list_served_timestamps(api, ["First", "Second"]) == {chain.get_timestamp(50)}
+    for copy in copies:
+        copy.assert_exact()
+    assert copies[0].rollbacks == ([] if is_first_timed else [49])
+
+    apply_sources(sources, chain_settings)
+
+    assert list_served_timestamps(api, ["First"]) == {chain.get_timestamp(50) if is_first_timed else None}
+    for copy in copies:
+        copy.assert_exact()
+
+
+def test_repair_of_one_copy_changes_the_timestamp_for_both_sources(chain, apply_sources):
+    log, chain_settings = chain.add_log(50, build_ping(CHILD)), "block_timestamps = false\n"
+    apply_sources(sources := format_source("First", [CHILD]), chain_settings)
+    del log["blockTimestamp"]
+    indexer = apply_sources(sources + format_source("Second", "*"), chain_settings)
+    copy = PollingCopy(indexer.api, source="Second")
+
+    repair_block(indexer, 50)
+
+    copy.assert_exact()
+    assert list_served_timestamps(indexer.api, ["First", "Second"]) == {None}
+
+
+@pytest.mark.parametrize("is_event_timed", [True, False])
+def test_child_has_the_timestamp_of_its_creation_event(chain, apply_sources, is_event_timed):
+    log, chain_settings = chain.add_log(10, build_creation(FACTORY, CHILD)), "block_timestamps = false\n"
+    timestamp = log.pop("blockTimestamp")
+    log |= {"blockTimestamp": timestamp} if is_event_timed else {}
+    sources = format_factories([OTHER_FACTORY])
+    apply_sources(sources.partition("[sources.Child]")[0], chain_settings)
+    if log.pop("blockTimestamp", None) is None:
+        log["blockTimestamp"] = timestamp
+
+    api = apply_sources(sources, chain_settings).api
+
+    [event], [child] = api.list_events(source="Early", timeout=30), api.list_children()
+    assert (
+        child["block_timestamp"]
+        == event["block_timestamp"]
+        == (int(timestamp, 16) if is_event_timed else None)
     )
-    assert event["block_timestamp"] == filtered_event["block_timestamp"]
 
 
 def test_added_address_voids_a_table_only_from_its_first_event(chain, apply_sources):

@@ -17,6 +17,7 @@ from chainfill.metastore.config_changes import (
 from chainfill.metastore.copy_origins import CopyOrigin
 from chainfill.metastore.coverage import get_start_block
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
+from chainfill.metastore.shared_logs import add_timestamp_changes
 from chainfill.metastore.source_dependencies import find_used_fingerprints
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 
@@ -28,7 +29,8 @@ def find_row_changes(state: ChainState, old: ChainDefinition, new: ChainDefiniti
     """Return what may differ between the stored rows of two definitions."""
     if old.cache_key == new.cache_key:
         return []
-    return [*find_config_changes(old, new), *_list_replaced_parts(state.copy_origins, old, new)]
+    changes = [*find_config_changes(old, new), *_list_replaced_parts(state.copy_origins, old, new)]
+    return add_timestamp_changes(changes, [old, new])
 
 
 def find_proposal_changes(state: ChainState, proposed: ChainDefinition) -> list[Change]:

@@ -45,7 +45,8 @@ async def narrow_change(
         ]
     else:
         ancestor_block = max(ancestor_block, scope.first_block - 1)
-        if keeps_names:
+        # Without the timeline, a row of a shared part may take its timestamp from another source's copy.
+        if keeps_names and all(snapshot.definition.block_timestamps for snapshot in snapshots):
             snapshots = _remove_shared_parts(snapshots, change)
     filters = [_restrict_filter(item, change) for item in filters]
     deadline = time.monotonic() + MAX_COMPARISON_SECONDS

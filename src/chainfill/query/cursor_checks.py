@@ -8,10 +8,16 @@ from chainfill.metastore.chain_state import RETAINED_DEFINITIONS, ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope, find_deepest_change
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.metastore.refetched_rows import find_row_changes
+from chainfill.metastore.shared_logs import add_timestamp_changes
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.cursors import Cursor
 from chainfill.query.positions import Position, translate_position
 from chainfill.query.selection import FilterT, Selection
+
+
+def _list_feed_changes(state: ChainState, position: FeedPosition) -> list[Change]:
+    definitions = [*state.query_definitions, *state.previous_definitions.values()]
+    return add_timestamp_changes(list(state.feed.list_changes(position)), definitions)
 
 
 def list_data_changes(state: ChainState, position: FeedPosition, version: str = "") -> list[Change]:
@@ -20,7 +26,7 @@ def list_data_changes(state: ChainState, position: FeedPosition, version: str = 
     The feed's config entries are for the active definition, and a consumer may be on another. So only
     those count that name `version`.
     """
-    changes = list(state.feed.list_changes(position))
+    changes = _list_feed_changes(state, position)
     proposal_changes = [item for item in changes if version in (item.versions or ())]
     # The definition may have had other parts before it was proposed again.
     return [*_list_repairs_and_reorgs(changes, are_parts_known=not proposal_changes), *proposal_changes]
@@ -39,7 +45,7 @@ def find_anchor_change(
 ) -> Change | None:
     """An anchor names no definition, and any previous one may have been active in its epoch."""
     changes = [
-        *state.feed.list_changes(FeedPosition(epoch)),
+        *_list_feed_changes(state, FeedPosition(epoch)),
         *state.feed.list_anchor_losses(epoch, last_block),
     ]
     switches = [item for item in changes if item.reason is ChangeReason.CONFIG and item.versions is None]

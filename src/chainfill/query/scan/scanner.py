@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.model.logs import ConflictingLogsError, LogBatch
 from chainfill.query.filters import EventFilter
@@ -34,6 +34,7 @@ from chainfill.query.positions import (
     round_to_position,
 )
 from chainfill.query.scan.block_reads import read_blocks
+from chainfill.query.scan.copy_timestamps import build_copy_filter, list_timed_copies, take_timestamps
 from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
 from chainfill.query.scan.source_map import SourceMap
 from chainfill.query.scan.timestamps import (
@@ -44,6 +45,7 @@ from chainfill.query.scan.timestamps import (
 )
 from chainfill.storage import BlobStore
 from chainfill.storage.format import layout
+from chainfill.storage.index.keys import Clause
 from chainfill.storage.reader import SegmentReader
 from chainfill.storage.timestamp_reader import TimestampReader
 
@@ -203,11 +205,26 @@ class Scanner:
             logs = LogBatch.concatenate(batches).sort_unique()
         except ConflictingLogsError as error:
             raise create_conflict_error(error) from None
-        return await fill_timestamps(self._timestamps, snapshot, logs)
+        if kind is RecordKind.CHILDREN and not snapshot.definition.block_timestamps:
+            # A child has the timestamp that its creation log has as an event.
+            logs = replace(logs, block_timestamp=np.zeros(len(logs), np.int64))
+        return await self.add_timestamps(snapshot, logs)
 
-    async def add_timestamps(self, snapshot: Snapshot, logs: LogBatch) -> LogBatch:
-        """For rows that were read without `needs_timestamps`. See `fill_timestamps`."""
-        return await fill_timestamps(self._timestamps, snapshot, logs)
+    async def add_timestamps(
+        self,
+        snapshot: Snapshot,
+        logs: LogBatch,
+        clauses: Sequence[Clause] = (),
+        own_records: Sequence[ManifestEntry] | None = None,
+    ) -> LogBatch:
+        """For rows that were read without `needs_timestamps`, by `clauses` from `own_records` if known."""
+        if snapshot.definition.block_timestamps or logs.block_timestamp.all():
+            return await fill_timestamps(self._timestamps, snapshot, logs)
+        for partition, scan_range in list_timed_copies(snapshot, logs, own_records):
+            copy_filter = build_copy_filter(snapshot.definition, logs, clauses)
+            async for copies in self.scan(partition, copy_filter, scan_range):
+                logs = take_timestamps(logs, copies)
+        return logs
 
     async def index_inline_records(self, snapshot: Snapshot) -> None:
         """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""
@@ -254,7 +271,8 @@ class Scanner:
         scan_range = scan_range.narrow_blocks()
         partitions = self._get_partitions(snapshot, kind, scan_range.first_block, scan_range.last_block)
         partitions = [item for item in partitions if item.sources.source_mask & event_filter.source_mask]
-        if len(partitions) > 1 and event_filter.skipped_columns:
+        reads_copies = event_filter.needs_timestamps and not snapshot.definition.block_timestamps
+        if (len(partitions) > 1 or reads_copies) and event_filter.skipped_columns:
             # They tell two logs with one position from two copies of one log.
             skipped_columns = event_filter.skipped_columns & ~(1 << layout.ADDRESS | 1 << layout.TOPIC0)
             event_filter = replace(event_filter, skipped_columns=skipped_columns)
@@ -264,9 +282,16 @@ class Scanner:
                 await narrow_by_time(self._timestamps, snapshot, item.catalog, event_filter, scan_range)
                 for item in partitions
             ]
-        fill = partial(fill_timestamps, self._timestamps, snapshot)
+        fill = partial(self.add_timestamps, snapshot, clauses=event_filter.clauses)
         scans = [
-            PartitionScan(self._client, *item, event_filter, item_range, fill, max_data_bytes)
+            PartitionScan(
+                self._client,
+                *item,
+                event_filter,
+                item_range,
+                partial(fill, own_records=item.catalog.partition),
+                max_data_bytes,
+            )
             for item, item_range in zip(partitions, ranges, strict=True)
         ]
         return _MergedScan(scans, scan_range)
