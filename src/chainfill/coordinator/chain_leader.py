@@ -15,6 +15,7 @@ from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
+from chainfill.coordinator.maintenance.numbering.checker import NumberingChecker
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
 from chainfill.coordinator.maintenance.repair.unchecked_blocks import list_check_requests
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
@@ -162,6 +163,7 @@ class ChainLeader:
             self._head.record_verifier.find_mismatch,
             self.scheduler.has_work,
         )
+        self._numbering = NumberingChecker(replica, blobs, self._client)
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = self._stall_log_time = float("-inf")
         self.progress = ProgressReporter(self.state, self.scheduler, children, self._client, permits)
@@ -181,6 +183,7 @@ class ChainLeader:
             group.create_task(self.progress.run())
             group.create_task(self.collector.run())
             group.create_task(self._scrubber.run())
+            group.create_task(self._numbering.run())
             group.create_task(check_deployments(self._store, self._client))
             group.create_task(self.verification.run())
             group.create_task(
@@ -191,7 +194,7 @@ class ChainLeader:
             while True:
                 await self.committer.commit(self._decide_maintenance)
                 await self._request_source_checks()
-                if self.state.pending_definition is not None:
+                if self._numbering.allows_activation():
                     await self.committer.commit_operation(ActivateConfig(time.time()))
                 await asyncio.sleep(MAINTENANCE_SECONDS)
 
@@ -386,6 +389,7 @@ class ChainLeader:
                 or self._head.get_stall_reason()
                 or self.verification.get_stall_reason()
                 or self.worker_error
+                or self._numbering.stall_reason
                 or self.stall_detector.get_stall_reason(time.monotonic())
                 or (self._permits.describe_log_timeouts(self.name) if self._needs_logs() else None)
             )
