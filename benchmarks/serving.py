@@ -27,7 +27,7 @@ import psutil
 from exports import measure_file_exports, measure_http_exports
 from serving_lookups import check_samples, collect_keys, format_latencies, generate_lookups, print_lookups
 from serving_requests import measure_requests
-from serving_streams import run_subscribers
+from serving_streams import CLIENTS, Selection, run_subscribers
 from sql import repeat_top_pools_query
 from sql_queries import measure_queries
 
@@ -44,7 +44,6 @@ REQUEST_REPEAT_COUNT = 5
 TARGET_SECONDS = 0.05
 MAX_CHECKED_SAMPLES = 300
 BLOCK_SECONDS = 2.0
-UNFILTERED_SHARE = 0.05
 CONNECT_SECONDS = 8.0
 LIGHT_CLIENT_RATE = 50
 STEADY_CACHE_GROWTH_BYTES = 20e6
@@ -66,6 +65,8 @@ def parse_options():
     add("--faults", action="store_true", help="repeat the lookups, killing an API server and a storage node")
     add("--overload-rate", type=float, help="also run a light client beside a heavy one at this rate")
     add("--subscribers", type=int, default=4000)
+    add("--subscriber-kinds", nargs="+", choices=CLIENTS, default=["stream"], help="one measurement each")
+    add("--unfiltered-share", type=float, default=0.05, help="of the streams")
     add("--export-events", type=int, default=5_000_000, help="over HTTP")
     add("--file-events", type=int, default=20_000_000, help="for `chainfill export`")
     add("--client-processes", type=int, default=4)
@@ -199,22 +200,27 @@ class Benchmark:
             time.sleep(BLOCK_SECONDS * self._random.uniform(0.9, 1.1))
         return times
 
-    def measure_streams(self):
+    def measure_streams(self, kind):
         options, chain = self._options, self._chain
         head = chain.run_action("pause")
         wait_until(lambda: self._clients[0].get_status()["watermark_hash"] == head["head_hash"], "the head")
         first_block, block_count = head["head_block"] + 1, round(options.seconds / BLOCK_SECONDS)
         recent_events = chain.list_events(from_block=max(0, first_block - 500))
-        addresses = [
+        topics = {
+            (source["name"], event["name"]): event["topic0"]
+            for source in self._clients[0].get("sources")["sources"]
+            for event in source["events"]
+        }
+        selections = [
             None
-            if self._random.random() < UNFILTERED_SHARE
-            else self._random.choice(recent_events)["address"]
-            for _ in range(options.subscribers)
+            if kind == "stream" and self._random.random() < options.unfiltered_share
+            else Selection(event["address"], event["event"], topics[event["source"], event["event"]])
+            for event in self._random.choices(recent_events, k=options.subscribers)
         ]
         end_time = time.time() + CONNECT_SECONDS + 1.1 * block_count * BLOCK_SECONDS + 2
-        shares = [addresses[index :: options.client_processes] for index in range(options.client_processes)]
+        shares = [selections[index :: options.client_processes] for index in range(options.client_processes)]
         futures = [
-            self._executor.submit(run_subscribers, self._chain_urls, share, first_block, end_time)
+            self._executor.submit(run_subscribers, kind, self._chain_urls, share, first_block, end_time)
             for share in shares
         ]
         time.sleep(CONNECT_SECONDS)
@@ -224,19 +230,21 @@ class Benchmark:
         truth = chain.list_events(from_block=first_block)
         latencies, first_receipts = [], {}
         for share, future in zip(shares, futures, strict=True):
-            for address, receipts in zip(share, future.result(), strict=True):
+            for selection, receipts in zip(share, future.result(), strict=True):
                 expected = [
-                    (e["block_number"], e["log_index"]) for e in truth if address in (None, e["address"])
+                    (e["block_number"], e["log_index"])
+                    for e in truth
+                    if selection is None or selection[:2] == (e["address"], e["event"])
                 ]
                 if [receipt[:2] for receipt in receipts] != expected:
-                    raise ChainfillError(f"the subscriber of address {address} received the wrong events")
+                    raise ChainfillError(f"the subscriber of {selection} received the wrong events")
                 for block, receive_time in {
                     block: receive_time for block, _, receive_time in receipts
                 }.items():
                     latencies.append(receive_time - mining_times[block])
                     first_receipts[block] = min(latencies[-1], first_receipts.get(block, latencies[-1]))
         chain.run_action("resume")
-        print(f"\n{len(addresses)} subscribers, {len(set(addresses))} filters, {block_count} blocks, exact")
+        print(f"\n{len(selections)} {kind}s, {len(set(selections))} distinct, {block_count} blocks, exact")
         print(f"  block to client        {format_latencies(latencies)} ({len(latencies)} deliveries)")
         print(f"  block to first client  {format_latencies(list(first_receipts.values()))}")
         if self._indexer:
@@ -262,7 +270,8 @@ def run_benchmark(options, stack):
     if "requests" in options.parts:
         benchmark.measure_requests()
     if "streams" in options.parts:
-        benchmark.measure_streams()
+        for kind in options.subscriber_kinds:
+            benchmark.measure_streams(kind)
     url = (options.api_url or indexer.api_urls)[0]
     if "sql" in options.parts:
         measure_queries(url, chain, REPEAT_COUNT)

@@ -6,8 +6,9 @@
 
 **Fix.** An export keeps its config while that covers the range. A second tester showed that an anchored export still moved to the active config. It now only checks its anchor against that.
 
-**Still open.** After the removal of another source or address, the export's config is no longer indexed above the reorg, so the export is aborted
-(`test_export_continues_after_the_removal_of_another_source_and_a_reorg_above_it`). Continuing under the new config takes a new encoder within one file, which was not tried.
+**A removed source.** After the removal of another source or address, the export's config is no longer indexed above the reorg. A new encoder within one file
+seemed necessary, but is not: if the change feed shows no change for the export's filter and range, it reads the new config's parts under its own names and source order.
+The first version still aborted an export of all remaining sources, because their scope was "any source". An export whose own events are removed is aborted.
 
 **Cost.** None.
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import base64
+import contextlib
 import json
+from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -14,6 +16,7 @@ from chainfill.metastore.manifest import (
     Change,
     ChangeReason,
     MarkRestored,
+    ProposeDefinition,
     PublishChanges,
     RecordKind,
     RemoveRecords,
@@ -22,11 +25,13 @@ from chainfill.metastore.manifest import (
     SkipEpochs,
 )
 from chainfill.metastore.stored_config import apply_config
+from chainfill.model.config import parse_config
 from chainfill.query.cursors import Cursor, decode_token, encode_cursor
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.table_changes import FeedCursor
 from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import (
+    CONFIG_TEXT,
     FACTORY_BIT,
     POOL_A,
     POOL_B,
@@ -279,9 +284,9 @@ async def test_export_continues_after_an_unrelated_config_change_and_a_reorg_abo
     assert list(map(json.loads, lines)) == leader.list_events(sources=["Pool"])
 
 
-@pytest.mark.xfail(strict=True, raises=aiohttp.ClientError, reason="Its config is no longer indexed")
-async def test_export_continues_after_the_removal_of_another_source_and_a_reorg_above_it(
-    deployment, server, leader, monkeypatch
+@pytest.mark.parametrize("sources", [["Pool"], ["Pool", "Token"]], ids=["another", "its own"])
+async def test_export_continues_only_after_the_removal_of_another_source_and_a_reorg_above_it(
+    deployment, server, leader, monkeypatch, sources
 ):
     async def remove_source_and_reorganize():
         await apply_config(deployment.store, CONFIG_KEY, build_config())
@@ -297,9 +302,42 @@ async def test_export_continues_after_the_removal_of_another_source_and_a_reorg_
     await server.wait_for_status(config_version=leader.definition.version)
     run_during_export(monkeypatch, remove_source_and_reorganize)
 
-    async with server.request("events", format="ndjson", source="Pool", to_block=110, timeout=30) as response:
-        lines = (await response.read()).splitlines()
-    assert list(map(json.loads, lines)) == leader.list_events(sources=["Pool"])
+    async with server.request(
+        "events", format="ndjson", source=sources, to_block=110, timeout=30
+    ) as response:
+        with pytest.raises(aiohttp.ClientError) if "Token" in sources else contextlib.nullcontext():
+            lines = (await response.read()).splitlines()
+            assert list(map(json.loads, lines)) == leader.list_events(sources=sources)
+
+
+async def test_export_keeps_its_source_names_after_the_sources_have_moved(
+    deployment, server, leader, monkeypatch
+):
+    async def switch_config(text):
+        await apply_config(deployment.store, CONFIG_KEY, config := parse_config(text, Path()))
+        await leader.commit(ProposeDefinition(config.chains["test"].definition), ActivateDefinition())
+        return config.chains["test"].definition.version
+
+    async def remove_source_and_reorganize():
+        version = await switch_config(CONFIG_TEXT)
+        leader.definition = build_config().chains["test"].definition
+        await leader.reorganize(108, 2)
+        await server.wait_for_status(config_version=version, branch_epoch=1, watermark=110)
+
+    await leader.propose_config(build_config(TOKEN_SOURCE_TEXT))
+    await leader.save_blocks(0, 110, TOKEN_BIT)
+    await leader.commit(ActivateDefinition())
+    version = await switch_config(
+        CONFIG_TEXT.replace("[sources.Factory]", TOKEN_SOURCE_TEXT + "[sources.Factory]")
+    )
+    await server.wait_for_status(config_version=version)
+    run_during_export(monkeypatch, remove_source_and_reorganize)
+
+    sources = ["Factory", "Pool"]
+    async with server.request(
+        "events", format="ndjson", source=sources, to_block=110, timeout=30
+    ) as response:
+        assert list(map(json.loads, (await response.read()).splitlines())) == leader.list_events()
 
 
 async def test_restore_does_not_excuse_a_cursor_of_an_earlier_loss(server, leader):

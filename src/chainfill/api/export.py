@@ -7,6 +7,7 @@ import logging
 import time
 from collections.abc import AsyncGenerator
 
+import msgspec
 from aiohttp import web
 
 from chainfill.api.admission.unsent_data import UnsentData
@@ -20,7 +21,10 @@ from chainfill.api.responses import (
     reset_connection,
     write_chunk,
 )
+from chainfill.metastore.change_feed import find_deepest_change
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
+from chainfill.metastore.refetched_rows import find_row_changes
+from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
 from chainfill.query.bulk.parallel_scan import ParallelScan
@@ -83,6 +87,18 @@ async def _read_partitions(
             yield partition
 
 
+def _adopt_parts(definition: ChainDefinition, current: ChainDefinition) -> ChainDefinition:
+    """Return `definition`, with each source stored as the one of `current` that has its name."""
+    indexes = {source.name: source.part_indexes or (index,) for index, source in enumerate(current.sources)}
+    sources = tuple(
+        msgspec.structs.replace(source, part_indexes=indexes.get(source.name, ()))
+        for source in definition.sources
+    )
+    # Caches are keyed by the version of the parts, and two definitions can name the same parts differently.
+    parts = msgspec.structs.replace(current.parts, version="/".join(current.cache_key))
+    return msgspec.structs.replace(definition, sources=sources, divided=parts)
+
+
 class _Export:
     def __init__(
         self,
@@ -109,9 +125,9 @@ class _Export:
 
     async def send_events(self, pinned: PinnedRange) -> None:
         """Send the range. After a reorg above the last sent event, continue on the new branch."""
-        config_version = pinned.snapshot.definition.version
+        definition = pinned.snapshot.definition
         self._selection.prefers_cursor_definition = True
-        while pinned.snapshot.definition.version == config_version:
+        while True:
             try:
                 if await self._send_range(pinned):
                     return
@@ -126,7 +142,23 @@ class _Export:
             if self.response.prepared:
                 range_request = dataclasses.replace(range_request, to_block=pinned.last_block)
             pinned = await self._chain.reader.pin(range_request, self._selection)
-        raise UnavailableError("The config changed during the export.")
+            if pinned.snapshot.definition.version != definition.version:
+                pinned = self._restore_definition(pinned, definition)
+
+    def _restore_definition(self, pinned: PinnedRange, definition: ChainDefinition) -> PinnedRange:
+        """`definition` is no longer indexed, but the response has its version and its source order."""
+        current, state = pinned.snapshot.definition, self._chain.reader.replica.state
+        changes = find_row_changes(state, definition, current)
+        for item in definition, current:
+            # A filter may select all sources of one definition, and only some of the other.
+            scope = self._selection.get_scope(item)._replace(
+                first_block=pinned.scan_range.first_block, last_block=pinned.last_block
+            )
+            sources = scope.sources or frozenset(source.fingerprint for source in item.sources)
+            if find_deepest_change(changes, scope._replace(sources=sources)) is not None:
+                raise UnavailableError("The config changed the events of the export.")
+        snapshot = dataclasses.replace(pinned.snapshot, definition=_adopt_parts(definition, current))
+        return dataclasses.replace(pinned, snapshot=snapshot)
 
     async def _wait_for_retry(self, pinned: PinnedRange, error: Exception) -> bool:
         """Return False if `error` ends the export."""
