@@ -10,6 +10,7 @@ import aiohttp
 import pytest
 
 from chainfill.api import responses
+from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth import keys
 from chainfill.api.jsonrpc import filter_store, filters, log_watch, sent_logs
 from chainfill.metastore import replica
@@ -419,6 +420,12 @@ async def test_socket_is_refused_to_other_origins(deployment, leader, text):
         await SocketClient.connect(server, origin="https://other.example")
     client = await SocketClient.connect(server, origin="http://localhost:3000")
     assert await client.call("net_version") == "77"
+
+
+async def test_subscribing_waits_under_overload(server, monkeypatch):
+    monkeypatch.setattr(AdmissionControl, "is_overloaded", lambda *_: True)
+    await server.get_error("events", 503)
+    assert (await SocketClient.create([server], SWAPS)).id
 
 
 async def test_socket_that_is_not_read_is_disconnected(deployment, leader, monkeypatch):

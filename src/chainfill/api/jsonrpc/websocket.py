@@ -144,9 +144,9 @@ class _Connection:
             watch = LogWatch(context, self._chain, criteria, state, sent_logs)
             await self._send_notifications(subscription_id, watch, sent_logs, request)
 
-    async def _run_on_account(self, coroutine: Coroutine[object, object, None], can_reject: bool) -> None:
+    async def _run_on_account(self, coroutine: Coroutine[object, object, None]) -> None:
         admission = self._context.admission
-        await admission.scheduler.run(LedgerAccount(admission.ledger, self._client), coroutine, can_reject)
+        await admission.scheduler.run(LedgerAccount(admission.ledger, self._client), coroutine, False)
 
     async def _answer_calls(self, data: bytes, request: OpenRequest) -> None:
         subscriber = _Subscriber(self)
@@ -165,15 +165,13 @@ class _Connection:
                 batch.filters.confirm_delivery(self._transport)
 
     async def _handle_message(self, data: bytes) -> None:
-        """Each message has the limits of an HTTP request."""
+        """Each has the quotas of an HTTP request. It waits under overload: no client retries a subscribe."""
         access, admission, client = self._context.access, self._context.admission, self._client
         admission.ledger.count_request(client.slot)
         try:
             access.charge(client)
-            if admission.is_overloaded(client):
-                raise OverloadedError
             async with access.open_request(client, False) as request:
-                await self._run_on_account(self._answer_calls(data, request), can_reject=True)
+                await self._run_on_account(self._answer_calls(data, request))
         except (QueryError, OverloadedError) as error:
             if self._open_request.error is not None:
                 raise
@@ -188,7 +186,7 @@ class _Connection:
     async def subscribe(self, fields: FilterObject, sent: asyncio.Event) -> str:
         subscription_id = f"0x{1 << 127 | secrets.randbits(127):x}"
         accepted = asyncio.get_running_loop().create_future()
-        run = self._run_on_account(self._run_subscription(subscription_id, fields, accepted, sent), False)
+        run = self._run_on_account(self._run_subscription(subscription_id, fields, accepted, sent))
         self._subscriptions[subscription_id] = self._tasks.create_task(run)
         await asyncio.shield(accepted)
         return subscription_id
