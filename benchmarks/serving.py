@@ -27,7 +27,7 @@ import psutil
 from exports import measure_file_exports, measure_http_exports
 from serving_lookups import check_samples, collect_keys, format_latencies, generate_lookups, print_lookups
 from serving_requests import measure_requests
-from serving_streams import CLIENTS, Selection, run_subscribers
+from serving_streams import CLIENTS, POLL_SECONDS, Selection, run_subscribers
 from sql import repeat_top_pools_query
 from sql_queries import measure_queries
 
@@ -217,7 +217,7 @@ class Benchmark:
             else Selection(event["address"], event["event"], topics[event["source"], event["event"]])
             for event in self._random.choices(recent_events, k=options.subscribers)
         ]
-        end_time = time.time() + CONNECT_SECONDS + 1.1 * block_count * BLOCK_SECONDS + 2
+        end_time = time.time() + CONNECT_SECONDS + 1.1 * block_count * BLOCK_SECONDS + 2 + POLL_SECONDS
         shares = [selections[index :: options.client_processes] for index in range(options.client_processes)]
         futures = [
             self._executor.submit(run_subscribers, kind, self._chain_urls, share, first_block, end_time)

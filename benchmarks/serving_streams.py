@@ -11,7 +11,8 @@ import aiohttp
 import msgspec
 import uvloop
 
-POLL_SECONDS = 1.0
+POLL_SECONDS = 4.0
+"""The default of viem and ethers."""
 
 
 class Selection(NamedTuple):
@@ -73,10 +74,11 @@ async def _run_log_subscription(session, url, selection, first_block, receipts):
 async def _run_log_filter(session, url, selection, first_block, receipts):
     async def call_rpc(*call):
         async with session.post(f"{url}/rpc", json=_build_call(*call)) as response:
-            response.raise_for_status()
+            if response.status != 200:
+                raise RuntimeError(await response.text())
             return _decode_reply(await response.read()).result
 
-    await asyncio.sleep(random.uniform(0, 4 * POLL_SECONDS))
+    await asyncio.sleep(random.uniform(0, POLL_SECONDS))
     filter_id = await call_rpc("eth_newFilter", _build_filter(selection, first_block))
     while True:
         await asyncio.sleep(POLL_SECONDS)

@@ -422,10 +422,12 @@ async def test_socket_is_refused_to_other_origins(deployment, leader, text):
     assert await client.call("net_version") == "77"
 
 
-async def test_subscribing_waits_under_overload(server, monkeypatch):
+@with_both_clients
+async def test_creation_waits_under_overload(server, monkeypatch, client_type):
     monkeypatch.setattr(AdmissionControl, "is_overloaded", lambda *_: True)
-    await server.get_error("events", 503)
-    assert (await SocketClient.create([server], SWAPS)).id
+    await server.get_error("rpc", 503, method="POST", body=build_call("eth_getLogs", SWAPS))
+    assert await call_rpc(server, "eth_blockNumber") == hex(110)
+    assert (await client_type.create([server], SWAPS)).id
 
 
 async def test_socket_that_is_not_read_is_disconnected(deployment, leader, monkeypatch):

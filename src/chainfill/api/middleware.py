@@ -39,6 +39,7 @@ QUERY_ROUTES = frozenset(
 REJECTION_CODES = (RateLimitedError.code, UnavailableError.code)
 STREAM_ROUTE = "/v1/chains/{chain}/stream"
 RPC_ROUTE = "/v1/chains/{chain}/rpc"
+MAX_LIGHT_RPC_BYTES = 64 << 10
 EXPOSED_HEADERS = (
     "Retry-After, Chainfill-To-Block, Chainfill-To-Blocks, Chainfill-Watermark, Chainfill-Config-Version"
 )
@@ -62,6 +63,15 @@ async def _read_body(request: web.Request) -> None:
             await request.read()
     except TimeoutError:
         raise web.HTTPRequestTimeout(text=f"The body took over {IDLE_TIMEOUT_SECONDS:g} seconds.") from None
+
+
+async def _is_light_rpc(request: web.Request, route: str) -> bool:
+    """Calls that read no logs wait under overload. If one fails, viem polls by block number for good."""
+    if route != RPC_ROUTE or not 0 < (request.content_length or 0) <= MAX_LIGHT_RPC_BYTES:
+        return False
+    await _read_body(request)
+    body = await request.read()
+    return b"eth_get" not in body or b"eth_newFilter" in body
 
 
 async def _call_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -89,11 +99,11 @@ async def _admit_request(request: web.Request, handler: Handler, route: str) -> 
     access, admission = request.app[CONTEXT].access, request.app[CONTEXT].admission
     query_token = request.query.get("access_token", "") if route in (STREAM_ROUTE, RPC_ROUTE) else ""
     is_stream = route == STREAM_ROUTE or (route, request.method) == (RPC_ROUTE, hdrs.METH_GET)
-    can_reject = route in QUERY_ROUTES and not is_stream
     request[CLIENT] = client = await access.authenticate_with_lease(request, query_token)
     admission.ledger.count_request(client.slot)
     try:
         access.charge(client)
+        can_reject = route in QUERY_ROUTES and not (is_stream or await _is_light_rpc(request, route))
         if can_reject and admission.is_overloaded(client):
             raise OverloadedError
         async with access.open_request(client, is_stream) as request[OPEN_REQUEST]:
