@@ -17,6 +17,7 @@ from chainfill.coordinator.head.commands import (
     FetchHeaders,
     FetchHeadersByHash,
     IndexBlocks,
+    IndexedBlocks,
     Observation,
     ProbeBlock,
 )
@@ -445,10 +446,10 @@ class World:
                 for mask in split_by_depth(DEFINITION, gap.child_mask):
                     add_children(children, select_logs(logs, RecordKind.CHILDREN, mask, children))
                 blocks = [self.chain.by_hash[header.hash] for header in headers]
-                return [
-                    self.index_blocks(definition, *stage, blocks, children, True)
-                    for stage in list_stages(gap)
-                ]
+                stages = list_stages(gap)
+                return IndexedBlocks(
+                    [self.index_blocks(definition, *stage, blocks, children, True) for stage in stages]
+                )
             case Commit(operations):
                 if isinstance(reorg := operations[0], Reorg):
                     records = list_unclippable_records(self.state, reorg.ancestor.number)

@@ -47,7 +47,7 @@ async def prefetch_blocks(driver, prefetcher, head):
 
 
 async def check_logs(driver, prefetcher, headers):
-    logs, _ = await prefetcher.fetch_logs(driver.chain.definition, headers, 0)
+    logs, *_ = await prefetcher.fetch_logs(driver.chain.definition, headers, 0)
     matched = logs.select(driver.matcher.match(logs, driver.source_mask))
     driver.check_digest(digest_logs(matched), headers[0].number, headers[-1].number)
 
@@ -61,7 +61,7 @@ async def test_overlapping_polls_request_each_block_once(simulator, monkeypatch)
             method = getattr(owner, name)
 
             def record_call(blocks, *arguments, method=method, items=items):
-                items += blocks
+                items += getattr(blocks, "headers", blocks)
                 return method(blocks, *arguments)
 
             monkeypatch.setattr(owner, name, record_call)

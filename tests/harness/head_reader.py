@@ -2,7 +2,7 @@
 
 import weakref
 
-from chainfill.ingest.head.reader import HeadReader
+from chainfill.ingest.head.reader import HeadReader, HeadRequest
 
 _READERS = weakref.WeakKeyDictionary()
 
@@ -13,10 +13,11 @@ def get_head_reader(client):
     return _READERS[client]
 
 
+async def read_head_blocks(client, headers, log_filter, endpoint_index=0, **options):
+    return await get_head_reader(client).fetch_logs(
+        HeadRequest(headers, log_filter, **options), endpoint_index
+    )
+
+
 async def fetch_head_logs(client, headers, log_filter, endpoint_index):
-    return await get_head_reader(client).fetch_logs(headers, log_filter, endpoint_index)
-
-
-async def poll_head(client):
-    get_head_reader(client).start_due_checks(0)
-    return await client.get_header("latest", 0)
+    return (await read_head_blocks(client, headers, log_filter, endpoint_index)).logs

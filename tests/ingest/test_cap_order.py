@@ -8,7 +8,7 @@ import pytest
 
 from chainfill.ingest.audit.ranges import audit_contradiction
 from chainfill.ingest.audit.sampling import Query
-from chainfill.ingest.head.check_budget import CheckBudget
+from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.sources.get_logs.cap_check import CapCheck
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.client import ChainClient
@@ -136,7 +136,7 @@ async def test_two_caps_lose_no_inner_log_of_a_head_range(monkeypatch):
         by_address = sorted(logs, key=lambda log: get_index(log) == rare_index)
         return sorted(by_address[:result_cap], key=get_index)
 
-    monkeypatch.setattr(CheckBudget, "is_suspended", True)
+    monkeypatch.setattr(ReceiptPace, "is_suspended", lambda *_: True)
     node = FaultyNode(20, head_block=40)
     node.blocks = sorted([*list(range(20, 32)) * 100, 25])
     node.corrupt, rare_index = apply_cap, node.blocks.index(26) - 1
@@ -207,7 +207,7 @@ async def test_block_that_cannot_be_proven_whole_has_a_stall_reason(monkeypatch)
 
 @pytest.mark.parametrize("result_cap", [77, 100])
 async def test_head_range_loses_no_inner_log_while_receipts_are_suspended(result_cap, monkeypatch):
-    monkeypatch.setattr(CheckBudget, "is_suspended", True)
+    monkeypatch.setattr(ReceiptPace, "is_suspended", lambda *_: True)
     node = FaultyNode(0.1, head_block=40)
     node.corrupt = lambda logs, *_: drop_inner_logs(logs, result_cap)
     async with open_nodes(node) as (client, _), asyncio.timeout(60):

@@ -12,7 +12,7 @@ from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
 from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, ReferenceLog, Workaround
 from chainfill.rpc.log_filter import build_head_filter
-from tests.harness.head_reader import fetch_head_logs, poll_head
+from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.faulty_node import (
     FaultyNode,
     StalledError,
@@ -152,19 +152,6 @@ async def test_system_logs_that_only_a_block_hash_without_conditions_returns_are
     node = build_node_with_system_logs(range(16, 400, 16))
     node.omits = lambda log, query: get_block(log) % 16 == 0 and list(query or {}) != ["blockHash"]
     async with open_nodes(node) as (client, permits):
-        assert list_batch_keys(await run_backfill(client, permits, 400)) == node.list_keys(0, 400)
-
-
-async def test_system_log_at_the_head_that_only_a_block_hash_returns_has_the_history_read_again():
-    node = build_node_with_system_logs([103, 373])
-    async with open_nodes(node) as (client, permits), asyncio.timeout(30):
-        await run_backfill(client, permits, 369)
-        for number in range(370, 380):
-            await fetch_head_logs(
-                client, await client.get_headers([number], 0), build_head_filter([SOURCE]), 0
-            )
-        while not permits.list_trust_states("test")[0].audit.suspect_blocks:
-            await poll_head(client)
         assert list_batch_keys(await run_backfill(client, permits, 400)) == node.list_keys(0, 400)
 
 

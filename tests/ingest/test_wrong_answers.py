@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
+from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.matching import Matcher
 from chainfill.rpc.endpoints.permits import Dimension, Outcome, ProbedLimit
 from chainfill.rpc.log_filter import LogFilter, build_head_filter, pack_addresses
@@ -181,11 +182,7 @@ def test_receipts_refused_in_unknown_words_leave_the_endpoint_healthy():
 
     keys, endpoint = asyncio.run(fetch_block())
     assert keys == provider.list_keys(5, 5)
-    assert (endpoint.is_healthy, endpoint.refused_count, endpoint.limits.supports_receipts) == (
-        True,
-        0,
-        False,
-    )
+    assert (endpoint.is_healthy, endpoint.refused_count) == (True, 0)
 
 
 async def test_a_body_cap_that_answers_http_500_is_learned():
@@ -212,7 +209,7 @@ async def test_head_calls_get_past_a_backend_that_lags():
 
 
 async def test_empty_block_is_confirmed_once_for_each_part_of_a_split_filter():
-    provider = FakeProvider([], HEAD_BLOCK)
+    provider = CountingProvider([], HEAD_BLOCK)
     provider.receipts_refusal = "the method is not available"
     addresses = pack_addresses([index.to_bytes(20) for index in range(128)])
     async with open_client(provider) as (client, permits):
@@ -221,7 +218,7 @@ async def test_empty_block_is_confirmed_once_for_each_part_of_a_split_filter():
         logs = await fetch_head_logs(client, [header], LogFilter(None, addresses), 0)
         answer_count = permits.describe_endpoints("test")[0].limits.required_confirmations
     assert len(logs) == 0
-    assert 8 <= provider.call_count < 9 * answer_count
+    assert 8 <= provider.method_counts["eth_getLogs"] < 9 * answer_count
 
 
 async def test_error_that_header_calls_draw_too_counts_against_the_rate_and_keeps_receipts():
@@ -263,6 +260,7 @@ async def test_head_range_over_the_result_cap_is_halved():
     provider.corrupt = refuse_many
     async with open_client(provider) as (client, _):
         headers = await client.get_headers(range(64), 0)
+        await get_profile(client.get_head_client(0))
         provider.method_counts.clear()
         logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == provider.list_keys(0, 63)

@@ -7,6 +7,7 @@ from collections import Counter
 import msgspec
 import pytest
 
+from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import build_head_filter
 from tests.harness.head_reader import fetch_head_logs
@@ -46,6 +47,7 @@ async def test_quiet_filter_takes_receipts_and_about_one_call_per_poll_although_
     provider = CountingProvider(range(0, 700, 50), 700, other_blocks=range(700))
     async with open_client(provider) as (client, _):
         headers = await client.get_headers(range(100, 700), 0)
+        await get_profile(client.get_head_client(0))
         provider.method_counts.clear()
         keys = [
             key for start in range(0, 600, 3) for key in await fetch_keys(client, headers[start : start + 3])

@@ -6,8 +6,9 @@ from typing import Any, TypeVar
 
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.scheduling.gaps import Gap
-from chainfill.metastore.manifest import BlockId
+from chainfill.metastore.manifest import BlockId, ManifestEntry
 from chainfill.metastore.operations import Operation
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
@@ -89,11 +90,18 @@ class ReadAcceptedHash:
 
 @dataclass(frozen=True)
 class IndexBlocks:
-    """Result: the records of the gap."""
+    """Result: `IndexedBlocks`."""
 
     definition: ChainDefinition
     gap: Gap
     headers: list[BlockHeader]
+
+
+@dataclass(frozen=True)
+class IndexedBlocks:
+    records: list[ManifestEntry]
+    level: AssuranceLevel = AssuranceLevel.FETCHED
+    needs_recheck: bool = True
 
 
 @dataclass(frozen=True)

@@ -19,6 +19,7 @@ from chainfill.coordinator.head.commands import (
     FetchHeaders,
     FetchHeadersByHash,
     IndexBlocks,
+    IndexedBlocks,
     Observation,
     ProbeBlock,
     ReadAcceptedHash,
@@ -38,12 +39,14 @@ from chainfill.coordinator.head.poll_schedule import (
     get_backfill_interval,
 )
 from chainfill.coordinator.head.prefetcher import HeadPrefetcher
+from chainfill.coordinator.head.rechecker import HeadRechecker
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
+from chainfill.coordinator.head.stored_blocks import StoredBlockReader
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.ingest.head.reader import HeadReader
 from chainfill.metastore.chain_state import ChainState, count_blob_bytes
-from chainfill.metastore.manifest import BlockId, DiscardFetches, ManifestEntry, RecordKind, ReportHead
+from chainfill.metastore.manifest import BlockId, DiscardFetches, RecordKind, ReportHead
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.metastore.replica import ChainReplica
@@ -54,7 +57,6 @@ from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.permits import ReportedHead
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
-from chainfill.rpc.log_filter import build_head_filter
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 
@@ -121,6 +123,11 @@ class HeadDriver:
         self._poll_request_time = float("-inf")
         self._reader = HeadReader(self._client)
         self._prefetcher = HeadPrefetcher(self._state, self._client, self._reader)
+        self._stored_blocks = StoredBlockReader(self._state, self._client, self._reader)
+        self._rechecker = HeadRechecker(
+            self._state, committer, self._client, blobs, children, self._stored_blocks.fetch_logs
+        )
+        self._unproven_reason: str | None = None
         self._schedules = [PollSchedule() for _ in chain.endpoints]
         self._identified_endpoints: set[int] = set()
         """The indexes of those whose last reported chain id is the right one."""
@@ -168,22 +175,12 @@ class HeadDriver:
     async def fetch_stored_logs(
         self, definition: ChainDefinition, first_block: int, last_block: int
     ) -> LogBatch:
-        """Fetch the logs of stored blocks again, from an endpoint on their branch. Raises `RpcError`."""
-        error = RpcError(f"no endpoint has blocks {first_block} to {last_block} of the stored branch")
-        for endpoint_index in range(len(self._chain.endpoints)):
-            try:
-                found = await self._client.get_headers(range(first_block, last_block + 1), endpoint_index)
-                headers = [
-                    item
-                    for item in found
-                    if item and self._state.get_block_hash(item.number) in (None, item.hash)
-                ]
-                if len(headers) == len(found):
-                    log_filter = build_head_filter(definition.sources)
-                    return await self._reader.fetch_logs(headers, log_filter, endpoint_index)
-            except RpcError as failure:
-                error = failure
-        raise error
+        return (await self._stored_blocks.fetch_logs(definition, first_block, last_block)).logs
+
+    def get_assurance_warning(self) -> str | None:
+        """Explain why the newest blocks were served without a proof, if they were."""
+        reason = self._unproven_reason
+        return reason and f"new blocks are saved at the level `fetched`, and rechecked soon: {reason}"
 
     async def run(self) -> None:
         with contextlib.closing(self._prefetcher):
@@ -192,6 +189,7 @@ class HeadDriver:
                     group.create_task(self._start_polls(group, endpoint_index))
                 group.create_task(self.network_guard.run())
                 group.create_task(self.record_verifier.run())
+                group.create_task(self._rechecker.run())
                 group.create_task(self._preload_children())
                 group.create_task(AncestorFetcher(self._replica, self._committer, self._client).run())
 
@@ -224,8 +222,8 @@ class HeadDriver:
 
     def _has_unfinalized_rows(self) -> bool:
         state = self._state
-        watermark = state.get_watermark(state.definition) if state.definition else None
-        return (state.finalized_block or 0) < (watermark or 0)
+        saved_block = state.get_saved_block(state.definition) if state.definition else None
+        return (state.finalized_block or 0) < (saved_block or 0)
 
     def _needs_confirmation(self) -> bool:
         """Whether workers have saved readable blocks that are not finalized."""
@@ -247,8 +245,8 @@ class HeadDriver:
         is_urgent = is_urgent or not has_confirmed or self._needs_confirmation()
         if is_urgent or self._follower.is_base_disputed:
             return IDLE_POLL_SECONDS
-        watermark = self._state.get_watermark(self._state.definition) if self._state.definition else None
-        if self._has_scheduler_backlog() and self._state.tip.number - (watermark or 0) > NEAR_HEAD_BLOCKS:
+        saved_block = self._state.get_saved_block(self._state.definition) if self._state.definition else None
+        if self._has_scheduler_backlog() and self._state.tip.number - (saved_block or 0) > NEAR_HEAD_BLOCKS:
             return get_backfill_interval(self._get_rate(endpoint_index))
         return MIN_BACKFILL_POLL_SECONDS
 
@@ -513,7 +511,6 @@ class HeadDriver:
         try:
             if endpoint_index not in self._identified_endpoints:
                 await self._check_chain_id(endpoint_index)
-            self._reader.start_due_checks(endpoint_index)
             head = await self._client.get_header("latest", endpoint_index)
         except RpcError as error:
             self._last_error = f"cannot follow the head: {error}"
@@ -686,11 +683,13 @@ class HeadDriver:
                     lambda: operations if self._state.branch_epoch == epoch else []
                 ):
                     raise StaleDecisionError
+                if isinstance(operations[0], Reorg):
+                    self._reader.forget_heads()
                 if any(isinstance(operation, ReportHead) for operation in operations):
                     self._report_time = time.monotonic()
                 return None
 
-    async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> list[ManifestEntry]:
+    async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> IndexedBlocks:
         state, definition, gap = self._state, command.definition, command.gap
         start_time = time.monotonic()
         logs = await self._prefetcher.fetch_logs(definition, command.headers, observation.endpoint_index)
@@ -709,7 +708,11 @@ class HeadDriver:
             for builder in builders
         ]
         self._inline_budget.record_bytes(sum(map(count_blob_bytes, records)), time.monotonic())
-        return records
+        for number in (number for read in logs.reads for number in read.defective_blocks):
+            self._rechecker.schedule.watch_blocks(range(number, number + 1), True, time.monotonic())
+        self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
+        level = min(read.level for read in logs.reads)
+        return IndexedBlocks(records, level, any(read.needs_recheck for read in logs.reads))
 
     async def _load_children(self) -> None:
         try:

@@ -12,7 +12,7 @@ Rules:
 - A poll confirms nothing while `BranchDisputes` finds that a node shows another branch, which may be right.
 - A catch-up confirms its blocks only once they link to the head.
 - Finalized blocks that the follower has not reached go to the workers: it raises the base above them.
-  Blocks whose logs it has rejected never do, since the workers compare only some logs with their headers.
+  Blocks whose logs it has failed to verify, for any reason, never do: the workers' checks are weaker.
 - While the workers have a backlog nobody can read the head, so the follower only tracks finality.
 """
 
@@ -35,6 +35,7 @@ from chainfill.coordinator.head.commands import (
     FetchHeaders,
     InconsistentEndpointError,
     IndexBlocks,
+    IndexedBlocks,
     Observation,
     Steps,
     fetch_headers,
@@ -54,16 +55,17 @@ from chainfill.metastore.manifest import (
     AddCheckpoint,
     AppendBlocks,
     BlockId,
-    ManifestEntry,
     RecordKind,
     RejectLogs,
     ReportHead,
+    SetAssurance,
     SetBase,
     SetEndBlock,
 )
-from chainfill.metastore.operations import Append, FetchContext, Finalize, Operation
+from chainfill.metastore.operations import Append, Assure, FetchContext, Finalize, Operation
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
-from chainfill.rpc.errors import RejectedLogsError, RpcError
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 
 INITIAL_BLOCKS_PER_STEP = 16
@@ -87,6 +89,10 @@ MAX_LAG_LIMIT = 8_192
 until the follower has reached the head."""
 MAX_BACKFILL_LAG_BLOCKS = 512
 """The base rises in such steps during a backfill: each step costs tasks, and discovery has to reach it."""
+
+
+class UnverifiedLogsError(RpcError):
+    """The follower has had the headers of some blocks, but could not read or verify their logs."""
 
 
 class HeadFollower:
@@ -359,7 +365,7 @@ class HeadFollower:
         return True
 
     def _get_lag_limit(self) -> int:
-        """A block at which every step fails goes to the workers, who need no header, once it is final."""
+        """A block whose header fails in every step goes to the workers, who need none, once it is final."""
         return self._lag_limit if self._step_size > 1 else 0
 
     def _raise_lag_limit(self) -> None:
@@ -457,12 +463,9 @@ class HeadFollower:
             except RpcError as error:
                 failure = error
         max_base_block = self._get_max_base_block()
-        if isinstance(failure, RejectedLogsError) and work is not None:
-            if failure.is_proven:
-                operations.append(RejectLogs(tip_number))
-                max_base_block = min(max_base_block, work[1].first_block - 1)
-            elif work[1].first_block == work[1].last_block == max_base_block + 1:
-                max_base_block += 1  # The follower can never index it, and nothing contradicts its logs.
+        if isinstance(failure, UnverifiedLogsError) and work is not None:
+            operations.append(RejectLogs(tip_number))
+            max_base_block = min(max_base_block, work[1].first_block - 1)
         yield Commit(operations + self._advance_finality(head, finality, headers, max_base_block))
         if failure is not None:
             raise failure
@@ -472,9 +475,8 @@ class HeadFollower:
             if work is not None and work[0] is state.pending_definition:
                 try:
                     yield Commit((yield from self._index_gap(*work, [])))
-                except RejectedLogsError as error:
-                    if error.is_proven:
-                        yield Commit([RejectLogs(tip_number)])
+                except UnverifiedLogsError:
+                    yield Commit([RejectLogs(tip_number)])
                     raise
         self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
         # The chain has grown during a long step, so only a short one shows that the head is reached.
@@ -522,8 +524,20 @@ class HeadFollower:
         self._deferred_headers = [header for header in known.values() if header.number > gap.last_block]
         known |= yield from self._fetch_stored_headers([number for number in numbers if number not in known])
         headers = [known[number] for number in numbers]
-        records: list[ManifestEntry] = yield IndexBlocks(definition, gap, headers)
-        return [Append(record, context, is_head=True) for record in records]
+        try:
+            indexed: IndexedBlocks = yield IndexBlocks(definition, gap, headers)
+        except RpcError as error:
+            raise UnverifiedLogsError(str(error)) from error
+        records, level = indexed.records, indexed.level
+        operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]
+        for record in records if indexed.needs_recheck and level > AssuranceLevel.FETCHED else ():
+            fingerprints, blocks = (
+                tuple(filter(None, record.sources)),
+                (record.first_block, record.last_block),
+            )
+            due = SetAssurance(fingerprints, *blocks, AssuranceLevel.FETCHED, (record.kind,))
+            operations.append(Assure(due, state.sequence))
+        return operations
 
     def _fetch_stored_headers(self, numbers: list[int]) -> Steps[dict[int, BlockHeader]]:
         """Ask again for those that a stopped backend has answered for another branch, or with null."""

@@ -11,7 +11,7 @@ from collections.abc import Coroutine, Sequence
 from itertools import groupby, pairwise
 from typing import Any, NamedTuple, TypeVar
 
-from chainfill.ingest.head.reader import HeadReader
+from chainfill.ingest.head.reader import HeadLogs, HeadReader, HeadRequest
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
@@ -38,6 +38,17 @@ class _LogKey(NamedTuple):
 class BlockLogs(NamedTuple):
     logs: LogBatch
     scopes: list[InvalidLogScope]
+    reads: list[HeadLogs]
+    """They may also have neighboring blocks."""
+
+
+def build_request(
+    state: ChainState, definition: ChainDefinition, headers: Sequence[BlockHeader]
+) -> HeadRequest:
+    """A pending definition shares the records of the active one, so the higher level applies to both."""
+    level = max(item.required_level for item in (definition, *state.definitions))
+    log_filter = build_head_filter(definition.sources)
+    return HeadRequest(headers, log_filter, level, state.finalized_block or 0, MAX_LOG_COUNT)
 
 
 class HeadPrefetcher:
@@ -113,13 +124,14 @@ class HeadPrefetcher:
     ) -> BlockLogs:
         """Return the logs of consecutive blocks. Raises `RpcError`."""
         tasks = self._request_logs(definition, headers, endpoint_index)
-        batches, scopes = [], []
+        batches, scopes, reads = [], [], []
         for task, pairs in groupby(zip(tasks, headers, strict=True), key=lambda pair: pair[0]):
             numbers = [header.number for _, header in pairs]
             fetched = await task
             batches.append(fetched.logs.slice_blocks(numbers[0], numbers[-1]))
             scopes += fetched.scopes
-        return BlockLogs(LogBatch.concatenate(batches), scopes)
+            reads += fetched.reads
+        return BlockLogs(LogBatch.concatenate(batches), scopes, reads)
 
     def discard_stored(self) -> None:
         """Forget failures and the stored blocks, so that a retry or a repair asks again."""
@@ -148,10 +160,12 @@ class HeadPrefetcher:
     async def _run_log_task(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
     ) -> BlockLogs:
-        scope, log_filter = InvalidLogScope(definition.sources, {}), build_head_filter(definition.sources)
+        scope = InvalidLogScope(definition.sources, {})
         with scope.activate():
-            logs = await self._reader.fetch_logs(headers, log_filter, endpoint_index, MAX_LOG_COUNT)
-        return BlockLogs(logs, [scope])
+            read = await self._reader.fetch_logs(
+                build_request(self._state, definition, headers), endpoint_index
+            )
+        return BlockLogs(read.logs, [scope], [read])
 
     def _request_logs(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int

@@ -68,7 +68,7 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
         return await _repeat_query(
             client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS if has_omitted_logs(client) else 1
         )
-    result = await _request_logs(client, header, log_filter)
+    result = await request_block_logs(client, header, log_filter)
     is_ruled_out = is_excluded_by_bloom(header, log_filter)
     if result.logs is None or is_ruled_out or len(_select_logs(result.logs, header, log_filter)):
         return result
@@ -155,7 +155,7 @@ async def _query_system_logs(
     client: EndpointClient, header: BlockHeader, log_filter: LogFilter
 ) -> CallResult | None:
     """Query until `eth_getLogs` shows a log of the block. Return None if it has none. Raises `RpcError`."""
-    result = await _request_logs(client, header, log_filter)
+    result = await request_block_logs(client, header, log_filter)
     if result.logs is None or _select_logs(result.logs, header, log_filter):
         return result
     query = log_filter if client.limits.requires_address else UNFILTERED
@@ -251,7 +251,9 @@ def validate_block_logs(
     return logs
 
 
-async def _request_logs(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
+async def request_block_logs(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter
+) -> CallResult:
     is_by_number = client.supports_block_hash is False
     if not is_by_number:
         [result] = await client.call([_apply_workaround(client, log_filter).build_block_call(header.hash)])
@@ -268,7 +270,7 @@ async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBat
     """Return None if the endpoint shows no log of the block and has no method for receipts."""
     # Logs cost less than receipts, but without a bloom there may be none.
     if not client.limits.requires_address and (header.logs_bloom or not client.limits.supports_receipts):
-        result = await _request_logs(client, header, UNFILTERED)
+        result = await request_block_logs(client, header, UNFILTERED)
         logs = validate_block_logs(client, result.logs or LogBatch.empty(), header, UNFILTERED)
         client.report(log_count=len(logs))
         if logs and not any(

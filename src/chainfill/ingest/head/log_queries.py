@@ -1,11 +1,11 @@
-"""The complete logs of consecutive blocks with known headers, usually from one range query."""
+"""The complete logs of consecutive blocks with known headers, from `eth_getLogs` and its checks."""
 
 import asyncio
 import contextlib
 import math
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
@@ -13,6 +13,7 @@ import numpy as np
 
 from chainfill.ingest.blocks.block_logs import fetch_whole_block, is_filter_allowed
 from chainfill.ingest.blocks.block_query import (
+    MissingLogsError,
     check_block_hash_support,
     fetch_receipt_logs,
     has_hash,
@@ -24,8 +25,6 @@ from chainfill.ingest.blocks.range_evidence import (
     list_outer_blocks,
     may_have_logs,
 )
-from chainfill.ingest.head.head_receipts import CheckedLogs, ReceiptChecker, ServedLogs
-from chainfill.ingest.head.unfiltered_check import UnfilteredCheck, extend_filter
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.limits import is_round_count
@@ -49,12 +48,22 @@ RESULT_CAP_SHARE = 0.5
 """Of the result cap that a range aims at. The rest is for blocks with more logs than the average."""
 MAX_UNFILTERED_BLOCKS = 16
 MAX_UNFILTERED_LOGS = 2_000
-"""Up to these sizes a range is read without a filter, since the logs of other contracts prove it complete."""
+"""The size of the unfiltered sample that supplies a sentinel."""
 DENSITY_WEIGHT = 0.15
 CALLS_PER_SENTINEL_CHECK = 2
 RESPONSES_PER_CAP_CHECK = 32
 MAX_CAP_CHECK_CREDIT = 8
-"""A hidden cap may begin at any count. Where most responses are large, `head_audit` checks the others."""
+"""A hidden cap may begin at any count. Where most responses are large, the recheck covers the others."""
+
+
+@dataclass
+class QueriedLogs:
+    logs: LogBatch
+    is_checked: bool = True
+    indexed_blocks: set[int] = field(default_factory=set)
+    """The response that had the logs of such a block also had a later log."""
+    empty_blocks: list[int] = field(default_factory=list)
+    """They have transactions but no bloom, and the endpoint has neither logs nor receipts for them."""
 
 
 @dataclass
@@ -62,6 +71,7 @@ class _Request:
     log_filter: LogFilter
     remaining_log_count: float
     indexed_blocks: set[int] = field(default_factory=set)
+    empty_blocks: list[int] = field(default_factory=list)
 
 
 class _RangeResult(NamedTuple):
@@ -82,7 +92,7 @@ class _RangeTooLargeError(Exception):
     """The endpoint has refused a range, or has omitted some of its logs."""
 
 
-class HeadLogReader:
+class CheckedQueries:
     """Reads from one endpoint. What a range query leaves unproven is read block by block."""
 
     def __init__(self, client: EndpointClient) -> None:
@@ -90,36 +100,24 @@ class HeadLogReader:
         self._slots = asyncio.Semaphore(CONCURRENT_REQUEST_COUNT)
         self._densities: dict[int, float] = {}
         """Moving averages of the logs per block, by filter checksum."""
-        self._unfiltered_check = UnfilteredCheck(client)
-        self._receipts = ReceiptChecker(client)
         self._cut_counts: set[int] = set()
         self._last_block = 0
-        self._max_log_count = self._max_unfiltered_count = 0
+        self._max_log_count = 0
         self._peak_blocks: dict[int, int] = {}
         """By log count that no later response has exceeded, the first block of the first such response."""
         self._cap_check_credit: float = MAX_CAP_CHECK_CREDIT
 
     async def fetch_logs(
         self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_log_count: float
-    ) -> CheckedLogs:
-        """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
+    ) -> QueriedLogs:
+        """Return the sorted logs of consecutive `headers`. Raises `RpcError`."""
         await check_block_hash_support(self._client)
         self._last_block = max(self._last_block, headers[-1].number)
         # On a chain with at most one block in each poll, every response can be checked.
         self._cap_check_credit += len(headers) == 1
         request = _Request(log_filter, max_log_count)
-
-        async def fetch_served_logs() -> ServedLogs:
-            return ServedLogs(
-                await self._fetch_ranges(headers, request, len(headers)), request.indexed_blocks
-            )
-
-        logs, unverified_blocks = await self._receipts.fetch_checked_logs(
-            headers, log_filter, fetch_served_logs
-        )
-        timestamps = np.array([header.timestamp for header in headers], np.int64)
-        logs = replace(logs, block_timestamp=timestamps[logs.block_number - headers[0].number])
-        return CheckedLogs(logs, unverified_blocks)
+        logs = await self._fetch_ranges(headers, request, len(headers))
+        return QueriedLogs(logs, True, request.indexed_blocks, request.empty_blocks)
 
     async def _fetch_ranges(
         self, headers: Sequence[BlockHeader], request: _Request, max_size: int
@@ -160,18 +158,22 @@ class HeadLogReader:
         if request.remaining_log_count < 0:
             raise RpcError(f"the blocks up to {headers[-1].number} have too many logs for one step")
         if len(headers) == 1:
-            async with self._slots:
-                logs = await self._fetch_block(headers[0], log_filter)
+            try:
+                async with self._slots:
+                    logs = await self._fetch_block(headers[0], log_filter)
+            except MissingLogsError as error:
+                if error.is_proven:
+                    raise
+                logs = LogBatch.empty()
+                request.empty_blocks.append(headers[0].number)
             request.remaining_log_count -= len(logs)
             self._record_density(log_filter, len(logs))
             return logs
-        queries = await self._choose_filters(log_filter, headers)
+        queries = self._choose_filters(log_filter)
         try:
             results = [await self._query_range(headers, query) for query in queries]
         except _RangeTooLargeError:
-            is_unfiltered = queries == [UNFILTERED]
-            density = self._client.limits.max_results / len(headers)
-            self._densities[(UNFILTERED if is_unfiltered else log_filter).checksum] = density
+            self._densities[log_filter.checksum] = self._client.limits.max_results / len(headers)
             return await self._fetch_ranges(headers, request, len(headers) // 2)
         logs = sort_logs(*(result.logs for result in results))
         logs = drop_unrequested_logs(logs, log_filter, headers[0].number, headers[-1].number)
@@ -185,7 +187,7 @@ class HeadLogReader:
             is_unproven = np.isin(logs.block_number, [header.number for [header] in unproven])
             block_logs = merge_responses(block_logs, logs.take(is_unproven))
             if len(block_logs) > is_unproven.sum() and len(results) == 1 and results[0].logs:
-                self.report_truncation(len(results[0].logs), headers[0].number)
+                self._report_truncation(len(results[0].logs), headers[0].number)
             logs = sort_logs(logs.take(~is_unproven), block_logs)
         highest_log_block = min((result.highest_log_block for result in results), default=-1)
         request.indexed_blocks.update(range(headers[0].number, highest_log_block))
@@ -195,12 +197,6 @@ class HeadLogReader:
 
     async def _fetch_block(self, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
         client = self._client
-        if log_filter.exceeds(client.limits) and await self._choose_filters(log_filter, [header]) == [
-            UNFILTERED
-        ]:
-            logs = await self._fetch_block(header, UNFILTERED)  # One query replaces one for each partition.
-            self._densities[UNFILTERED.checksum] = len(logs)
-            return logs.take(log_filter.match(logs))
         logs = await fetch_whole_block(client, header, log_filter)
         if not self._take_cap_check(len(logs), header.number):
             return logs
@@ -208,30 +204,20 @@ class HeadLogReader:
             return logs
         complete = await fetch_whole_block(client, header, log_filter, MIN_HIDDEN_CAP)
         if len(complete) > len(logs):
-            self.report_truncation(len(logs), header.number)
+            self._report_truncation(len(logs), header.number)
         return merge_responses(complete, logs)
 
     def _record_density(self, log_filter: LogFilter, density: float) -> None:
         previous = self._densities.get(log_filter.checksum, density)
         self._densities[log_filter.checksum] = previous + DENSITY_WEIGHT * (density - previous)
 
-    async def _choose_filters(self, log_filter: LogFilter, headers: Sequence[BlockHeader]) -> list[LogFilter]:
+    def _choose_filters(self, log_filter: LogFilter) -> list[LogFilter]:
         """Return the filters of the range queries, or none if the endpoint answers no such query."""
         limits = self._client.limits
         workaround = limits.audit.workaround
         query = log_filter.apply_workaround(workaround)
         if workaround.reads_blocks or (limits.requires_address and query.addresses is None):
             return []
-        # The estimate decays, so that a chain that was too dense for a moment is measured again.
-        density = self._densities[UNFILTERED.checksum] = 0.99 * self._densities.get(UNFILTERED.checksum, 0)
-        log_count = len(headers) * max(density, self._densities.get(log_filter.checksum, 0))
-        max_count = min(
-            MAX_UNFILTERED_LOGS, RESULT_CAP_SHARE * (limits.truncation_count or limits.max_results)
-        )
-        needs_filter = limits.requires_address or workaround.max_addresses or workaround.max_topics
-        is_suitable = len(headers) <= MAX_UNFILTERED_BLOCKS and log_count <= max_count and not needs_filter
-        if is_suitable and await self._unfiltered_check.is_trusted(query, headers[-1].number):
-            return [UNFILTERED]
         if not query.exceeds(limits):
             return [query]
         # Each partition leaves room for a sentinel.
@@ -242,13 +228,11 @@ class HeadLogReader:
     async def _query_range(self, headers: Sequence[BlockHeader], query: LogFilter) -> _RangeResult:
         workaround = self._client.limits.audit.workaround
         has_omitted = has_omitted_logs(self._client) or workaround.drops_addresses or workaround.drops_topics
-        has_omitted |= self._client.has_system_logs and query is not UNFILTERED
+        has_omitted |= self._client.has_system_logs
         candidates = {header.number for header in headers if may_have_logs(header, query, has_omitted)}
         logs, is_in_order, has_last_header = await self._request_logs(
             headers, query, headers[0].number, checks_last_header=headers[-1].number not in candidates
         )
-        if query is UNFILTERED:
-            self._densities[query.checksum] = len(logs) / len(headers)
         if logs:
             self._client.known_transaction_hash = logs.transaction_hash[0].tobytes()
         unproven = {header.number for header in headers}
@@ -256,7 +240,7 @@ class HeadLogReader:
         if is_in_order:
             unproven = find_unproven_blocks(headers, query, logs, candidates, has_last_header)
         outer = list_outer_blocks(headers, logs)
-        if self._needs_cap_check(query, len(logs), headers[0].number) and not await self._is_below_cap(
+        if self._needs_cap_check(len(logs), headers[0].number) and not await self._is_below_cap(
             headers, query, logs
         ):
             unproven |= outer
@@ -265,7 +249,7 @@ class HeadLogReader:
             return _RangeResult(logs, unproven, highest_log_block)
         # A long run without logs is confirmed even if blooms rule them out, since system logs are in none.
         is_worthwhile = len(unproven) > CALLS_PER_SENTINEL_CHECK or len(outer) > MAX_UNFILTERED_BLOCKS
-        if is_worthwhile and query is not UNFILTERED:
+        if is_worthwhile:
             proven_block = await self._confirm_by_sentinel(headers, query, logs)
             unproven = {number for number in unproven if number > proven_block}
             highest_log_block = max(highest_log_block, proven_block)
@@ -301,15 +285,13 @@ class HeadLogReader:
         except _RangeTooLargeError:
             return LogBatch.empty()
 
-    def _needs_cap_check(self, query: LogFilter, log_count: int, first_block: int) -> bool:
+    def _needs_cap_check(self, log_count: int, first_block: int) -> bool:
         limits = self._client.limits
         limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self._max_log_count))
         # Only an endpoint that is known to cut responses may cut them at varying counts.
         is_faulty = self._cut_counts or limits.truncation_count or has_omitted_logs(self._client)
         is_suspect = log_count in self._cut_counts or is_possibly_truncated(log_count, limits, margin=0)
         is_suspect |= bool(is_faulty) and is_possibly_truncated(log_count, limits)
-        # Some nodes cap only the queries without an address.
-        is_suspect |= query is UNFILTERED and log_count >= max(1, self._max_unfiltered_count)
         return self._take_cap_check(log_count, first_block) or is_suspect
 
     def _take_cap_check(self, log_count: int, first_block: int) -> bool:
@@ -343,8 +325,6 @@ class HeadLogReader:
         if not len(wider) > len(wider.slice_blocks(first_block, headers[-1].number)) == len(logs):
             return False
         self._record_log_count(len(wider))
-        if query is UNFILTERED:
-            self._max_unfiltered_count = max(self._max_unfiltered_count, len(wider))
         return True
 
     async def _has_whole_inner_blocks(
@@ -369,7 +349,7 @@ class HeadLogReader:
                 return False
         return True
 
-    def report_truncation(self, log_count: int, checked_block: int | None = None) -> None:
+    def _report_truncation(self, log_count: int, checked_block: int) -> None:
         """A cap of `log_count` has cut a response, and so all since the last larger one with that count.
 
         The response from `checked_block` has been completed already.
@@ -394,7 +374,7 @@ class HeadLogReader:
         row = min(
             np.flatnonzero(sample.block_number == block_number).tolist(), key=lambda row: counts[keys[row]]
         )
-        extended = extend_filter(query, sample.slice(row, row + 1))
+        extended = _extend_filter(query, sample.slice(row, row + 1))
         if extended.exceeds(self._client.limits):
             return -1
         wider = await self._request_superset(headers, extended, headers[0].number)
@@ -417,3 +397,12 @@ class HeadLogReader:
             return await self._fetch_sample(headers[-1:]) if len(headers) > 1 else LogBatch.empty()
         self._densities[UNFILTERED.checksum] = len(sample) / len(headers)
         return sample
+
+
+def _extend_filter(log_filter: LogFilter, logs: LogBatch) -> LogFilter:
+    """Return a filter that also matches `logs`, each of which must have a topic."""
+    topics, addresses = log_filter.topics, log_filter.addresses
+    return LogFilter(
+        topics and tuple(sorted({*topics, *map(bytes, logs.topics[:, 0])})),
+        None if addresses is None else np.unique(np.vstack([addresses, logs.address]), axis=0),
+    )

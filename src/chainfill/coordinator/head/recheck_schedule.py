@@ -1,0 +1,81 @@
+"""When the blocks that the follower has saved without a proof are read again. No I/O and no clock.
+
+The commit log names the due blocks, so a new leader continues. It waits `DELAY_SECONDS` for all of them.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+DELAY_SECONDS = 10.0
+"""A node that was still indexing a block when it was saved gets this long to finish."""
+URGENT_DELAY_SECONDS = 1.0
+"""While the watermark waits for the recheck. The blocks are read once more after `DELAY_SECONDS`."""
+MAX_INTERVAL_SECONDS = 3_600.0
+MAX_WINDOW_BLOCKS = 512
+MAX_WATCHED_COUNT = 1_000
+MAX_MARK_COUNT = 2
+"""The workers read every endpoint, and may find the stored rows of a marked block right."""
+
+
+@dataclass
+class WatchedBlocks:
+    blocks: range
+    due_time: float
+    interval: float
+    needs_receipts: bool
+
+
+class RecheckSchedule:
+    def __init__(self) -> None:
+        self._saved_blocks: deque[tuple[float, int]] = deque()
+        """The last saved block at each of the recent times."""
+        self._watched: dict[range, WatchedBlocks] = {}
+        """Blocks that are read again whether or not they are due, oldest first."""
+        self._mark_counts: Counter[int] = Counter()
+
+    def record_saved_block(self, number: int, now: float) -> None:
+        """A lower `number` means a rollback, so the blocks above it are new when they return."""
+        if self._saved_blocks and number < self._saved_blocks[-1][1]:
+            self._saved_blocks = deque((time, min(block, number)) for time, block in self._saved_blocks)
+        self._saved_blocks.append((now, number))
+        while len(self._saved_blocks) > 1 and self._saved_blocks[1][0] <= now - DELAY_SECONDS:
+            self._saved_blocks.popleft()
+
+    def list_windows(self, due_ranges: Iterable[tuple[int, int]], is_urgent: bool, now: float) -> list[range]:
+        """Return ranges that cover those of `due_ranges` which are old enough."""
+        saved_time = now - (URGENT_DELAY_SECONDS if is_urgent else DELAY_SECONDS)
+        last_block = max((block for time, block in self._saved_blocks if time <= saved_time), default=-1)
+        windows: list[range] = []
+        for first, last in due_ranges:
+            blocks = range(first, min(last, last_block) + 1)
+            if blocks and windows and blocks.stop - windows[-1].start <= MAX_WINDOW_BLOCKS:
+                windows[-1] = range(windows[-1].start, blocks.stop)
+            else:
+                windows += (
+                    blocks[start:][:MAX_WINDOW_BLOCKS] for start in range(0, len(blocks), MAX_WINDOW_BLOCKS)
+                )
+        return windows
+
+    def take_mark(self, number: int) -> bool:
+        """Return whether the block may be marked as wrong once more."""
+        self._mark_counts[number] += 1
+        if len(self._mark_counts) > MAX_WATCHED_COUNT:
+            del self._mark_counts[next(iter(self._mark_counts))]
+        return self._mark_counts[number] <= MAX_MARK_COUNT
+
+    def watch_blocks(self, blocks: range, needs_receipts: bool, now: float) -> None:
+        self._watched.setdefault(
+            blocks, WatchedBlocks(blocks, now + DELAY_SECONDS, DELAY_SECONDS, needs_receipts)
+        )
+        if len(self._watched) > MAX_WATCHED_COUNT:
+            del self._watched[next(iter(self._watched))]
+
+    def list_watched_blocks(self, now: float) -> list[WatchedBlocks]:
+        return [item for item in self._watched.values() if item.due_time <= now]
+
+    def finish_watch(self, item: WatchedBlocks, is_complete: bool, now: float) -> None:
+        item.interval = min(2 * item.interval, MAX_INTERVAL_SECONDS)
+        item.due_time = now + item.interval
+        if is_complete:
+            self._watched.pop(item.blocks, None)

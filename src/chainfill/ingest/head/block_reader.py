@@ -1,0 +1,356 @@
+"""The logs of consecutive new blocks from one endpoint, with the evidence that they are complete.
+
+Rules:
+
+- The receipts of each block whose bloom may match are verified. A `Mismatch` is never served.
+- The logs of a proven block are those of its receipts. `eth_getLogs` can only add logs of other transactions,
+  which lie outside the root, and decide the numbering, so that it is the backfill's.
+- Where receipts are absent, incomplete or too slow, `eth_getLogs` has to prove the blocks by itself.
+
+See journal/proving-new-blocks.md.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+from msgspec import structs
+
+from chainfill.ingest.blocks.block_logs import is_filter_allowed, renumber_receipt_logs
+from chainfill.ingest.blocks.block_query import check_block_hash_support, has_omitted_logs, has_system_logs
+from chainfill.ingest.blocks.range_evidence import may_have_logs
+from chainfill.ingest.head.evidence import UNREAD, BlockEvidence, EvidenceReader, get_transaction_keys
+from chainfill.ingest.head.log_queries import CheckedQueries, QueriedLogs
+from chainfill.ingest.head.plain_queries import query_blocks
+from chainfill.ingest.head.query_sampling import QuerySampling
+from chainfill.ingest.head.receipt_pace import ReceiptPace
+from chainfill.ingest.head.unproven_blocks import ADVICE, UnprovenBlocks
+from chainfill.ingest.head.waiting_rules import MAX_TRACKED_BLOCKS, Defect, WaitingRules
+from chainfill.ingest.sources.receipts.reader import get_profile
+from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.chain_profile import ChainProfile
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.errors import RejectedLogsError, RpcError
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_comparison import find_renumbered, match_any_hash, merge_responses
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.runtime.tasks import discard_task
+from chainfill.verification.blocks import can_exclude
+from chainfill.verification.profiles import is_known_chain
+from chainfill.verification.verdicts import Consistent, Mismatch, Proven
+
+PROGRESS_CHECK_SECONDS = 0.1
+OPTIONAL_QUERY_SECONDS = 1.5
+"""For how long, beyond two round trips, proven blocks wait for `eth_getLogs`."""
+
+
+@dataclass(frozen=True)
+class HeadRequest:
+    headers: Sequence[BlockHeader]
+    log_filter: LogFilter
+    required_level: AssuranceLevel = AssuranceLevel.FETCHED
+    finalized_block: int = -1
+    max_log_count: float = math.inf
+
+
+@dataclass
+class HeadLogs:
+    logs: LogBatch
+    """Sorted, and with timestamps."""
+    unproven_reason: str | None = None
+    """None if all blocks are proven."""
+    needs_recheck: bool = False
+    """Also for proven blocks, if `eth_getLogs` may yet gain logs outside their root."""
+    defective_blocks: list[int] = field(default_factory=list)
+    """They have a rare `Defect`, so they may gain logs long after their recheck."""
+
+    @property
+    def level(self) -> AssuranceLevel:
+        return AssuranceLevel.FETCHED if self.unproven_reason else AssuranceLevel.PROVEN
+
+
+@dataclass
+class _Read:
+    request: HeadRequest
+    profile: ChainProfile
+    start_time: float = field(default_factory=time.monotonic)
+    blocks: dict[int, BlockEvidence] = field(default_factory=dict)
+    """Those that may have logs, by number."""
+    queried: QueriedLogs | None = None
+    has_failed_query: bool = False
+    is_slow: bool = False
+    early_blocks: list[BlockHeader] = field(default_factory=list)
+    """Nothing vouches for them unless they were read long enough after they were shown."""
+
+    def add_blocks(self, headers: Sequence[BlockHeader]) -> list[BlockEvidence]:
+        added = {item.number: BlockEvidence(item) for item in headers if item.number not in self.blocks}
+        self.blocks = dict(sorted((self.blocks | added).items()))
+        return list(added.values())
+
+
+class BlockReader:
+    def __init__(self, client: EndpointClient) -> None:
+        self.rules = WaitingRules()
+        self._client = client
+        self._evidence = EvidenceReader(client)
+        self._unproven = UnprovenBlocks(client, self._evidence, self.rules)
+        self._queries = CheckedQueries(client)
+        self._pace = ReceiptPace()
+        self._sampling = QuerySampling(is_known_chain(client.definition.chain_id))
+        self._mismatches: dict[bytes, str] = {}
+        """By block hash. Only verified receipts replace those that have contradicted a header."""
+        self._has_receipts = True
+        """As of the last block that needed them."""
+
+    async def fetch_logs(self, request: HeadRequest) -> HeadLogs:
+        """Raises `RpcError`."""
+        client, headers = self._client, request.headers
+        profile, now = await get_profile(client), time.monotonic()
+        self.rules.record_head(max(client.limits.lowest_head, headers[-1].number), now)
+        self._pace.record_head(max(client.limits.lowest_head, headers[-1].number), now)
+        result, early = await self._read_blocks(_Read(request, profile))
+        early = [header for header in early if not self._unproven.is_settled(header)]
+        if early and (read_time := self.rules.get_second_read_time(early[-1].number, now)) > now:
+            await asyncio.sleep(read_time - time.monotonic())
+            span = headers[early[0].number - headers[0].number : early[-1].number - headers[0].number + 1]
+            second, _ = await self._read_blocks(_Read(replace(request, headers=span), profile))
+            result.logs = merge_responses(result.logs, second.logs)
+        timestamps = np.array([header.timestamp for header in headers], np.int64)
+        block_timestamp = timestamps[result.logs.block_number - headers[0].number]
+        return replace(result, logs=replace(result.logs, block_timestamp=block_timestamp))
+
+    async def _read_blocks(self, read: _Read) -> tuple[HeadLogs, list[BlockHeader]]:
+        """Also return the blocks that need a second read if they are new."""
+        request = read.request
+        may_degrade = request.required_level < AssuranceLevel.PROVEN
+        read.is_slow = may_degrade and self._pace.is_suspended(read.start_time)
+        candidates = read.add_blocks([item for item in request.headers if self._may_have_logs(item, read)])
+        if read.is_slow:
+            last_read = (self._evidence.read_log_index(item, request.log_filter) for item in candidates[-1:])
+            await asyncio.gather(self._query_with_checks(read), *last_read)
+        else:
+            await self._read_receipts_and_logs(read, candidates, may_degrade)
+        if read.queried is not None:
+            # A block may have logs although its bloom rules them out.
+            numbers = np.unique(read.queried.logs.block_number).tolist() + read.queried.empty_blocks
+            added = read.add_blocks([request.headers[item - request.headers[0].number] for item in numbers])
+            await self._evidence.read_receipts([] if read.is_slow else added, request.log_filter)
+        self._check_verdicts(read)
+        if any(not block.is_complete for block in read.blocks.values()):
+            await self._query_with_checks(read)
+            await self._check_unproven_blocks(read)
+            self._check_verdicts(read)
+        read.early_blocks += (block.header for block in read.blocks.values() if _is_unvouched(block, read))
+        return await self._build_result(read), sorted(read.early_blocks, key=lambda header: header.number)
+
+    def _may_have_logs(self, header: BlockHeader, read: _Read) -> bool:
+        """Tell whether the block's receipts may have a matching log."""
+        profile, log_filter = read.profile, read.request.log_filter
+        if profile.receipt_encoding is not None:
+            return not can_exclude(header, log_filter, structs.replace(profile, has_logs_outside_root=False))
+        is_doubtful = profile.has_deferred_blooms or profile.has_inexact_blooms
+        return header.has_transactions and may_have_logs(
+            header, log_filter, is_doubtful or has_omitted_logs(self._client)
+        )
+
+    async def _read_receipts_and_logs(
+        self, read: _Read, candidates: list[BlockEvidence], may_degrade: bool
+    ) -> None:
+        request, client = read.request, self._client
+        receipts = asyncio.create_task(self._evidence.read_receipts(candidates, request.log_filter))
+        try:
+            await self._query_logs(read, receipts)
+            ready_time = max(time.monotonic(), read.start_time + client.latency)
+            deadline = self._pace.compute_deadline(request.headers, read.start_time, ready_time)
+            while candidates and not read.is_slow:
+                done, _ = await asyncio.wait([receipts], timeout=PROGRESS_CHECK_SECONDS)
+                if sum(len(block.logs) for block in candidates) > request.max_log_count:
+                    raise RpcError(
+                        f"the blocks up to {request.headers[-1].number} have too many logs for a step"
+                    )
+                if may_degrade:
+                    self._pace.record_progress(deadline, bool(done), time.monotonic())
+                if done:
+                    self._has_receipts = any(block.has_receipts for block in candidates)
+                    return receipts.result()
+                read.is_slow = may_degrade and self._pace.is_suspended(time.monotonic())
+        finally:
+            discard_task(receipts)
+
+    async def _query_logs(self, read: _Read, receipts: asyncio.Task[None]) -> None:
+        """Send `eth_getLogs` where the receipts may lack logs. Raises `RpcError`."""
+        client, request, profile = self._client, read.request, read.profile
+        needs_checks = client.has_system_logs or profile.has_logs_outside_root or not self._has_receipts
+        is_optional = profile.receipt_encoding is not None and not self._sampling.has_other_numbering
+        if needs_checks or client.limits.audit.workaround.reads_blocks:
+            return await self._query_with_checks(read)
+        if request.log_filter.addresses is None and not is_filter_allowed(client, UNFILTERED):
+            return None
+        if is_optional and not self._sampling.take_sample():
+            return None
+        query = asyncio.create_task(self._query_without_checks(request))
+        try:
+            if is_optional:
+                await asyncio.wait([query, receipts], return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait([query], timeout=OPTIONAL_QUERY_SECONDS + 2 * client.latency)
+            logs = await query if query.done() or not is_optional else None
+        finally:
+            discard_task(query)
+        if logs is None and is_optional:
+            read.has_failed_query = True
+        elif logs is None or has_system_logs(logs, request.headers):
+            client.has_system_logs |= logs is not None
+            await self._query_with_checks(read)
+        else:
+            read.queried = QueriedLogs(logs, is_checked=False)
+        return None
+
+    async def _query_without_checks(self, request: HeadRequest) -> LogBatch | None:
+        with contextlib.suppress(RpcError):
+            await check_block_hash_support(self._client)
+            return await query_blocks(self._client, request.headers, request.log_filter)
+        return None
+
+    async def _query_with_checks(self, read: _Read) -> None:
+        client, request = self._client, read.request
+        while read.queried is None or not read.queried.is_checked:
+            findings = client.limits.audit.workaround, client.has_system_logs
+            queried = await self._queries.fetch_logs(
+                request.headers, request.log_filter, request.max_log_count
+            )
+            client.has_system_logs |= has_system_logs(queried.logs, request.headers)
+            if findings == (client.limits.audit.workaround, client.has_system_logs):
+                read.queried, read.has_failed_query = queried, False
+
+    def _check_verdicts(self, read: _Read) -> None:
+        """Raise the failure of the lowest block that no other evidence can save."""
+        for block in read.blocks.values():
+            if isinstance(block.verdict, Mismatch):
+                self._mismatches[block.header.hash] = block.verdict.reason
+            elif block.is_complete:
+                self._mismatches.pop(block.header.hash, None)
+                self._unproven.record_complete_block(block.header)
+        while len(self._mismatches) > MAX_TRACKED_BLOCKS:
+            self._mismatches.popitem()
+        label = self._client.endpoint.label
+        for header in read.request.headers:
+            if reason := self._mismatches.get(header.hash):
+                raise RejectedLogsError(
+                    f"{label}: block {header.number} is not served, since {reason}. {ADVICE}"
+                )
+        if read.request.required_level is AssuranceLevel.PROVEN and (reason := _explain_unproven(read)):
+            raise RejectedLogsError(f'{label}: required_assurance is "proven", but {reason}. {ADVICE}')
+
+    async def _check_unproven_blocks(self, read: _Read) -> None:
+        request, queried = read.request, read.queried
+        assert queried is not None
+
+        async def check_block(block: BlockEvidence) -> None:
+            header = block.header
+            if block.verdict is UNREAD and header.number in queried.indexed_blocks:
+                return
+            if not block.is_index_visible:
+                await self._evidence.read_log_index(block, request.log_filter)
+            if block.verdict is UNREAD and not await self._needs_checks_after_race(block, request.log_filter):
+                return
+            if header.number in queried.empty_blocks and not block.log_count and not block.is_complete:
+                block.defect = Defect.NO_CONTENT
+            is_unproven = not (block.is_complete or isinstance(block.verdict, Mismatch))
+            if is_unproven and await self._unproven.check_block(
+                block, request.log_filter, request.finalized_block
+            ):
+                read.early_blocks.append(header)
+
+        blocks = [
+            item for item in read.blocks.values() if not item.is_complete and item.header.has_transactions
+        ]
+        for result in await asyncio.gather(*map(check_block, blocks), return_exceptions=True):
+            if result is not None:
+                raise result
+
+    async def _needs_checks_after_race(self, block: BlockEvidence, log_filter: LogFilter) -> bool:
+        """Wait for slow receipts, or for a later log if that comes first. Return whether it was receipts."""
+        if block.has_last_transaction and block.defect is None:
+            return False
+        other = BlockEvidence(block.header)
+        tasks: list[asyncio.Task[object]] = [
+            asyncio.create_task(self._evidence.read_receipts([other], log_filter))
+        ]
+        if block.defect is None:
+            tasks.append(asyncio.create_task(self._unproven.wait_for_later_log(block, log_filter, math.inf)))
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            min(done, key=tasks.index).result()
+        finally:
+            for task in tasks:
+                discard_task(task)
+        if other.has_receipts:
+            vars(block).update(vars(other))
+        block.verdict = other.verdict
+        return other.verdict is not UNREAD
+
+    async def _build_result(self, read: _Read) -> HeadLogs:
+        blocks, client = read.blocks.values(), self._client
+        logs = LogBatch.concatenate([block.logs for block in blocks])
+        reason = _explain_unproven(read)
+        may_gain_logs = read.has_failed_query and not self._sampling.is_known_chain
+        if read.queried is not None:
+            queried = self._drop_disproved_logs(read, read.queried.logs, logs)
+            matches = match_any_hash(logs, queried)
+            is_partial = bool((matches < 0).any())
+            if logs and not is_partial:
+                self._sampling.record_comparison(not len(find_renumbered(logs, queried, matches)))
+            may_gain_logs |= is_partial and not self._sampling.is_known_chain
+            logs = merge_responses(queried, logs)
+            if is_partial and (reason or not self._sampling.has_same_numbering):
+                logs = await self._renumber_added_logs(read.request, queried, logs)
+        may_gain_logs |= client.has_system_logs or read.profile.has_logs_outside_root
+        defective = [block.header.number for block in blocks if self._unproven.is_rare(block.defect)]
+        return HeadLogs(logs, reason, may_gain_logs or reason is not None, defective)
+
+    def _drop_disproved_logs(self, read: _Read, queried: LogBatch, receipt_logs: LogBatch) -> LogBatch:
+        """A root has all logs of its transactions. Any other log of its block shows logs outside the root."""
+        is_kept = np.ones(len(queried), np.bool_)
+        for row in np.flatnonzero(match_any_hash(queried, receipt_logs) < 0).tolist():
+            block = read.blocks.get(queried.block_number.item(row))
+            if block is not None and isinstance(block.verdict, Proven):
+                is_kept[row] = get_transaction_keys(queried)[row] not in block.transaction_keys
+                if is_kept[row] and not read.profile.has_logs_outside_root:
+                    read.profile = structs.replace(read.profile, has_logs_outside_root=True)
+                    self._client.has_system_logs = True
+                    self._client.report(profile=read.profile)
+        return queried if is_kept.all() else queried.take(is_kept)
+
+    async def _renumber_added_logs(
+        self, request: HeadRequest, queried: LogBatch, merged: LogBatch
+    ) -> LogBatch:
+        async def renumber_block(header: BlockHeader) -> LogBatch:
+            logs = merged.slice_blocks(header.number, header.number)
+            if len(logs) > len(queried.slice_blocks(header.number, header.number)):
+                with contextlib.suppress(RpcError):
+                    renumbered = await renumber_receipt_logs(self._client, header, request.log_filter, logs)
+                    return renumbered if len(renumbered) == len(logs) else logs
+            return logs
+
+        return LogBatch.concatenate(await asyncio.gather(*map(renumber_block, request.headers)))
+
+
+def _is_unvouched(block: BlockEvidence, read: _Read) -> bool:
+    """Tell whether the block has transactions but no log, and neither a root nor a bloom confirms that."""
+    verdict, header = block.verdict, block.header
+    is_unconfirmed = isinstance(verdict, Consistent) and not verdict.is_bloom_confirmed
+    return is_unconfirmed and header.has_transactions and not block.log_count
+
+
+def _explain_unproven(read: _Read) -> str | None:
+    for number, block in read.blocks.items():
+        if not isinstance(block.verdict, Proven):
+            return f"block {number} is not proven: {block.verdict.reason}"
+    if read.profile.receipt_encoding is None:
+        return "no receiptsRoot of the chain has been reproduced"
+    return None

@@ -1,0 +1,71 @@
+"""Decides whether an endpoint supplies receipts as fast as the chain grows. No I/O and no clock.
+
+Only the time of unanswered calls counts. An endpoint that answers with `null` or with wrong receipts lags or
+is damaged, which is no reason to stop asking. See journal/proving-new-blocks.md.
+"""
+
+import math
+from collections.abc import Sequence
+
+from chainfill.rpc.headers import BlockHeader
+
+MIN_DELAY_SECONDS = 1.25
+BLOCK_TIME_SHARE = 0.25
+"""Receipts are late if they delay their blocks by more than both of these."""
+MIN_FAST_STEP_BLOCKS = 4
+MIN_FAST_DELAY_SECONDS = 0.3
+"""Replaces `MIN_DELAY_SECONDS` in a step of that many blocks, where each delay lengthens the next step."""
+MIN_LONG_STEP_BLOCKS = 16
+STEP_TIME_SHARE = 0.5
+"""They are also late if the read of a step of that many blocks takes this share of the blocks' time."""
+OVERLOAD_SECONDS = 10.0
+"""Receipts are suspended once all have been late for this long."""
+MIN_SUSPENSION_SECONDS = 30.0
+MAX_SUSPENSION_SECONDS = 600.0
+TRIAL_SECONDS = 60.0
+"""For this long after a suspension, late receipts start the next at once."""
+
+
+class ReceiptPace:
+    def __init__(self) -> None:
+        self._first_header: BlockHeader | None = None
+        self._first_head: tuple[int, float] | None = None
+        """Its number, and when it was seen."""
+        self._head_interval = math.inf
+        """The mean seconds between blocks as observed. A chain's timestamps may run faster than the clock."""
+        self._late_time = math.inf
+        """Since when all receipts have been late."""
+        self._resume_time = -math.inf
+        self._suspension_seconds = 0.0
+
+    def is_suspended(self, now: float) -> bool:
+        return now < self._resume_time
+
+    def record_head(self, number: int, now: float) -> None:
+        first_number, first_time = self._first_head = self._first_head or (number, now)
+        if number >= first_number + MIN_LONG_STEP_BLOCKS:
+            self._head_interval = (now - first_time) / (number - first_number)
+
+    def compute_deadline(self, headers: Sequence[BlockHeader], start_time: float, ready_time: float) -> float:
+        """The read of `headers` began at `start_time`, and without receipts would end at `ready_time`."""
+        first = self._first_header = self._first_header or headers[0]
+        block_seconds = (headers[-1].timestamp - first.timestamp) / (headers[-1].number - first.number or 1)
+        step_seconds = min(block_seconds, self._head_interval) * len(headers)
+        min_seconds = MIN_DELAY_SECONDS if len(headers) < MIN_FAST_STEP_BLOCKS else MIN_FAST_DELAY_SECONDS
+        deadline = ready_time + max(min_seconds, BLOCK_TIME_SHARE * step_seconds)
+        is_long = len(headers) >= MIN_LONG_STEP_BLOCKS and step_seconds > 0
+        return min(deadline, start_time + STEP_TIME_SHARE * step_seconds) if is_long else deadline
+
+    def record_progress(self, deadline: float, is_finished: bool, now: float) -> None:
+        """Call while the receipts of a step are pending, and once when they have arrived."""
+        if now <= deadline:
+            self._late_time = math.inf if is_finished else self._late_time
+            return
+        self._late_time = min(self._late_time, deadline)
+        is_trial = now < self._resume_time + TRIAL_SECONDS
+        if not self.is_suspended(now) and (is_trial or now > self._late_time + OVERLOAD_SECONDS):
+            seconds = 2 * self._suspension_seconds if is_trial else MIN_SUSPENSION_SECONDS
+            self._suspension_seconds = min(seconds, MAX_SUSPENSION_SECONDS)
+            self._resume_time = now + self._suspension_seconds
+        if self.is_suspended(now):
+            self._late_time = math.inf
