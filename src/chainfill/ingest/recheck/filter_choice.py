@@ -52,6 +52,11 @@ class FilterGroup(NamedTuple):
         ]
 
 
+def get_overlap_key(plan: Sequence[FilterGroup]) -> str:
+    """Its `ExcessRate` counts the stored logs that a second filter of `plan` returns again."""
+    return " and ".join(["overlap", *(group.key for group in plan)])
+
+
 class Workload(NamedTuple):
     block_count: int
     log_count: int
@@ -66,6 +71,7 @@ class Workload(NamedTuple):
             for group in plan
             if group.key in rates
         )
+        excess_count += rates.get(get_overlap_key(plan), ExcessRate(0, 0)).per_log * self.log_count
         range_calls = max(1.0, self.block_count / (self.limits.max_range or math.inf))
         result_calls = (self.log_count + excess_count) / self.limits.max_results
         call_count = max(filter_count * range_calls, result_calls + PARTIAL_RESPONSE_CALLS * filter_count)

@@ -71,6 +71,11 @@ class Pass:
     def is_failing(self) -> bool:
         return self._failure_count > 0
 
+    @property
+    def lacked_blocks(self) -> BlockSet:
+        """One round of failures may be a short outage, for which the level should wait."""
+        return self.deferred if self._deferral_count else BlockSet()
+
     def is_weak(self, remaining_block_count: int, highest_speed: float) -> bool:
         """Tell whether the level should be raised without this pass."""
         is_slow = self.busy_seconds > SILENCE_SECONDS and self.blocks_per_second < min(

@@ -38,6 +38,8 @@ from chainfill.rpc.endpoints.permits import EndpointStatus
 
 START_DELAY_SECONDS = 45.0
 """Without other work, before the first second read of a source. See journal/verification-tasks.md."""
+YIELD_SECONDS = 2.0
+"""Shorter work cancels no task, whose calls have the lowest priority in any case."""
 TAIL_INTERVAL_SECONDS = 15.0
 URGENT_TAIL_INTERVAL_SECONDS = 2.0
 """New blocks are collected for this long, since each task costs at least a call for each filter."""
@@ -101,12 +103,13 @@ class VerificationPlanner:
         self._check_rates = [CheckRate(endpoint.block_check_calls_per_second) for endpoint in endpoints]
         self._load = VerificationLoad(True, False, 0, ())
         self._now = math.inf
-        self._idle_seconds = 0.0
+        self._idle_seconds = self._busy_seconds = 0.0
         self._implausible_gaps: list[tuple[float, int, int]] = []
         """A heap, by the negative surprise."""
 
     def observe_load(self, load: VerificationLoad, now: float) -> None:
         seconds, self._load, self._now = max(0.0, now - self._now), load, now
+        self._busy_seconds = self._busy_seconds + seconds if load.has_other_work else 0.0
         if (definition := self._state.definition) and not load.has_other_work:
             is_saved = self.get_last_block(definition) >= 0 and self._state.pending_definition is None
             self._idle_seconds += seconds * is_saved
@@ -132,7 +135,7 @@ class VerificationPlanner:
         """Return the block through which `own_pass` has nothing left to do."""
         if (definition := self._state.definition) is None or not self._is_enabled(own_pass, definition):
             return None
-        timelines = self._list_timelines(definition, own_pass.name, self._list_lacked_blocks(own_pass, False))
+        timelines = self._list_timelines(definition, own_pass.name, [self._get_pruned_blocks(own_pass)])
         block_number = min(find_lowest_unclaimed(timelines) - 1, self.get_last_block(definition))
         return block_number if block_number >= min(item.start_block for item in definition.sources) else None
 
@@ -152,7 +155,7 @@ class VerificationPlanner:
             task_id
             for task_id, lease in self.leases.items()
             if not self.is_current(lease)
-            or (lease.task.is_background and self._load.has_other_work and not lease.wrong_blocks)
+            or (lease.task.is_background and self._busy_seconds > YIELD_SECONDS and not lease.wrong_blocks)
         ]
 
     def is_current(self, lease: VerificationLease) -> bool:
@@ -223,7 +226,7 @@ class VerificationPlanner:
         highest_speed = max((item.blocks_per_second for item in self.rechecks), default=0.0)
         most_blocks = max((item.block_count for item in self.rechecks), default=0)
         awaited = [
-            (item.name, self._list_lacked_blocks(item, True))
+            (item.name, [self._get_pruned_blocks(item), *item.lacked_blocks])
             for item in self.rechecks
             if not item.is_weak(most_blocks - item.block_count, highest_speed)
         ]
@@ -256,8 +259,8 @@ class VerificationPlanner:
             and self._state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources) < last_block
         )
 
-    def _list_lacked_blocks(self, own_pass: Pass, has_deferred: bool) -> list[BlockRange]:
-        return [(0, self.get_history_start(own_pass) - 1), *(own_pass.deferred if has_deferred else ())]
+    def _get_pruned_blocks(self, own_pass: Pass) -> BlockRange:
+        return 0, self.get_history_start(own_pass) - 1
 
     def _list_timelines(
         self, definition: ChainDefinition, mark: str, skipped: Iterable[BlockRange]
@@ -295,7 +298,7 @@ class VerificationPlanner:
         # One proof is enough, and the blocks that a block check has left unproven need another attempt.
         is_proof_required = is_urgent and own_pass.method is VerificationMethod.BLOCK_CHECK
         leased = self._iterate_leased_blocks(self.block_checks if is_proof_required else [own_pass])
-        skipped = [*self._list_lacked_blocks(own_pass, True), *leased]
+        skipped = [self._get_pruned_blocks(own_pass), *own_pass.deferred, *leased]
         timelines = self._list_timelines(
             definition, PROVEN_MARK if is_proof_required else own_pass.name, skipped
         )

@@ -8,7 +8,7 @@ import numpy as np
 
 from chainfill.ingest.recheck.cursor import BlockRange, Judgement, RecheckCursor
 from chainfill.ingest.recheck.excess import ExcessModel, ExcessRate
-from chainfill.ingest.recheck.filter_choice import FilterGroup, Workload
+from chainfill.ingest.recheck.filter_choice import FilterGroup, Workload, get_overlap_key
 from chainfill.ingest.recheck.gaps import find_implausible_gaps
 from chainfill.ingest.source_filters import build_source_filters
 from chainfill.metastore.coverage import get_parent_mask
@@ -16,7 +16,7 @@ from chainfill.metastore.manifest import RecordKind
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask
 from chainfill.rpc.endpoints.permits import Outcome, QueryShape
-from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.errors import InvalidResponseError, PositionConflictError
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.validation import drop_unrequested_logs, sort_logs
@@ -31,8 +31,11 @@ BACKGROUND_REQUEST_COUNT = 3
 URGENT_REQUEST_COUNT = 8
 REQUEST_TIMEOUT = 30.0
 REPLAN_COST_RATIO = 1.1
+MAX_PLAN_COUNT = 6
 MAX_UNCONFIRMED_RUN = 8
 """After this many blocks in a row whose logs it does not return, the endpoint counts as lacking the range."""
+_BLOCK_OUTCOMES = (Outcome.UNKNOWN_ERROR, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED, Outcome.INVALID_LOG)
+"""The blocks are saved, so an endpoint that refuses them must not count as unhealthy for other work."""
 _OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED)
 
 
@@ -61,9 +64,9 @@ class Recheck:
         self._source_filters = build_source_filters(
             stored.matcher, source_mask, 0, task.last_block, creation_only=not task.event_mask
         )
-        log_count = sum(record.row_count for item in stored.partitions for record in item.records)
-        self._plan = self._get_workload(log_count).choose_plan(self._source_filters, self._rates)
-        self._models = {group.key: ExcessModel(self._rates.get(group.key)) for group in self._plan}
+        self._plan: list[FilterGroup] = []
+        self._models: dict[str, ExcessModel] = {}
+        self._log_count = sum(record.row_count for item in stored.partitions for record in item.records)
         self._streams: list[_Stream] = []
         self._unconfirmed_count = self._overload_count = 0
         self._last_block = task.last_block
@@ -71,7 +74,13 @@ class Recheck:
 
     async def run(self) -> None:
         """Raises `TaskError`."""
-        await self._hash_stored_rows()
+        for _ in range(MAX_PLAN_COUNT):  # Only the stored rows tell their count, and how the filters overlap.
+            plan = self._get_workload(self._log_count).choose_plan(self._source_filters, self._rates)
+            if plan == self._plan and plan:
+                break
+            self._plan, self._streams = plan, []
+            self._models = {group.key: ExcessModel(self._rates.get(group.key)) for group in plan}
+            await self._hash_stored_rows()
         max_count = BACKGROUND_REQUEST_COUNT if self._task.is_background else URGENT_REQUEST_COUNT
         running: set[asyncio.Task[None]] = set()
         async with asyncio.TaskGroup() as group:
@@ -95,11 +104,12 @@ class Recheck:
             (group, item) for group in self._plan for item in group.build_filters(self._stored.matcher)
         ]
         hashes: list[list[LogHashes]] = [[] for _ in filters]
-        blocks = [[no_blocks] for _ in filters]
+        blocks, self._log_count = [[no_blocks] for _ in filters], 0
         async for index, rows in self._stored.iterate_rows(task.first_block, task.last_block):
             row_hashes = hash_logs(rows, index)
             # A creation log is among the events too.
             is_counted = self._stored.partitions[index].kind is RecordKind.EVENTS or not task.event_mask
+            self._log_count += len(rows) * is_counted
             for (_, log_filter), own_hashes, own_blocks in zip(filters, hashes, blocks, strict=True):
                 own_hashes.append(row_hashes.take(log_filter.match(rows)))
                 own_blocks += [own_hashes[-1].block_number] * is_counted
@@ -111,7 +121,13 @@ class Recheck:
             self._streams.append(_Stream(group, log_filter, cursor))
         log_blocks = np.concatenate([no_blocks, *(item.cursor.log_blocks for item in self._streams)])
         gaps = find_implausible_gaps(log_blocks, task.first_block, task.last_block)
-        self._findings.report.implausible_gaps += gaps
+        self._findings.report.implausible_gaps = [*gaps]
+        if self._log_count:
+            overlap = ExcessRate(0.0, max(0.0, len(log_blocks) / self._log_count - 1))
+            self._record_rate(get_overlap_key(self._plan), overlap)
+
+    def _record_rate(self, key: str, rate: ExcessRate) -> None:
+        self._rates[key] = self._findings.report.excess_rates[key] = rate
 
     def _choose_stream(self) -> _Stream | None:
         streams = (item for item in self._streams if item.cursor.first_unsent_block <= self._last_block)
@@ -155,6 +171,8 @@ class Recheck:
             context.report.query = QueryShape(*query, log_filter.address_count, log_filter.checksum)
             [result] = await context.send([log_filter.build_range_call(*query)], REQUEST_TIMEOUT)
             context.report.log_count = len(result.logs or ())
+            if context.report.outcome in _BLOCK_OUTCOMES:
+                context.report.outcome = Outcome.CANCELLED
         self._findings.report.call_count += 1
         failure = result.failure
         if failure is not None and failure.outcome in _OVERLOAD_OUTCOMES:
@@ -166,7 +184,7 @@ class Recheck:
         try:
             if result.logs is None:
                 raise InvalidResponseError(failure.message if failure else "eth_getLogs returned no array")
-            logs = sort_logs(drop_unrequested_logs(result.logs, log_filter, *query))
+            logs = _sort_by_block(drop_unrequested_logs(result.logs, log_filter, *query))
         except InvalidResponseError as error:
             return cursor.record_failure(query), LogBatch.empty(), str(error)
         fetched = hash_partitions(self._stored.select_expected_rows(logs))
@@ -187,13 +205,26 @@ class Recheck:
         """A filter that keeps failing, or has more other logs than expected, gives way to a cheaper one."""
         if (rate := stream.cursor.estimate_excess_rate(self._limits)) is None:
             return
-        self._rates[stream.group.key] = self._findings.report.excess_rates[stream.group.key] = rate
-        workload = self._get_workload(sum(item.cursor.count_unfinished_logs() for item in self._streams))
+        self._record_rate(stream.group.key, rate)
+        shares = [
+            (item.cursor.count_unfinished_logs(), len(item.cursor.log_blocks)) for item in self._streams
+        ]
+        remaining_count, total_count = map(sum, zip(*shares, strict=True))
+        workload = self._get_workload(self._log_count * remaining_count // max(1, total_count))
         other_plan = workload.choose_plan(self._source_filters, self._rates)
         other_calls = workload.estimate_calls(other_plan, self._rates) + sum(
             item.filter_count for item in other_plan
         )
         if workload.estimate_calls(self._plan, self._rates) > REPLAN_COST_RATIO * other_calls:
-            # The next task would repeat what has been compared above the first gap.
-            last_finished_block = max(item.cursor.last_finished_block for item in self._streams)
-            self._last_block = min(self._last_block, last_finished_block if len(self._streams) == 1 else -1)
+            # Only a filter's first trial may end without progress, or the tasks could take turns for ever.
+            min_block = -1 if stream.group.key not in self._task.excess_rates else self._task.first_block
+            last_block = min(item.cursor.last_finished_block for item in self._streams)
+            self._last_block = min(self._last_block, max(min_block, last_block))
+
+
+def _sort_by_block(logs: LogBatch) -> LogBatch:
+    """Some chains give two logs one position, which the comparison ignores."""
+    try:
+        return sort_logs(logs)
+    except PositionConflictError:
+        return logs.take(logs.block_number.argsort(kind="stable"))
