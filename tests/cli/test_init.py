@@ -1,5 +1,6 @@
 import json
 import socket
+from types import SimpleNamespace
 
 import pytest
 from typer.testing import CliRunner
@@ -9,6 +10,7 @@ from chainfill.model.abi import load_abi
 from chainfill.model.config import load_config
 from chainfill.model.config.template import find_creation_candidates
 from chainfill.runtime.errors import ChainfillError
+from tests.harness.scripted_chain import RpcError
 
 ADDRESS = "0x33128a8fC17869897dcE68Ed026d694621f6FDfD"
 FACTORY_ABI = [
@@ -25,7 +27,7 @@ def run_init(testbed, tmp_path, monkeypatch):
     (tmp_path / "Pool Factory.json").write_text(json.dumps(FACTORY_ABI))
     (tmp_path / "Pool.json").write_text(json.dumps(["event Swap(int256 amount)"]))
 
-    def run(*options, rpc_url="${TEST_RPC_URL}", abi="Pool Factory.json"):
+    def run(*options, rpc_url="${TEST_RPC_URL}", abi="Pool Factory.json", answers=None):
         arguments = [
             "init",
             *(["--rpc-url", rpc_url] if rpc_url is not None else []),
@@ -35,8 +37,9 @@ def run_init(testbed, tmp_path, monkeypatch):
             abi,
             *options,
         ]
-        return CliRunner().invoke(app, arguments, catch_exceptions=False).output
+        return CliRunner().invoke(app, arguments, answers, catch_exceptions=False).output
 
+    run.chain = chain
     return run
 
 
@@ -160,3 +163,39 @@ def test_failure_writes_no_file_and_shows_no_api_key(run_init, tmp_path):
 )
 def test_creation_events_are_recognized_in_real_abis(real_data_directory, path, expected):
     assert list(map(str, find_creation_candidates(load_abi(real_data_directory / path)))) == expected
+
+
+@pytest.mark.parametrize(
+    ("tag", "options", "answers", "expected_depth"),
+    [
+        ("works", [], "", None),
+        ("works", ["--finality-depth", "12"], None, 12),
+        ("null", [], None, None),
+        ("error", [], "\n\n", 256),
+        ("null", [], "y\n-1\n40\n", 40),
+        ("null", [], "n\n", None),
+    ],
+)
+def test_finality_depth_is_offered_without_a_finalized_tag(
+    run_init, tmp_path, monkeypatch, tag, options, answers, expected_depth
+):
+    def get_block(*_):
+        if tag == "error":
+            raise RpcError("invalid block tag")
+
+    if tag != "works":
+        run_init.chain._eth_getblockbynumber = get_block
+    stdin = SimpleNamespace(isatty=lambda: answers is not None)
+    monkeypatch.setattr("chainfill.cli.init.sys", SimpleNamespace(stdin=stdin))
+
+    output = run_init(*options, abi="Pool.json", answers=answers)
+
+    path = tmp_path / "chainfill.toml"
+    assert ("`finalized` tag" in output) == (tag != "works")
+    assert load_config(path).chains["base"].definition.finality_depth == expected_depth
+    path.write_text(path.read_text().replace("# finality_depth", "finality_depth"))
+    assert load_config(path).chains["base"].definition.finality_depth == (
+        expected_depth or (None if tag == "works" else 256)
+    )
+    with pytest.raises(ChainfillError, match="for a new chain"):
+        run_init("--finality-depth", "5", abi="Pool.json")

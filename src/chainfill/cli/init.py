@@ -30,6 +30,12 @@ def write_config(
     ] = None,
     name: Annotated[str | None, typer.Option(help="Source name. Default: from the ABI file.")] = None,
     chain: Annotated[str | None, typer.Option(help="Chain name. Default: from the chain id.")] = None,
+    finality_depth: Annotated[
+        int | None,
+        typer.Option(
+            min=0, help="Blocks below the head that count as finalized.", show_default="the `finalized` tag"
+        ),
+    ] = None,
     output: Annotated[Path, typer.Option("--output", "-o", help="File to create or extend.")] = Path(
         "chainfill.toml"
     ),
@@ -69,11 +75,21 @@ def write_config(
         chain_id, has_code = asyncio.run(_inspect_chain(endpoints[0], address_bytes))
     else:
         chain_id, has_code = chain_ids[chain or ""], True
+    chain = _choose_chain_name(chain, chain_id, chain_ids)
+    if finality_depth is not None and chain in chain_ids:
+        raise ChainfillError(
+            f"--finality-depth is for a new chain. Set chains.{chain}.finality_depth in {output}."
+        )
+    lacks_finalized_tag = False
+    if finality_depth is None and chain not in chain_ids:
+        lacks_finalized_tag = not asyncio.run(_has_finalized_block(endpoints[0]))
+        if lacks_finalized_tag:
+            finality_depth = _offer_finality_depth(endpoints[0].label)
     child_source = "Child" if child_abi is None else _derive_name(child_abi)
     if child_source == source:
         child_source += "Child"
     template = ConfigTemplate(
-        chain=_choose_chain_name(chain, chain_id, chain_ids),
+        chain=chain,
         chain_id=chain_id,
         rpc_url=(rpc_url or "").strip(),
         source=source,
@@ -83,6 +99,8 @@ def write_config(
         creations=creations,
         child_source=child_source,
         child_abi_path=None if child_abi is None else _get_relative_path(child_abi, output),
+        finality_depth=finality_depth,
+        lacks_finalized_tag=lacks_finalized_tag,
     )
     try:
         output.parent.mkdir(parents=True, exist_ok=True)
@@ -102,6 +120,8 @@ def write_config(
         print(
             f"Wrote {output}: {len(events)} event{'s' * (len(events) != 1)} of {source} on chain {chain_id}."
         )
+    if lacks_finalized_tag and finality_depth is None:
+        print(f"To have blocks finalized, uncomment finality_depth in {output}.")
     if not has_code:
         print(f"Warning: {address.strip()} has no code on chain {chain_id}. Check the address and the URL.")
     if creations and child_abi is not None:
@@ -178,7 +198,28 @@ async def _inspect_chain(endpoint: "Endpoint", address: bytes) -> tuple[int, boo
     return int(chain_id, 16), code != "0x"
 
 
-async def _call_method(endpoint: "Endpoint", method: str, parameters: list[str]) -> Any:
+async def _has_finalized_block(endpoint: "Endpoint") -> bool:
+    try:
+        block = await _call_method(endpoint, "eth_getBlockByNumber", ["finalized", False])
+    except ChainfillError:
+        return False
+    return isinstance(block, dict)
+
+
+def _offer_finality_depth(label: str) -> int | None:
+    from chainfill.model.config.template import SUGGESTED_FINALITY_DEPTH
+
+    print(f"{label} returns no block for the `finalized` tag. Without finality_depth, nothing is finalized.")
+    if not (sys.stdin.isatty() and typer.confirm("Set finality_depth?", default=True)):
+        return None
+    while (
+        depth := int(typer.prompt("A depth that no reorg reaches", SUGGESTED_FINALITY_DEPTH, type=int))
+    ) < 0:
+        print("The depth cannot be negative.")
+    return depth
+
+
+async def _call_method(endpoint: "Endpoint", method: str, parameters: list[object]) -> Any:
     """No text of the provider or of aiohttp reaches the message, since it may quote the URL."""
     import asyncio
 

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from chainfill.model.abi import Event
 from chainfill.model.config.sources import list_address_arguments
 
+SUGGESTED_FINALITY_DEPTH = 256
 CHAIN_NAMES = {
     1: "ethereum",
     10: "optimism",
@@ -53,6 +54,9 @@ class ConfigTemplate:
     child_source: str
     child_abi_path: str | None
     """None writes the child source as a comment."""
+    finality_depth: int | None = None
+    lacks_finalized_tag: bool = False
+    """Without `finality_depth`, that key is then written as a comment."""
 
     def format_toml(self) -> str:
         return "\n".join(
@@ -60,9 +64,17 @@ class ConfigTemplate:
         )
 
     def format_chain(self) -> str:
-        return (
+        text = (
             f"[chains.{self.chain}]\nchain_id = {self.chain_id}\nrpc_urls = [{_quote_string(self.rpc_url)}]\n"
         )
+        if self.finality_depth is not None:
+            return f"{text}finality_depth = {self.finality_depth}\n"
+        if self.lacks_finalized_tag:
+            text += (
+                "# The endpoint has no `finalized` tag. Uncomment this, with a depth that no reorg reaches.\n"
+            )
+            text += f"# finality_depth = {SUGGESTED_FINALITY_DEPTH}\n"
+        return text
 
     def format_deployment(self) -> str:
         return f"{{ addresses = [{_quote_string(self.address)}], start_block = {self.start_block:_} }}"
