@@ -16,9 +16,13 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from datetime import UTC, datetime, timedelta
+from ipaddress import ip_address
 from pathlib import Path
 
-import trustme
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.indexer import Indexer
@@ -145,9 +149,19 @@ def describe_progress(timeline):
 
 def configure_tls(directory):
     """Return the simulator's arguments and the indexer's environment."""
-    authority = trustme.CA()
-    authority.cert_pem.write_to_path(directory / "authority.pem")
-    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(directory / "server.pem")
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
+    name = x509.Name.from_rfc4514_string("CN=simulator")
+    certificate = (
+        x509.CertificateBuilder(
+            name, name, key.public_key(), 1, now - timedelta(days=1), now + timedelta(days=1)
+        )
+        .add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]), critical=False)
+        .sign(key, hashes.SHA256())
+        .public_bytes(serialization.Encoding.PEM)
+    )
+    key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    (directory / "authority.pem").write_bytes(certificate)
+    (directory / "server.pem").write_bytes(key.private_bytes(*key_format) + certificate)
     arguments = [f"--tls-certificate={directory / 'server.pem'}"]
     arguments += ["--set=provider.forces_gzip=true", "--set=provider.chunk_bytes=16384"]
     return arguments, {"SSL_CERT_FILE": str(directory / "authority.pem")}

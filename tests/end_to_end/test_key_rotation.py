@@ -1,10 +1,12 @@
 """A restart with a rotated provider key, and the node's own access to its API."""
 
+import contextlib
 import os
 import subprocess
 
 import pytest
 
+from chainfill.cli.api_options import DEFAULT_API_URL, resolve_api_access
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from tests.end_to_end.test_apply import apply_config
 from tests.harness.scripted_chain import build_address, build_log
@@ -63,6 +65,11 @@ def test_commands_on_the_node_need_no_api_key(testbed):
     assert "HTTP 401" in run_command("status", data_option, "--url", f"{url}/v1/..").stderr
 
     os.symlink(indexer.data_directory, testbed.directory / "chainfill-data")
+    assert "main: live" in run_command("status").stdout
     assert "main: live" in run_command("status", "--url", url.replace("127.0.0.1", "localhost")).stdout
     assert run_command("export", "events.ndjson", "--url", url).returncode == 0
     assert len((testbed.directory / "events.ndjson").read_text().splitlines()) == 1
+
+    indexer.stop()
+    with contextlib.chdir(testbed.directory):
+        assert resolve_api_access(None, None, None) == (DEFAULT_API_URL, None)

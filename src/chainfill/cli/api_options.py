@@ -16,7 +16,7 @@ ApiUrlOption = Annotated[
         "--url",
         envvar="CHAINFILL_URL",
         help="URL of an API server.",
-        show_default=f"that of --data-dir, or {DEFAULT_API_URL}",
+        show_default=f"that of --data-dir or a running ./{DEFAULT_DATA_DIRECTORY}, or {DEFAULT_API_URL}",
     ),
 ]
 LocalNodeOption = Annotated[
@@ -41,6 +41,8 @@ def resolve_api_access(
                 f"--data-dir {data_directory} is not readable, or no API server has started in it."
             )
         api_url = api_url or local_api.urls[0]
+    elif api_url is None and local_api is not None and local_api.urls and local_api.is_running:
+        api_url = local_api.urls[0]
     api_url = DEFAULT_API_URL if api_url is None else api_url
     if (
         local_api is not None
