@@ -18,7 +18,7 @@ rejoins, and lost none of 29,583 acknowledged commits.
 
 **Cost.** Such a rejoin verifies the databases twice, and changes the Raft leader.
 
-**Still open.** With three peers, the loss of one of the two voters during the third's rejoin needs a replacement machine, even with
+**Three peers** are now in [etcd-three-peer-rejoin.md](etcd-three-peer-rejoin.md). At the time: with three peers, the loss of one of the two voters during the third's rejoin needs a replacement machine, even with
 `--allow-missing-peers`. The remaining voter has every commit, but `--force-new-cluster` cuts its log at the unsynced commit index.
 Rejoining under the same id at every restart would remove that state. It was not done: each restart would change the Raft leader, and no
 removal would fence the old machine of a replaced member. The two states at the end of
@@ -43,4 +43,4 @@ the other two elect a leader in that term.
 leave the same three disks. In the second case the learner has the only copy.
 
 **Tests.** `tests/supervisor/test_etcd_membership.py` and `test_etcd_rejoin_order.py`. Expected failures:
-`test_majority_recovers_if_a_machine_was_lost_during_the_rejoin_of_another` and `test_voters_start_if_a_learner_has_the_most_recent_log`.
+`test_majority_recovers_if_a_machine_was_lost_during_the_replacement_of_another` and `test_voters_start_if_a_learner_has_the_most_recent_log`.

@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 
+import msgspec
 import pytest
 
 from chainfill.metastore.backends.etcd.client import EtcdClient
@@ -12,6 +13,7 @@ from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.election import NotLeaderError, acquire_leadership
 from chainfill.metastore.store import MetadataUnavailableError, get_prefix_range
+from chainfill.supervisor.etcd_disk import read_disk_owner, write_disk_owner
 from chainfill.supervisor.etcd_server import reclaim_space
 from chainfill.supervisor.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
 from tests.harness.waiting import wait_until_async
@@ -99,18 +101,21 @@ async def test_client_fails_over_past_a_paused_member(cluster):
             await wait_for_voters(cluster)
 
 
-@pytest.mark.parametrize("disk", ["old", "empty"])
-async def test_member_with_a_bad_disk_rejoins_as_a_learner(cluster, disk):
+@pytest.mark.parametrize("disk", ["old", "empty", "of another machine"])
+async def test_member_with_a_bad_disk_rejoins(cluster, disk):
     node = cluster.peers[1]
     async with run_writer(node) as writer:
-        copy = node.copy_disk("metadata") if disk == "old" else None
+        copy = None if disk == "empty" else node.copy_disk("metadata")
+        if disk == "of another machine":
+            write_disk_owner(copy, msgspec.structs.replace(read_disk_owner(copy), boot_id="another"))
         await writer.wait_for_commits()
         node.kill()
         node.replace_disk("metadata", copy)
         await writer.wait_for_commits()
         node.start()
         await wait_for_voters(cluster)
-        assert "joins as a learner" in node.read_log()
+        # A removal fences the machine that the disk may have come from.
+        assert ("joins as a learner" in node.read_log()) == (disk != "old")
         cluster.peers[0].kill()
 
 

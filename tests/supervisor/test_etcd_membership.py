@@ -88,8 +88,26 @@ async def test_restored_members_start_after_a_power_loss_beside_a_paused_member(
     await wait_for_voters(cluster)
 
 
+@pytest.mark.parametrize("is_leader_lost", [False, True])
+async def test_quorum_survives_the_loss_of_a_machine_during_the_restart_of_another(testbed, is_leader_lost):
+    cluster = NodeCluster(testbed).start()
+    leader = await cluster.find_raft_leader()
+    restarted, follower = (node for node in cluster.peers if node is not leader)
+    # The rejoin moves the leadership to `follower`.
+    lost, remaining = (follower, leader) if is_leader_lost else (leader, follower)
+    async with run_writer(remaining) as writer:
+        restarted.kill()
+        await writer.wait_for_commits()
+        restarted.start()
+        async with asyncio.timeout(60):
+            while "joins " not in restarted.read_log():
+                await asyncio.sleep(0.002)
+        lost.kill()
+        await writer.assert_no_loss()
+
+
 @pytest.mark.xfail(strict=True, raises=WaitTimeoutError, reason="one of the two remaining voters is lost")
-async def test_majority_recovers_if_a_machine_was_lost_during_the_rejoin_of_another(testbed):
+async def test_majority_recovers_if_a_machine_was_lost_during_the_replacement_of_another(testbed):
     cluster = NodeCluster(testbed).start()
     rejoining, running, _ = cluster.peers
     await interrupt_rejoin(rejoining, running)

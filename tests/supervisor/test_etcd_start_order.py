@@ -31,7 +31,7 @@ class ModelledMember(etcd_member.EtcdMember):
             peer_socket_directory=None,
             get_local_address=peer.get_address,
         )
-        super().__init__(plan, program=None, client=cluster, reports=cluster)
+        super().__init__(plan, client=cluster, reports=cluster)
         self.cluster = cluster
         self.position = position
         self.is_listening = self.is_serving = False

@@ -14,9 +14,13 @@ from chainfill.runtime.errors import ChainfillError
 
 logger = logging.getLogger(__name__)
 
-PACKAGE_SPECS = {"etcd": "etcd >=3.4.16,<3.6", "garage": "garage >=2.2,<3"}
+PACKAGE_SPECS = {"etcd": "etcd >=3.4.16,<3.8", "garage": "garage >=2.2,<3"}
 MIN_VERSIONS = {"etcd": (3, 4), "garage": (2, 0)}
 """etcd 3.4 introduced learners, and Garage 2.0 the admin API that is used here."""
+_COMPLETE_MARKER = ".complete"
+
+Version = tuple[int, int]
+"""Major and minor."""
 
 
 class InstallationError(ChainfillError):
@@ -27,11 +31,25 @@ def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "chainfill"
 
 
-def read_version(program: Path) -> tuple[int, int] | None:
-    """Return the major and minor version, or None for a build that prints only a commit hash."""
-    output = subprocess.run([program, "--version"], capture_output=True, text=True).stdout
-    match = re.search(r"[ :v](\d+)\.(\d+)\.\d+", output.partition("\n")[0])
+def parse_version(text: str) -> Version | None:
+    match = re.search(r"(?:^|[ :v])(\d+)\.(\d+)\.\d+", text)
     return (int(match[1]), int(match[2])) if match else None
+
+
+def format_version(version: Version) -> str:
+    return f"{version[0]}.{version[1]}"
+
+
+def read_version(program: Path) -> Version | None:
+    """Return None for a build that prints only a commit hash."""
+    output = subprocess.run([program, "--version"], capture_output=True, text=True).stdout
+    return parse_version(output.partition("\n")[0])
+
+
+def list_installed_programs(name: str) -> list[Path]:
+    """Return the program `name` of each package that `install_package` has installed."""
+    markers = (get_cache_directory() / "packages").glob(f"{name}-*/{_COMPLETE_MARKER}")
+    return sorted(marker.parent / "bin" / name for marker in markers)
 
 
 async def find_program(name: str) -> Path:
@@ -44,8 +62,8 @@ async def find_program(name: str) -> Path:
     version = await asyncio.to_thread(read_version, Path(found))
     if version and version < MIN_VERSIONS[name]:
         raise InstallationError(
-            f"{found} has version {version[0]}.{version[1]}, and chainfill needs {name} "
-            f"{'.'.join(map(str, MIN_VERSIONS[name]))} or later. Upgrade it or remove it from PATH."
+            f"{found} has version {format_version(version)}, and chainfill needs {name} "
+            f"{format_version(MIN_VERSIONS[name])} or later. Upgrade it or remove it from PATH."
         )
     return Path(found).absolute()
 
@@ -53,7 +71,7 @@ async def find_program(name: str) -> Path:
 async def install_package(spec: str) -> Path:
     """Install the conda-forge package `spec` into the user's cache, once. Return its bin directory."""
     prefix = get_cache_directory() / "packages" / re.sub(r"[^A-Za-z0-9.]+", "-", spec)
-    marker = prefix / ".complete"
+    marker = prefix / _COMPLETE_MARKER
     if marker.exists():
         return prefix / "bin"
     try:

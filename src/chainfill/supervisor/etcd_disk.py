@@ -1,16 +1,50 @@
-"""Detects that the files of a running etcd member were erased, moved or replaced.
-
-etcd keeps writing to the unlinked files, and acknowledges entries that no restart would find.
-"""
+"""What the supervisor knows about the files of an etcd member."""
 
 import os
 from pathlib import Path
 
-from chainfill.runtime.files import create_directory
+import msgspec
+
+from chainfill.runtime.files import create_directory, write_file
+from chainfill.supervisor.binaries import Version
+
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+class DiskOwner(msgspec.Struct, frozen=True):
+    """The member that has last voted with a disk. It is deleted with the member's log."""
+
+    member_id: int
+    boot_id: str
+    """Empty outside Linux."""
+    cluster_version: Version
+
+    @property
+    def has_stopped(self) -> bool:
+        """After a reboot, the disk may be a copy, whose original still runs on another machine."""
+        return bool(self.boot_id) and self.boot_id == read_boot_id()
+
+
+def read_boot_id() -> str:
+    return BOOT_ID_PATH.read_text() if BOOT_ID_PATH.exists() else ""
+
+
+def read_disk_owner(data_directory: Path) -> DiskOwner | None:
+    try:
+        return msgspec.json.decode((data_directory / "member" / "owner.json").read_bytes(), type=DiskOwner)
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
+def write_disk_owner(data_directory: Path, owner: DiskOwner) -> None:
+    write_file(data_directory / "member" / "owner.json", msgspec.json.encode(owner))
 
 
 class EtcdDisk:
-    """Create one for each etcd process, before it starts."""
+    """Detects that the files of a running member were erased, moved or replaced. Create it before the start.
+
+    etcd keeps writing to the unlinked files, and acknowledges entries that no restart would find.
+    """
 
     def __init__(self, data_directory: Path) -> None:
         self._directory = data_directory / "member"

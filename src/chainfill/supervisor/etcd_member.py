@@ -2,8 +2,11 @@
 
 While the others have a quorum, a restarted member discards its disk, joins as a learner and is promoted
 once it has caught up. Without a quorum, `etcd_recovery` decides. A learner copies the Raft leader's
-database, so that one is verified before the disk is discarded. While another peer is no voter, a second
-removal would let a minority commit, so the member keeps its id and copies the leader's data as a voter.
+database, so that one is verified before the disk is discarded.
+
+In two cases the member instead keeps its id, and copies the leader's data as a voter. While another peer is
+no voter, a second removal would let a minority commit. And a removal leaves two of three peers, which then
+are both needed, so it is made only to fence a machine that may still run under that id.
 
 etcd with an empty disk opens its peer port, requests the version of every other member without a timeout,
 and answers such requests only afterwards. Two members that start this way at once deadlock. So a member
@@ -20,7 +23,7 @@ import tempfile
 import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -41,9 +44,17 @@ from chainfill.metastore.backends.etcd.store import PROBE_KEY, build_logged_read
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import clear_directory, sync_path, write_file
 from chainfill.settings import EtcdLocation
+from chainfill.supervisor.binaries import Version, parse_version
 from chainfill.supervisor.data_directory import METADATA_MARKER_FILE, describe_lost_metadata, record_metadata
-from chainfill.supervisor.etcd_disk import EtcdDisk
+from chainfill.supervisor.etcd_disk import (
+    DiskOwner,
+    EtcdDisk,
+    read_boot_id,
+    read_disk_owner,
+    write_disk_owner,
+)
 from chainfill.supervisor.etcd_founding import FoundingFile
+from chainfill.supervisor.etcd_program import find_etcd
 from chainfill.supervisor.etcd_recovery import (
     BOOTSTRAP_TERM,
     PENDING_FOUNDING_ID,
@@ -98,6 +109,12 @@ class StartPreconditionError(ChainfillError):
     """The member cannot start now. The message says what it waits for."""
 
 
+class _LeaderTransfer(NamedTuple):
+    leader_url: str
+    successor_url: str
+    successor_id: int
+
+
 def _get_client_url(peer: Peer) -> str:
     return f"https://{peer.get_address(Service.ETCD_CLIENT)}"
 
@@ -111,7 +128,6 @@ class EtcdMember:
     def __init__(
         self,
         plan: NodePlan,
-        program: Path,
         client: EtcdClient,
         reports: PeerReports,
         stores_only: bool = False,
@@ -119,7 +135,7 @@ class EtcdMember:
         """With `stores_only`, the member may found an empty cluster in place of a lost one."""
         self._stores_only = stores_only
         self._plan = plan
-        self._program = program
+        self._program: Path | None = None
         self._client = client
         self._reports = reports
         self._others = [peer for peer in plan.metadata_peers if peer.name != plan.name]
@@ -148,6 +164,28 @@ class EtcdMember:
         reports.reporters[Role.METADATA] = self._get_report
         reports.reporters[DISK_REPORT] = self._check_health
         reports.reporters[DAMAGE_REPORT] = self._request_verification
+
+    async def find_program(self, asks_peers: bool) -> Path:
+        """Return the etcd for the version of the running peers, or else for that of the disk."""
+        if self._program is not None:
+            return self._program
+        owner = read_disk_owner(self._directory)
+        replies = await asyncio.gather(
+            *(self._fetch_cluster_version(peer) for peer in self._others if asks_peers)
+        )
+        version = max(filter(None, replies), default=owner.cluster_version if owner else None)
+        program = await find_etcd(version, has_log=(self._directory / "member" / "wal").exists())
+        if version is not None:
+            self._program = program
+        return program
+
+    async def _fetch_cluster_version(self, peer: Peer) -> Version | None:
+        with contextlib.suppress(StartPreconditionError):
+            versions = await self._fetch_from_peer_port(peer, "version", dict[str, Any])
+            # A new cluster has no version, and then 3.0 until its leader has heard from all members.
+            version = parse_version(versions["etcdcluster"])
+            return version if version and version > (3, 0) else parse_version(versions["etcdserver"])
+        return None
 
     async def _get_report(self) -> MemberReport:
         position, committed = await self._read_position(), EMPTY_POSITION
@@ -197,7 +235,7 @@ class EtcdMember:
                     self._state = MemberState.WAITING
                     await asyncio.sleep(random.uniform(0, MAX_JOIN_BACKOFF_SECONDS))
                 await waiter.sleep(f"etcd on {self._plan.name} has not started: {error}")
-            except OSError:
+            except (OSError, ChainfillError):
                 # The others wait for a member that reports `JOINING`.
                 self._state = MemberState.WAITING
                 raise
@@ -271,7 +309,8 @@ class EtcdMember:
         name = self._plan.name
         self._state = MemberState.JOINING
         # In a smaller cluster, a quorum implies that all other members run.
-        if len(self._others) > get_quorum(len(self._others)):
+        has_spare_voter = len(self._others) > get_quorum(len(self._others))
+        if has_spare_voter:
             reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
             if joining := [other for other, report in reports.items() if report.state == MemberState.JOINING]:
                 raise StartPreconditionError(f"{', '.join(joining)} joins first")
@@ -279,10 +318,23 @@ class EtcdMember:
         kept = [member for member in members if not member.is_learner and self._get_name(member) != name]
         if len(kept) < len(self._others):
             if name in self._get_voters(members):
-                return await self._rejoin_as_voter(members)
+                if (transfer := await self._plan_leader_transfer()) is None:
+                    raise StartPreconditionError(
+                        "it needs a Raft leader and another voter with an intact database"
+                    )
+                self._discard_disk()
+                self._founding_file.write_id(None)
+                await self._founding_file.update_id(self._client, transfer.successor_url)
+                return await self._rejoin_as_voter(members, transfer)
             raise StartPreconditionError(
                 "another member has to join first, or a minority could commit writes"
             )
+        if (
+            not has_spare_voter
+            and self._owns_voter(members)
+            and (transfer := await self._plan_leader_transfer())
+        ):
+            return await self._rejoin_as_voter(members, transfer)
         # etcd allows one learner, so one that another node left behind is removed too.
         for member in members:
             if member not in kept:
@@ -295,27 +347,33 @@ class EtcdMember:
         logger.info("etcd on %s joins as a learner", name)
         return await self._launch(members)
 
-    async def _rejoin_as_voter(self, members: Sequence[Member]) -> Process:
+    def _owns_voter(self, members: Sequence[Member]) -> bool:
+        """Tell whether the voter with this node's name has last run here, so that it runs nowhere else."""
+        owner = read_disk_owner(self._directory)
+        voter_ids = [member.member_id for member in members if not member.is_learner]
+        return owner is not None and owner.has_stopped and owner.member_id in voter_ids
+
+    async def _plan_leader_transfer(self) -> _LeaderTransfer | None:
+        result = await self._verify_members(map(_get_client_url, self._others))
+        leader_urls = {url for url, copy in result.copies.items() if copy.is_leader}
+        successor_urls = set(result.intact_urls or result.copies) - leader_urls
+        if len(leader_urls) != 1 or not successor_urls:
+            return None
+        return _LeaderTransfer(min(leader_urls), url := min(successor_urls), result.copies[url].member_id)
+
+    async def _rejoin_as_voter(self, members: Sequence[Member], transfer: _LeaderTransfer) -> Process:
         """Start with an empty disk under the current member id.
 
         The other voters have committed an entry since this member stopped. So a quorum without it holds each
         entry that it has acknowledged, and refuses each candidate for which it has voted.
         """
-        result = await self._verify_members(map(_get_client_url, self._others))
-        leader_urls = {url for url, copy in result.copies.items() if copy.is_leader}
-        successor_urls = set(result.intact_urls or result.copies) - leader_urls
-        if len(leader_urls) != 1 or not successor_urls:
-            raise StartPreconditionError("it needs a Raft leader and another voter with an intact database")
-        self._discard_disk()
-        self._founding_file.write_id(None)
-        await self._founding_file.update_id(self._client, min(successor_urls))
         # A leader remembers the end of each voter's log, and etcd panics if its own is shorter.
-        request = MoveLeaderRequest(uint(result.copies[min(successor_urls)].member_id))
-        await self._client.call(min(leader_urls), request, CALL_TIMEOUT_SECONDS)
-        logger.info(
-            "etcd on %s rejoins under its member id, because another peer is no voter", self._plan.name
-        )
-        return await self._launch(members)
+        request = MoveLeaderRequest(uint(transfer.successor_id))
+        await self._client.call(transfer.leader_url, request, CALL_TIMEOUT_SECONDS)
+        self._discard_disk()
+        process = await self._launch(members)
+        logger.info("etcd on %s rejoins under its member id", self._plan.name)
+        return process
 
     async def _start_without_quorum(self, has_timed_out: bool) -> Process:
         reports = await self._collect_reports(has_timed_out)
@@ -497,12 +555,13 @@ class EtcdMember:
         peer_urls = {peer.name: get_peer_url(self._plan, peer) for peer in self._plan.metadata_peers}
         if members is not None:
             peer_urls = {self._get_name(member): member.peer_urls[0] for member in members}
+        program = await self.find_program(asks_peers=members is not None)
         self._disk = EtcdDisk(self._directory)
         self._is_damaged = False
         self._next_verification_time = self._leader_verification_deadline = 0.0
         self._process = await start_etcd(
             self._plan,
-            self._program,
+            program,
             self._directory,
             self._log_path,
             peer_urls,
@@ -579,11 +638,14 @@ class EtcdMember:
             self._state = MemberState.RUNNING
             self._allow_missing_peers = self._has_tried_disk = self._is_founder = False
             self._founding_token = secrets.token_hex(8)
+            with contextlib.suppress(EtcdCallError, OSError):
+                await self._record_owner()
             self.is_ready.set()
             logger.info("etcd on %s is a voting member", self._plan.name)
             while True:
                 with contextlib.suppress(EtcdCallError, OSError):
                     await self._ensure_founding_id()
+                    await self._record_owner()
                 await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
                 rotate_log(self._log_path)
                 # Defragmentation blocks a member, so the members take turns.
@@ -593,6 +655,13 @@ class EtcdMember:
                         await reclaim_space(self._client, self._local_url)
         finally:
             self._state = MemberState.WAITING
+
+    async def _record_owner(self) -> None:
+        status = await self._client.call(self._local_url, StatusRequest(), CALL_TIMEOUT_SECONDS)
+        version = await self._fetch_cluster_version(self._plan.peer)
+        if version is not None:
+            owner = DiskOwner(status.header.member_id, read_boot_id(), version)
+            await asyncio.to_thread(write_disk_owner, self._directory, owner)
 
     async def _ensure_founding_id(self) -> None:
         """A learner can join before a founder has chosen the id, and an earlier release has chosen none."""
