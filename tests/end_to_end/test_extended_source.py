@@ -19,9 +19,10 @@ LAST_OPTIONS = {"address_count": 3, "omitted_event": None, "rule_count": 3, "sta
 
 def format_config(simulator, address_count, rule_count, omitted_event, start_block):
     """The simulator's config with one source for all factories, and one for all their children."""
-    # The block check reads saved events again by design, from a minute after each change.
+    # The recheck and the block check read saved events again by design, from 45 s after each change.
     endpoint = r"{ url = \1, block_check_calls_per_second = 0 }"
     text = re.sub(r'("http[^"]+")', endpoint, simulator.config_path.read_text())
+    text = text.replace("rpc_urls", "recheck = false\nrpc_urls")
     sources = tomllib.loads(text)["sources"]
     factories, pools = ([sources[name] for name in names] for names in (FAMILIES, FAMILIES.values()))
     addresses = [factory["chains"]["sim"]["addresses"][0] for factory in factories[:address_count]]

@@ -2,8 +2,10 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
+from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.verification.settlement import Reading, Undecided, settle_block
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven
 from tests.model.logs.builders import Log, build_batch
@@ -14,13 +16,22 @@ A, B, SYSTEM = (
 ALTERED = replace(B, data=b"altered")
 RENUMBERED = replace(B, log_index=0)
 OTHER_HASH = replace(B, transaction_hash=b"x" * 32)
+FALSE = replace(SYSTEM, transaction_index=500)
+CHECKSUMS = compute_checksums(build_batch([A, B]).transaction_hash.view(np.int64)).tobytes()
+HEADER = BlockHeader(5, bytes(32), bytes(32), 0, transaction_count=2, transaction_checksums=CHECKSUMS)
 QUERY, PROVEN, CONSISTENT, MISMATCH = None, Proven(), Consistent(False), Mismatch("root")
 
 CASES = {
     "root_adds_a_log": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A]), (1, PROVEN, [A, B])], [A, B]),
     "root_corrects_a_log": ([A, ALTERED], [(0, QUERY, [A, ALTERED]), (1, PROVEN, [A, B])], [A, B]),
     "root_removes_a_log": ([A, B], [(0, QUERY, [A, B]), (1, QUERY, [A]), (1, PROVEN, [A])], [A]),
-    "root_refuses_a_new_log": ([A], [(0, QUERY, [A, SYSTEM]), (0, PROVEN, [A]), (1, QUERY, [A])], [A]),
+    "root_refuses_a_false_log": ([A], [(0, QUERY, [A, FALSE]), (0, PROVEN, [A]), (1, QUERY, [A])], [A]),
+    "root_keeps_a_system_log_that_no_query_shows": (
+        [A, SYSTEM],
+        [(0, QUERY, [A]), (0, PROVEN, [A]), (1, QUERY, [A])],
+        [A, SYSTEM],
+    ),
+    "one_endpoint_removes_no_unlisted_log": ([A, FALSE], [(0, QUERY, [A]), (0, PROVEN, [A])], [A, FALSE]),
     "root_allows_a_system_log": (
         [A],
         [(0, QUERY, [A]), (0, QUERY, [A, SYSTEM]), (0, PROVEN, [A])],
@@ -52,7 +63,7 @@ CASES = {
 
 def settle_logs(stored, readings, has_logs_outside_root=False):
     readings = [Reading(index, build_batch(logs), verdict) for index, verdict, logs in readings]
-    result = settle_block(build_batch(stored), readings, has_logs_outside_root)
+    result = settle_block(build_batch(stored), readings, HEADER, has_logs_outside_root)
     return None if isinstance(result, Undecided) else result.logs
 
 

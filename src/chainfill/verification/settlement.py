@@ -1,6 +1,7 @@
 """Decides which logs a block has, when its stored rows and its reads differ. No I/O and no clock.
 
-1. Receipts that reproduce the root decide, whichever endpoint has served them.
+1. Receipts that reproduce the root decide, whichever endpoint has served them. They refute no log of a
+   transaction that the header does not list.
 2. Without such receipts, a shown log beats an omission.
 3. Of two versions of one transaction's logs, one wins only if every endpoint that answers has served it.
    Otherwise the block is undecided.
@@ -16,10 +17,14 @@ from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.log_comparison import match_any_hash, merge_responses
 from chainfill.rpc.validation import sort_logs
 from chainfill.verification.comparison import have_same_logs
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Verdict
+
+MAX_SYSTEM_TRANSACTIONS = 16
+"""Their indexes follow those of the header's transactions. A log far beyond needs every endpoint's word."""
 
 
 class Reading(NamedTuple):
@@ -45,17 +50,17 @@ class Undecided(NamedTuple):
 
 
 def settle_block(
-    stored: LogBatch, readings: Sequence[Reading], has_logs_outside_root: bool
+    stored: LogBatch, readings: Sequence[Reading], header: BlockHeader | None, has_logs_outside_root: bool
 ) -> Settled | Undecided:
     """`stored` and all `readings` must be sorted, and of the same block hash."""
     queried = [reading for reading in readings if reading.verdict is None]
     proven = next((reading.logs for reading in readings if isinstance(reading.verdict, Proven)), None)
     endpoint_count = len({reading.endpoint_index for reading in readings})
     try:
-        if proven is None:
+        if proven is None or header is None:
             logs = _settle_without_root(stored, readings)
         else:
-            logs = _add_logs_outside_root(proven, stored, queried, has_logs_outside_root)
+            logs = _add_logs_outside_root(proven, stored, queried, header, has_logs_outside_root)
     except InvalidResponseError as error:
         return Undecided(str(error), endpoint_count)
     if logs is None:
@@ -76,9 +81,13 @@ def subtract_shown_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
 
 
 def _add_logs_outside_root(
-    proven: LogBatch, stored: LogBatch, queried: Sequence[Reading], has_logs_outside_root: bool
+    proven: LogBatch,
+    stored: LogBatch,
+    queried: Sequence[Reading],
+    header: BlockHeader,
+    has_logs_outside_root: bool,
 ) -> LogBatch:
-    """Unless the chain is known to have such logs, one counts only if each endpoint's queries show it."""
+    """The root says nothing about the logs of a system transaction, so there a shown log wins too."""
 
     def unite_outside_logs(batches: Iterable[LogBatch]) -> LogBatch:
         extras = (subtract_shown_logs(logs, proven) for logs in batches)
@@ -87,9 +96,14 @@ def _add_logs_outside_root(
 
     versions = [stored, *(reading.logs for reading in queried)]
     outside = unite_outside_logs(versions)
-    for index in () if has_logs_outside_root else {reading.endpoint_index for reading in queried}:
+    if outside and not has_logs_outside_root:
+        listed = np.frombuffer(header.transaction_checksums or b"", np.uint32)
+        outside = outside.take(~np.isin(compute_checksums(outside.transaction_hash.view(np.int64)), listed))
+    endpoints = {reading.endpoint_index for reading in queried}
+    for index in endpoints if len(endpoints) > 1 else ():
         shown = unite_outside_logs(reading.logs for reading in queried if reading.endpoint_index == index)
-        outside = outside.take(match_any_hash(outside, shown) >= 0)
+        fits_block = outside.transaction_index < (header.transaction_count or 0) + MAX_SYSTEM_TRANSACTIONS
+        outside = outside.take(fits_block | has_logs_outside_root | (match_any_hash(outside, shown) >= 0))
     if not outside:
         return proven
     expected = LogBatch.concatenate([proven, outside])

@@ -26,7 +26,7 @@ from chainfill.coordinator.scheduling.gaps import (
     find_lowest_unclaimed,
     list_timelines,
 )
-from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, BlockRange
+from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, WRONG_MARK, BlockRange
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind
@@ -117,9 +117,7 @@ class VerificationPlanner:
                 self._idle_seconds = START_DELAY_SECONDS
         for item in self.rechecks:
             item.busy_seconds += seconds * bool(item.task_count)
-            item.silent_seconds += seconds * bool(
-                item.task_count or item.is_unavailable or now < item.retry_time
-            )
+            item.silent_seconds += seconds * bool(item.task_count or item.is_unavailable or item.is_failing)
 
     def get_last_block(self, definition: ChainDefinition) -> int:
         """Return the highest block that can be verified. The head follower has those above the base."""
@@ -298,7 +296,8 @@ class VerificationPlanner:
         # One proof is enough, and the blocks that a block check has left unproven need another attempt.
         is_proof_required = is_urgent and own_pass.method is VerificationMethod.BLOCK_CHECK
         leased = self._iterate_leased_blocks(self.block_checks if is_proof_required else [own_pass])
-        skipped = [self._get_pruned_blocks(own_pass), *own_pass.deferred, *leased]
+        marked = self._state.assurance.collect_blocks(WRONG_MARK, definition.sources)
+        skipped = [self._get_pruned_blocks(own_pass), *own_pass.deferred, *leased, *marked]
         timelines = self._list_timelines(
             definition, PROVEN_MARK if is_proof_required else own_pass.name, skipped
         )

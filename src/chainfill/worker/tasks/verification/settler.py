@@ -86,6 +86,7 @@ class BlockSettler:
         settled = settle_block(
             LogBatch.empty() if is_branch_new else stored,
             readings,
+            header,
             any(profile and profile.has_logs_outside_root for profile in profiles),
         )
         if isinstance(settled, Undecided):

@@ -1,0 +1,209 @@
+"""The leases and levels of verification, with workers that report at a given speed for each endpoint."""
+
+import itertools
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from chainfill.coordinator.maintenance.verification.planner import (
+    START_DELAY_SECONDS,
+    VerificationLoad,
+    VerificationPlanner,
+)
+from chainfill.coordinator.maintenance.verification.warnings import build_warning, explain_stall
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import BlockId, ProposeDefinition, SetBase
+from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.config import parse_config
+from chainfill.protocol import VerificationMethod, VerificationReport, WrongBlock
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.reference_logs import ReferenceLog
+from tests.metastore.test_assurance import CONFIG, append, commit
+
+LAST_BLOCK = 99_999
+FAST, SLOW, DEAD = 10_000, 10, 0
+"""Blocks per second."""
+
+
+class World:
+    def __init__(self, speeds, options="", check_rate=0):
+        urls = [
+            f'{{ url = "http://host{index}", block_check_calls_per_second = {check_rate} }}'
+            for index in range(len(speeds))
+        ]
+        text = CONFIG.replace('["http://127.0.0.1"]', f"[{', '.join(urls)}]\n{options}")
+        self.chain = parse_config(text, Path()).chains["test"]
+        self.speeds, self.history_starts = list(speeds), [0] * len(speeds)
+        self.state, self.now, self.has_other_work = ChainState(), 0, False
+        self.state.apply(
+            1, [ProposeDefinition(self.chain.definition), SetBase(BlockId(LAST_BLOCK, bytes(32)))]
+        )
+        append(self.state, 0, LAST_BLOCK)
+        self.tasks, self.compared_counts = [], [0] * len(speeds)
+        self.edit_report = lambda report: None
+        self.fail_over()
+
+    def fail_over(self):
+        self.state = ChainState.decode_checkpoint(self.state.sequence, self.state.encode_checkpoint())
+        ids = map(str, itertools.count())
+        self.planner = VerificationPlanner(
+            self.state, self.chain.endpoints, self.list_endpoints, ids.__next__
+        )
+
+    def list_endpoints(self, first_block, _last_block, **_options):
+        return [index for index, start in enumerate(self.history_starts) if start <= first_block]
+
+    @property
+    def rechecked_block(self):
+        return self.state.get_assured_block(self.state.query_definition, AssuranceLevel.RECHECKED)
+
+    def run_for(self, seconds):
+        planner = self.planner
+        for self.now in range(self.now + 1, self.now + int(seconds) + 1):
+            statuses = [
+                Mock(limits=EndpointLimits(history_start=start), requests_per_second=1_000, refused_count=0)
+                for start in self.history_starts
+            ]
+            planner.observe_load(VerificationLoad(self.has_other_work, True, 1, statuses), self.now)
+            for task_id in planner.find_obsolete_tasks():
+                planner.release_task(task_id)
+            for lease in list(planner.leases.values()):
+                self.advance_task(lease)
+            self.tasks += iter(planner.lease_task, None)
+            assert commit(self.state, *planner.decide_promotions()) is None
+
+    def advance_task(self, lease):
+        task = lease.task
+        if not (speed := self.speeds[task.endpoint_index]):
+            return self.planner.release_task(task.id, "connection refused")
+        blocks = lease.next_block, min(task.last_block, lease.next_block + speed - 1)
+        if task.method is VerificationMethod.REPAIR:
+            report = VerificationReport("", task.id, repaired_blocks=list(task.settled_logs))
+        else:
+            report = VerificationReport("", task.id, compared_blocks=blocks)
+            self.compared_counts[task.endpoint_index] += blocks[1] - blocks[0] + 1
+        self.edit_report(report)
+        assert commit(self.state, *self.planner.decide_operations(lease, report)) is None
+        self.planner.record_report(lease, report)
+        if blocks[1] == task.last_block or report.wrong_blocks:
+            self.planner.release_task(task.id)
+        return None
+
+    def explain_stall(self):
+        return explain_stall(self.state, self.planner, self.chain.endpoints)
+
+
+def test_recheck_starts_after_its_delay_yields_survives_failovers_and_ends():
+    world = World([FAST])
+    world.run_for(START_DELAY_SECONDS - 1)
+    assert not world.tasks
+    world.run_for(5)
+    world.has_other_work = True
+    world.run_for(4)
+    assert not world.planner.leases
+    assert 0 < world.rechecked_block < LAST_BLOCK
+    world.has_other_work = False
+    for _ in range(5):
+        world.fail_over()
+        world.run_for(3)
+    assert world.rechecked_block == LAST_BLOCK
+    task_count = len(world.tasks)
+    world.run_for(1_000)
+    assert (len(world.tasks), world.compared_counts) == (task_count, [LAST_BLOCK + 1])
+
+
+def test_recheck_can_be_turned_off():
+    world = World([FAST], "recheck = false")
+    world.run_for(200)
+    assert (world.tasks, world.rechecked_block) == ([], None)
+
+
+def test_level_waits_for_a_slower_endpoint_and_for_a_short_outage():
+    world = World([FAST, DEAD], 'required_assurance = "rechecked"')
+    world.run_for(12)
+    assert world.compared_counts[0] == LAST_BLOCK + 1
+    assert world.state.get_watermark(world.state.definition) is None
+    world.speeds[1] = FAST // 4
+    while world.compared_counts[1] <= LAST_BLOCK:
+        assert (world.rechecked_block or 0) <= world.compared_counts[1]
+        world.run_for(1)
+    assert world.state.get_watermark(world.state.definition) == LAST_BLOCK
+
+
+@pytest.mark.parametrize(("speed", "history_start"), [(SLOW, 0), (DEAD, 0), (FAST, 60_000)])
+def test_weak_dead_or_pruned_endpoint_does_not_stall_the_recheck(speed, history_start):
+    world = World([FAST, speed])
+    world.history_starts[1] = history_start
+    world.run_for(START_DELAY_SECONDS + 25)
+    assert world.rechecked_block == LAST_BLOCK
+    # It still reads all that it has, since it may be the honest one.
+    world.speeds[1] = FAST
+    world.run_for(1_000)
+    assert world.compared_counts[1] == LAST_BLOCK + 1 - history_start
+
+
+def test_dead_endpoint_costs_ever_fewer_tasks():
+    world = World([FAST, DEAD])
+    world.run_for(5_000)
+    assert len(world.tasks) < 60
+
+
+def test_required_level_that_no_endpoint_gives_names_the_remedy():
+    world = World([FAST], 'required_assurance = "proven"\nrecheck = false')
+    world.edit_report = lambda report: setattr(report, "unproven_reason", "no receipts are served")
+    world.run_for(60)
+    assert "block 0 cannot be proven (host0: no receipts are served)" in world.explain_stall()
+    assert "required_assurance" in world.explain_stall()
+    assert world.compared_counts[0] < LAST_BLOCK / 10
+
+
+def test_block_check_without_a_root_rechecks_and_ends():
+    world = World([FAST], "recheck = false", check_rate=5_000)
+    world.run_for(100)
+    assert (world.rechecked_block, world.planner.leases) == (LAST_BLOCK, {})
+    assert world.planner.get_compared_block(world.planner.block_checks[0]) == LAST_BLOCK
+    assert world.state.get_assured_block(world.state.query_definition, AssuranceLevel.PROVEN) is None
+
+
+def test_block_check_takes_the_least_plausible_gap_first():
+    world = World([FAST], check_rate=1)
+    gaps = [(6.0, 50_000, 50_001), (60.0, 70_000, 80_000)]
+    world.edit_report = lambda report: report.implausible_gaps.extend(
+        gaps * (report.compared_blocks[1] == LAST_BLOCK)
+    )
+    world.run_for(START_DELAY_SECONDS + 20)
+    checks = [task for task in world.tasks if task.method is VerificationMethod.BLOCK_CHECK]
+    ranges = [(task.first_block, task.last_block) for task in checks if task.first_block > 10_000]
+    assert ranges == [(70_000, 70_007), (79_993, 80_000), (50_000, 50_001)]
+
+
+def test_undecided_block_is_not_rechecked_and_is_reported():
+    def leave_undecided(report):
+        if world.planner.leases[report.task_id].task.endpoint_index and report.compared_blocks[0] <= 500:
+            report.undecided_blocks, report.unconfirmed_ranges = {500: "no root"}, [(500, 500)]
+
+    world = World([FAST, FAST])
+    world.edit_report = leave_undecided
+    world.run_for(300)
+    assert world.rechecked_block == 499
+    assert "block 500 may be wrong: no root" in build_warning(
+        world.state, world.planner, world.chain.endpoints
+    )
+
+
+def test_block_that_is_wrong_again_and_again_stays_refused():
+    def find_wrong_block(report):
+        if report.compared_blocks and report.compared_blocks[0] <= 500 <= report.compared_blocks[1]:
+            report.compared_blocks = None
+            report.wrong_blocks = [WrongBlock(ReferenceLog(500, b"", None), (0, b""))]
+
+    world = World([FAST])
+    world.edit_report = find_wrong_block
+    world.run_for(300)
+    assert world.state.assurance.repaired_block_count == 3
+    assert world.state.get_watermark(world.state.definition) == 499
+    assert "block 500 is wrong again after 3 repairs" in world.explain_stall()
+    task_count = len(world.tasks)
+    world.run_for(300)
+    assert len(world.tasks) == task_count
