@@ -60,7 +60,8 @@ class World:
 
     def run_for(self, seconds):
         planner = self.planner
-        for self.now in range(self.now + 1, self.now + int(seconds) + 1):
+        for _ in range(int(seconds)):
+            self.now += 1
             statuses = [
                 Mock(limits=EndpointLimits(history_start=start), requests_per_second=1_000, refused_count=0)
                 for start in self.history_starts

@@ -31,6 +31,8 @@ CASES = {
         [(0, QUERY, [A]), (0, PROVEN, [A]), (1, QUERY, [A])],
         [A, SYSTEM],
     ),
+    "one_endpoint_removes_no_listed_log": ([A, B], [(0, QUERY, [A, B]), (0, PROVEN, [A])], [A, B]),
+    "root_refuses_a_listed_log": ([A], [(0, QUERY, [A, B]), (0, PROVEN, [A])], [A]),
     "one_endpoint_removes_no_unlisted_log": ([A, FALSE], [(0, QUERY, [A]), (0, PROVEN, [A])], [A, FALSE]),
     "root_allows_a_system_log": (
         [A],

@@ -98,12 +98,15 @@ def _add_logs_outside_root(
     outside = unite_outside_logs(versions)
     if outside and not has_logs_outside_root:
         listed = np.frombuffer(header.transaction_checksums or b"", np.uint32)
-        outside = outside.take(~np.isin(compute_checksums(outside.transaction_hash.view(np.int64)), listed))
-    endpoints = {reading.endpoint_index for reading in queried}
-    for index in endpoints if len(endpoints) > 1 else ():
-        shown = unite_outside_logs(reading.logs for reading in queried if reading.endpoint_index == index)
+        is_listed = np.isin(compute_checksums(outside.transaction_hash.view(np.int64)), listed)
         fits_block = outside.transaction_index < (header.transaction_count or 0) + MAX_SYSTEM_TRANSACTIONS
-        outside = outside.take(fits_block | has_logs_outside_root | (match_any_hash(outside, shown) >= 0))
+        # Some nodes list a system transaction, so the only endpoint's receipts remove no stored log.
+        is_kept = ~is_listed | (match_any_hash(outside, stored) >= 0)
+        endpoints = {reading.endpoint_index for reading in queried}
+        for index in endpoints if len(endpoints) > 1 else ():
+            shown = unite_outside_logs(item.logs for item in queried if item.endpoint_index == index)
+            is_kept &= (fits_block & ~is_listed) | (match_any_hash(outside, shown) >= 0)
+        outside = outside.take(is_kept)
     if not outside:
         return proven
     expected = LogBatch.concatenate([proven, outside])
