@@ -74,6 +74,8 @@ async def _run_log_subscription(session, url, selection, first_block, receipts):
 async def _run_log_filter(session, url, selection, first_block, receipts):
     async def call_rpc(*call):
         async with session.post(f"{url}/rpc", json=_build_call(*call)) as response:
+            if response.status == 503 and call[0] == "eth_getFilterChanges":
+                return []  # The next poll gets its logs, so the refusal shows as a delay.
             if response.status != 200:
                 raise RuntimeError(await response.text())
             return _decode_reply(await response.read()).result

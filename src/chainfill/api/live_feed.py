@@ -81,8 +81,9 @@ class LiveFeed:
         return self.is_stale or (is_above_watermark and not self._reader.replica.is_confirmed(block_number))
 
     def _get_watermark(self) -> int | None:
-        state = self._reader.replica.state
-        return state.get_watermark(state.definitions[0]) if state.definitions else None
+        """Each subscriber asks at each step, and a snapshot is cached."""
+        snapshot = self._reader.get_active_snapshot()
+        return None if snapshot is None else snapshot.watermark
 
     def _is_confirmed(self) -> bool:
         replica = self._reader.replica

@@ -155,8 +155,7 @@ def _delete_idle_files(directory: Path, max_idle_seconds: float) -> list[int]:
 
 class FilterStore:
     def __init__(self, directory: Path) -> None:
-        directory.mkdir(exist_ok=True)
-        self._directory = directory / f"{BOOT_ID_PATH.read_text().strip()}-{directory.stat().st_ino}"
+        self._directory = directory / f"{BOOT_ID_PATH.read_text().strip()}-{directory.parent.stat().st_ino}"
         self._filter_counts: dict[str, int] = {}
         """By the name of the client's directory, as of the last sweep."""
         self._filter_count = self._byte_count = 0
