@@ -11,12 +11,23 @@ The filters of a plan had the same fault: they were aligned only if the logs wer
 
 **Cost.** The queries of that split. Nothing changes in the saved rows if both methods number alike.
 
-**Still open.** Separate tasks, such as those of sources that were added at different times, compare no logs. A review suspected that, and a test of the real programs shows it.
-One source is saved from an endpoint that numbers logs per block. `apply` replaces it with one that numbers them per transaction, and then adds a source.
-Two logs of one transaction get the indexes 3 and 1, and are served in reverse order. With equal numberings, or after a `repair` of the block, the order is right.
-A task that reads receipts beside one that reads `eth_getLogs` can differ in the same way, by the code.
+**Sources that were added at different times.** Their tasks compare no logs. One source was saved from an endpoint that numbers logs per block. `apply` replaced it with one that numbers them
+per transaction, and then added a source. Two logs of one transaction got the indexes 3 and 1, and were served in reverse order.
 
-**No fix has been tried.** Keeping a chain on one numbering would stall it once those endpoints are removed. One that remains: before a config switch, compare the saved logs
-of the blocks that gain events with the current endpoints, and repair the blocks whose indexes differ. It reads saved events again, which an `apply` avoids today.
+| Option | Result |
+|---|---|
+| Keep a chain on one numbering | It stalls once those endpoints are removed |
+| Store each record's endpoint | Existing stores lack it, and a URL's numbering can change |
+| Check the stored rows against each other | The indexes 3 and 1 are valid in one numbering |
+| Fetch the shared blocks again | Two busy sources share every block |
+| **Compare a sample before the switch** | Chosen |
 
-**Tests.** `tests/ingest/test_block_numbering.py`, and the expected failure in `tests/end_to_end/test_mixed_numbering.py`.
+For each added record and each record that it overlaps, the leader picks up to two shared blocks, and prefers a shared transaction and a late one, since all numberings agree on a block's first.
+One response must reproduce the indexes of both records. Otherwise those blocks are repaired. That costs up to two calls a pair where the endpoints number alike, and none if the records share no block.
+The leader reads the added records once, and at most 8 windows of about 8,192 rows of each pair.
+
+After three repairs, a sample that is still out of order stalls the switch, and one that only has other indexes is accepted.
+
+**Still open.** It is a sample: a record that two numberings have filled can pass. Sources that backfill together in separate tasks, and a record that is repaired alone, are not compared.
+
+**Tests.** `tests/ingest/test_block_numbering.py` and `tests/end_to_end/test_mixed_numbering.py`.

@@ -10,7 +10,9 @@ behind backends of which only some send timestamps, two fetches might never agre
 
 **Cost.** With this setting, a repair of followed blocks rolls consumers back although only timestamps change.
 
-**Still open.** A second tester added a source for logs that another had saved with their header's timestamp. The new copy has none, and a read of both sources merges the copies. So the sink's table had
-66 timestamps, and SQL 23 (`test_log_of_two_sources_has_one_timestamp_under_every_filter`). No value is false. Reading the other sources' copies for every query was not tried.
+**A log of two sources.** A second tester added a source for logs that another had saved with their header's timestamp. The new copy had none, so the sink's table had
+66 timestamps, and SQL 23. Serving only nulls would have been simplest, but takes the timestamps from bots that follow the head. Instead a scan looks for rows without a timestamp
+in the other partitions' records that have any and declare the event, which works in existing stores. Where all records have timestamps or none has, it reads nothing more.
+A change of one source is repeated in the change feed for those that can share its logs. A child takes the timestamp of its creation event; a cursor of children is not rolled back if only that becomes or ceases to be null.
 
-**Test.** `test_null_timestamp_differs_from_a_value`.
+**Test.** `test_null_timestamp_differs_from_a_value`, `test_log_of_two_sources_has_one_timestamp_under_every_filter`.

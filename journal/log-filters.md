@@ -1,0 +1,70 @@
+# Log filters and subscriptions
+
+**Problem.** A bot with viem's `watchEvent` kept an abandoned event and never got its replacement. Without `eth_newFilter`, viem and ethers poll `eth_getLogs` by block number.
+
+## What the clients do
+
+From the sources of viem 2.58.15, ethers 6.18.0, web3.py 8.0.0 and geth's `eth/filters`:
+
+| Fact | Consequence |
+|---|---|
+| After any error of `eth_blockNumber` or `eth_newFilter`, viem polls by block number for good, without `onError`. ethers keeps the failed promise | Creation works during a backfill and with a stale head, and waits under overload |
+| `watchContractEvent` without `eventName` sends no topics, and its fallback lists the ABI's events, which may all be covered | Refusing that filter would be silent. It is created, and each poll is refused |
+| viem creates a filter again only after -32000, and expects it to send the logs from `fromBlock` on. geth sends none of them | A numeric `fromBlock` replays |
+| A web3.py bot calls `get_all_entries` and then `get_new_entries` | `eth_getFilterLogs` before the first poll consumes the replay |
+| ethers polls only after a new block, and never creates a filter again | The expiry is an hour, where geth has 5 minutes |
+| None of them needs `newHeads` or a block filter for logs | There are none |
+
+Two wrong guesses, which the test with the real libraries showed. ethers does not pass removed logs to the listener, and the event of its `log.removedEvent()` never fires.
+web3.py's decoded entries drop `removed`. No server can change either.
+
+## The removed logs
+
+A removed log must be whole, and the store has dropped it by then.
+
+| Option | Why not |
+|---|---|
+| A filter id that encodes a cursor | The id can't change, and the cursor must |
+| One archive of abandoned logs for each node | Every API process would have to see each state before it is replaced, also while it is dead, and a repair can replace any record |
+| Filters in the metadata store | A write to etcd for each poll |
+| One SQLite file for each node | A paused process that holds its lock stops all filters |
+| **The sent logs of each watch:** a file with `flock` for a filter, shared chunks in memory for a subscription | Chosen. It is bounded, so a deeper change ends the filter |
+
+The others were rejected on paper, and not measured.
+
+A repair names a superset of its rows. Sending only the difference would put an old log after newer ones, which breaks a bot that keeps the last value.
+Removing everything above the ancestor would make it undo events that have not changed. So the sent logs are compared with the stored ones, and removed from the first block that differs.
+
+## A lost response
+
+The file is marked before a response is written, and unmarked once the kernel has all of it. That was not enough: a client that closed its connection during a response of 50 KB
+lost those logs. The lock is now kept until `tcpi_bytes_acked` has passed the response. Keeping the mark that long was rejected: a delayed ACK takes 40 ms, and a kill in that time would end a filter whose response had arrived.
+
+## Measurements
+
+1,000 clients with about 410 distinct filters on one API process, 2 s blocks, on a host with a load average of up to 41. docs/performance.md has the command.
+
+| | Median delay | p99 | API cores |
+|---|---|---|---|
+| Streams at 311ec84, two runs | 0.50 to 0.64 s | 0.92 to 1.04 s | 0.26 |
+| Streams, while each step computed the watermark, seven runs | 0.52 to 0.65 s | 0.81 to 1.67 s | 0.30 to 0.35 |
+| Streams, with that of the cached snapshot, three runs | 0.57 to 0.66 s | 0.78 to 0.88 s | 0.21 to 0.24 |
+| Subscriptions, five runs | 0.39 to 0.66 s | 0.69 to 0.97 s | 0.16 to 0.19 |
+| Filters polled every 4 s, three runs | 2.4 to 2.5 s | 4.5 to 4.6 s | 0.38 to 0.43 |
+
+What failed: 1,000 simultaneous `eth_subscribe` calls got "overloaded", which no client retries, so WebSocket messages now wait. 1,000 polls a second overloaded the one process.
+One more run at 250 a second had a poll refused, after which the benchmark counted that as a delay.
+
+On a local cluster with a block every 0.3 s, 40 filters and 40 subscriptions on another node ended exact after 35 reorgs, 24 kills of the filters' API processes and two of all coordinators. No filter was lost (one run).
+
+## A child's logs from block 0
+
+A child matches from its creation block, and a token that a factory announces has older logs.
+
+| Option | Result |
+|---|---|
+| Derive the address with CREATE2 | It needs a table of init code hashes, and shows who deployed the contract but not when |
+| Ask the provider for the earlier logs | Range caps refuse it, and a pruned node answers `[]` |
+| **`eth_getCode` in the creation block and the one before** | Chosen: two calls and two checks of the endpoint for each child that is asked for, through the leader's permits. Code that could have destroyed itself is refused |
+
+It needs an archive node. It misses other code that once was at the same address and destroyed itself.
