@@ -8,7 +8,7 @@ From the sources of viem 2.58.15, ethers 6.18.0, web3.py 8.0.0 and geth's `eth/f
 
 | Fact | Consequence |
 |---|---|
-| After any error of `eth_blockNumber` or `eth_newFilter`, viem polls by block number for good, without `onError`. ethers keeps the failed promise | Creation works during a backfill and with a stale head, and waits under overload |
+| After any error of `eth_blockNumber` or `eth_newFilter`, viem polls by block number for good, without `onError`. ethers keeps the failed promise | Both work during a backfill and with a stale head, and wait under overload. A creation that still fails for a passing cause returns an id that is not found. An independent tester (a model) showed that the first version had left out `eth_blockNumber` |
 | `watchContractEvent` without `eventName` sends no topics, and its fallback lists the ABI's events, which may all be covered | Refusing that filter would be silent. It is created, and each poll is refused |
 | viem creates a filter again only after -32000, and expects it to send the logs from `fromBlock` on. geth sends none of them | A numeric `fromBlock` replays |
 | A web3.py bot calls `get_all_entries` and then `get_new_entries` | `eth_getFilterLogs` before the first poll consumes the replay |
@@ -34,6 +34,9 @@ The others were rejected on paper, and not measured.
 
 A repair names a superset of its rows. Sending only the difference would put an old log after newer ones, which breaks a bot that keeps the last value.
 Removing everything above the ancestor would make it undo events that have not changed. So the sent logs are compared with the stored ones, and removed from the first block that differs.
+
+geth also removes logs from before a filter's creation. The same tester showed that a bot which reads them with `eth_getLogs` keeps abandoned ones here. Sending them would
+break a bot that deletes each removed log from its own list, so only sent logs are removed, and `fromBlock` is the way to read history.
 
 ## A lost response
 

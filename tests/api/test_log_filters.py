@@ -16,6 +16,7 @@ from chainfill.api.jsonrpc import filter_store, filters, log_watch, sent_logs
 from chainfill.metastore import replica
 from chainfill.metastore.manifest import (
     ActivateDefinition,
+    AppendBlocks,
     Change,
     ChangeReason,
     PublishChanges,
@@ -36,6 +37,7 @@ from tests.api.scripted_leader import (
     TOKEN_SOURCE_TEXT,
     TRANSFER_TOPIC,
     build_config,
+    get_block_hash,
 )
 from tests.api.test_access import build_headers, wait_for_response
 from tests.harness.waiting import wait_until_async
@@ -289,6 +291,36 @@ async def test_poll_is_refused_while_the_sent_logs_are_not_confirmed(servers, le
     assert (raised.value.code, raised.value.data["code"]) == (-32002, "stale_head")
     leader.is_reporting = True
     await client.wait_for_logs(list_logs(leader, 108))
+
+
+async def test_calls_with_which_viem_starts_work_while_the_head_is_stale(servers, leader, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(replica, "MAX_REPORT_AGE_SECONDS", 0)
+        assert await call_rpc(servers[0], "eth_blockNumber") == hex(110)
+        client = await FilterClient.create(servers, SWAPS)
+    await leader.mine_blocks(1)
+    await client.wait_for_logs(list_logs(leader, 111))
+
+
+async def test_filter_that_cannot_be_created_yet_is_not_found(servers, monkeypatch):
+    monkeypatch.setattr(filter_store, "MAX_FILTERS_PER_NODE", 0)
+    await expect_filter_not_found(await FilterClient.create(servers, SWAPS))
+
+
+@with_both_clients
+async def test_watch_of_a_child_survives_a_reorg_that_creates_it_again(servers, leader, client_type):
+    log_filter = SWAPS | {"address": format_hex(POOL_C)}
+    client = await client_type.create(servers, log_filter)
+    await leader.mine_blocks(1)
+    await client.wait_for_logs(list_logs(leader, 111, log_filter=log_filter))
+
+    await leader.reorganize(101, length=0)
+    await client.wait_for_logs([])
+    leader.branches += [0] * 11  # Only branch 0 has the child.
+    hashes = tuple(get_block_hash(number, 0) for number in range(102, 113))
+    await leader.commit(AppendBlocks(hashes), *await leader._build_records(102, 112, 3))
+
+    await client.wait_for_logs(list_logs(leader, 102, log_filter=log_filter))
 
 
 def send_poll(server, filter_id):

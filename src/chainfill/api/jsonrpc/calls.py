@@ -292,6 +292,19 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
         self._data_size += len(result)
         return result
 
+    async def _get_block_number(self) -> int:
+        """Never fails, since viem would then poll by block number for good. A number reveals no log."""
+        reader = self._chain.reader
+        try:
+            watermark: int | None = (
+                await reader.pin(RangeRequest(to_block="watermark"), Selection(lambda _: None))
+            ).last_block
+        except QueryError:
+            snapshot = reader.get_active_snapshot()
+            watermark = None if snapshot is None else snapshot.watermark
+        self._chain.reported.record_sequence(reader.replica.state.sequence)
+        return watermark or 0
+
     async def _call_method(self, index: int, call: _Call) -> object:
         reader = self._chain.reader
         if index > 0:
@@ -304,9 +317,7 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
             case "web3_clientVersion":
                 return "chainfill"
             case "eth_blockNumber":
-                pinned = await reader.pin(RangeRequest(to_block="watermark"), Selection(lambda _: None))
-                self._chain.reported.record_sequence(reader.replica.state.sequence)
-                return hex(pinned.last_block)
+                return hex(await self._get_block_number())
             case "eth_getLogs":
                 return (await self._get_logs(index, decode_filter_object(call.params))).content
             case "eth_newFilter":

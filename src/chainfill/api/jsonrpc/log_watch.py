@@ -87,7 +87,7 @@ async def create_watch_state(chain: Chain, criteria: Criteria) -> WatchState:
         if (to_block := parse_block_number(fields.to_block)) is not None and start_block > to_block:
             raise InvalidRequestError(f"fromBlock ({start_block}) is above toBlock ({to_block}).")
         cursor = create_cursor(snapshot, selection, 0, first_block or 0, start_block)
-        return WatchState(cursor, reader.replica.state.sequence, head_block)
+        return WatchState(cursor, reader.replica.state.sequence, start_block, head_block)
 
     return await reader.wait_until_accepted(create_state, time.monotonic() + CREATION_TIMEOUT_SECONDS)
 
@@ -241,7 +241,8 @@ class LogWatch:
         last_block = snapshot.finalized_block if is_finalized_only else reader.get_confirmed_block(snapshot)
         if last_block is None or (last_block := min(last_block, self._to_block)) < follower.next_block:
             return ()
-        last_block = min(last_block, await self._find_covered_block(snapshot, follower.next_block))
+        first_block = max(follower.next_block, self._state.start_block)
+        last_block = min(last_block, await self._find_covered_block(snapshot, first_block))
         if last_block < follower.next_block:
             return ()
         chunk, position = await follower.read_next_page(snapshot, last_block)

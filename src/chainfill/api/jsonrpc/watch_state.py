@@ -9,6 +9,8 @@ class WatchState(Struct, array_like=True):
     cursor: Cursor
     sequence: int
     """Of the commit log. A process that is behind it must not move the cursor."""
+    start_block: int
+    """A reorg can move the cursor below it, where only the logs that are stored are sent."""
     history_end_block: int | None
     """The head at the creation, until `eth_getFilterLogs` or a poll has returned logs or moved the cursor."""
     last_log_block: int = -1
