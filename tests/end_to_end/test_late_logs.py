@@ -42,8 +42,8 @@ def test_first_answer_has_the_logs_of_the_receipts(testbed, chain):
 
 
 @pytest.mark.parametrize("head_block", [LATE_BLOCK, LATE_BLOCK + 1])
-def test_block_without_receipts_is_repaired_although_a_crash_precedes_its_recount(testbed, chain, head_block):
-    """Without a later log, `LATE_BLOCK` is refused for `EVIDENCE_TIMEOUT` before it is saved."""
+def test_block_without_receipts_is_repaired_although_a_crash_precedes_its_recheck(testbed, chain, head_block):
+    """Without a later log, `LATE_BLOCK` is refused for `DEFECT_SECONDS` before it is saved."""
     chain._eth_getblockreceipts = None
     chain.add_log(LATE_BLOCK + 1, build_log(CONTRACT, "Ping()"))
     indexer = index_late_block(testbed, chain, head_block)
@@ -51,3 +51,10 @@ def test_block_without_receipts_is_repaired_although_a_crash_precedes_its_recoun
     del chain._eth_getlogs
     indexer.start()
     wait_until(lambda: count_late_events(indexer) == 3, "the repair of the block", 60)
+
+
+def test_status_says_why_new_blocks_are_not_proven(testbed, chain):
+    indexer = index_late_block(testbed, chain)
+    indexer.wait_for_status(
+        lambda status: "receiptsRoot" in (status["assurance_warning"] or ""), "a warning", 20
+    )

@@ -45,6 +45,7 @@ class ChainStatus(Struct):
     last_error: str | None
     last_error_time: float | None
     finality_warning: str | None
+    assurance_warning: str | None
     config_warning: str | None
     verification_warning: str | None
     repaired_block_count: int

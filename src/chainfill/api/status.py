@@ -203,6 +203,7 @@ def _build_chain_status(
         verification_warning=progress.verification.warning if progress else None,
         repaired_block_count=state.assurance.repaired_block_count,
         finality_warning=state.get_finality_warning(),
+        assurance_warning=progress.assurance_warning if progress else None,
     )
 
 

@@ -30,6 +30,8 @@ class ChainProgress(Struct, frozen=True):
     """`EndpointStatus` of each endpoint, as plain values."""
     saved_fraction: float | None = None
     """Of the backfill's work. None if there is none, or it is not measured yet."""
+    assurance_warning: str | None = None
+    """Why the newest blocks were saved without a proof."""
     verification: VerificationProgress = VerificationProgress()
 
 

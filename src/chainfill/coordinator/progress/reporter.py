@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -44,6 +45,7 @@ class ProgressReporter:
         permits: LocalPermitSource,
     ) -> None:
         self.saved_events = RateMeter()
+        self.get_assurance_warning: Callable[[], str | None] = lambda: None
         self._name = client.chain.definition.name
         self._state = state
         self._leases = scheduler.leases
@@ -91,6 +93,7 @@ class ProgressReporter:
             estimated_seconds_left=self._estimate_seconds_left(),
             endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self._name)),
             saved_fraction=self._estimate.saved_fraction,
+            assurance_warning=self.get_assurance_warning(),
         )
 
     def _estimate_seconds_left(self) -> float | None:

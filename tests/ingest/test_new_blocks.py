@@ -1,0 +1,120 @@
+"""What a read of new blocks costs, and which level it reaches. The faults are rows of tests/scenarios."""
+
+import time
+from contextlib import asynccontextmanager
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from chainfill.ingest.blocks.block_query import fetch_transaction_logs
+from chainfill.ingest.head.query_sampling import MIN_COMPARISON_COUNT
+from chainfill.ingest.head.receipt_pace import ReceiptPace
+from chainfill.model.assurance import AssuranceLevel
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from tests.harness.head_reader import read_head_blocks
+from tests.ingest.faulty_node import open_nodes
+from tests.rpc.fake_provider import DEFINITION, list_batch_keys
+from tests.scenarios.chain import OWN, TOPIC, Chain, ChainData
+from tests.scenarios.faults import INTERNAL_ERROR, NO_RECEIPTS, Alter, Omit, Reply, Route, When
+from tests.scenarios.provider import Provider, Timeline
+
+LOG_FILTER = LogFilter((bytes.fromhex(TOPIC[2:]),), pack_addresses([bytes.fromhex(OWN[2:])]))
+CHAIN = Chain(400, own=[*range(2, 401, 2)] * 2, other=range(1, 401))
+ETHEREUM = replace(CHAIN, chain_id=1)
+
+pytestmark = pytest.mark.usefixtures("disable_hedging")
+
+
+@asynccontextmanager
+async def open_chain(chain, *faults, has_root=True):
+    """Yield the provider, and a function that reads a range of blocks as one step."""
+    provider = Provider(ChainData(chain, has_root, 1, time.time()), Timeline(chain.last_block), faults, 1)
+    definition = msgspec.structs.replace(DEFINITION, chain_id=chain.chain_id)
+    async with open_nodes(provider, definition=definition) as (client, _):
+
+        async def read_blocks(first_block, block_count=1, **options):
+            headers = await client.get_headers(range(first_block, first_block + block_count), 0)
+            return await read_head_blocks(client, headers, LOG_FILTER, **options)
+
+        provider.client = client
+        yield provider, read_blocks
+
+
+@pytest.mark.parametrize(("chain", "query_count"), [(ETHEREUM, 0), (CHAIN, 10)], ids=["known", "unknown"])
+async def test_block_costs_receipts_if_its_bloom_matches_and_a_query_only_on_unknown_chains(
+    chain, query_count
+):
+    async with open_chain(chain) as (provider, read_blocks):
+        for index in range(MIN_COMPARISON_COUNT):
+            await read_blocks(300 + 2 * index)
+        provider.call_counts.clear()
+        reads = [await read_blocks(number) for number in range(380, 390)]
+    assert [len(read.logs) for read in reads] == [2, 0] * 5
+    assert {(read.level, read.needs_recheck) for read in reads} == {(AssuranceLevel.PROVEN, False)}
+    assert +provider.call_counts == {"eth_getBlockByNumber": 10, "eth_getBlockReceipts": 5} | (
+        {"eth_getLogs": query_count} if query_count else {}
+    )
+
+
+async def test_numbering_of_queries_prevails_for_good_once_receipts_have_another():
+    renumber = Alter(lambda *_: True, lambda log: {"logIndex": hex(log.index + 7)})
+    async with open_chain(ETHEREUM, renumber) as (_, read_blocks):
+        for number in range(200, 400, 2):
+            assert min((await read_blocks(number)).logs.log_index) >= 7
+
+
+async def test_proven_block_is_served_and_rechecked_while_queries_fail():
+    async with open_chain(CHAIN, Reply(INTERNAL_ERROR, Route.LOGS)) as (_, read_blocks):
+        read = await read_blocks(400)
+    assert (len(read.logs), read.level, read.needs_recheck) == (2, AssuranceLevel.PROVEN, True)
+
+
+async def test_log_outside_the_root_is_served_and_extends_the_profile():
+    async with open_chain(replace(CHAIN, system=[399])) as (provider, read_blocks):
+        assert len((await read_blocks(399)).logs) == 1
+        assert (await read_blocks(400)).needs_recheck
+        assert provider.client.get_head_client(0).limits.profile.has_logs_outside_root
+
+
+@pytest.mark.parametrize(("faults", "has_root"), [([NO_RECEIPTS], True), ([], False)])
+async def test_block_without_a_proof_is_served_only_if_none_is_required(faults, has_root):
+    async with open_chain(CHAIN, *faults, has_root=has_root) as (_, read_blocks):
+        read = await read_blocks(390)
+        assert (len(read.logs), read.level, read.needs_recheck) == (2, AssuranceLevel.FETCHED, True)
+        with pytest.raises(RpcError, match="required_assurance"):
+            await read_blocks(390, required_level=AssuranceLevel.PROVEN)
+
+
+async def test_slow_receipts_lower_the_level_unless_a_proof_is_required(monkeypatch):
+    monkeypatch.setattr(ReceiptPace, "is_suspended", lambda *_: True)
+    async with open_chain(CHAIN) as (_, read_blocks):
+        read = await read_blocks(380, 10)
+        assert len(read.logs) == 10
+        assert "more slowly than the chain grows" in read.unproven_reason
+        assert (await read_blocks(380, 10, required_level=AssuranceLevel.PROVEN)).unproven_reason is None
+
+
+@pytest.mark.parametrize("later_fault", ["slow", "absent"])
+async def test_block_that_has_contradicted_its_root_is_not_served_without_receipts(later_fault, monkeypatch):
+    active_faults = set()
+    faults = [
+        Omit(lambda log, _: (log.block, log.index) == (390, 0), Route.DATA),
+        When(lambda _: "absent" in active_faults, NO_RECEIPTS),
+    ]
+    monkeypatch.setattr(ReceiptPace, "is_suspended", lambda *_: "slow" in active_faults)
+    async with open_chain(CHAIN, *faults) as (_, read_blocks):
+        for _ in range(2):
+            with pytest.raises(RpcError, match="receiptsRoot"):
+                await read_blocks(388, 5)
+            active_faults.add(later_fault)
+
+
+async def test_batch_of_receipts_over_the_response_limit_is_halved():
+    async with open_chain(Chain(100, own=[50] * 40, other=())) as (provider, _):
+        client = provider.client
+        client.transport._max_response_bytes = 10_000
+        [header] = await client.get_headers([50], 0)
+        logs = await fetch_transaction_logs(client.select_endpoint(0, 50), header)
+    assert list_batch_keys(logs) == [(50, index) for index in range(40)]
