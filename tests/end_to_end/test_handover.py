@@ -101,7 +101,7 @@ class CachingChain(IrregularChain):
         return backend.answer(request)
 
 
-def test_block_whose_transaction_has_no_receipt_goes_to_the_workers_even_after_a_rejected_one(testbed):
+def test_block_whose_transaction_has_no_receipt_is_passed_once_finalized_even_after_a_rejected_one(testbed):
     chain = CachingChain()
     get_header = chain._eth_getblockbynumber
 

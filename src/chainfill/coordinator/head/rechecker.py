@@ -1,7 +1,7 @@
 """Reads the blocks again that the follower has saved without a proof, also before they are finalized.
 
 Every endpoint gets one range query for many blocks. Only a block whose stored rows differ from a response is
-read from its receipts, and marked as wrong if that confirms the difference. The workers then settle it.
+read from its receipts, and marked as wrong unless that refutes the difference. The workers then settle it.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby
 
@@ -48,6 +49,18 @@ MAX_BLOCKS_PER_READ = 32
 
 FetchStoredLogs = Callable[[ChainDefinition, int, int], Awaitable[HeadLogs]]
 _FAILURES = (RpcError, ObjectStoreError, MissingObjectError, CorruptObjectError)
+
+
+@dataclass
+class _Recheck:
+    definition: ChainDefinition
+    blocks: range
+    sequence: int
+    """Of the log entry as of which the stored rows are read."""
+    passed: BlockSet = field(default_factory=BlockSet)
+    wrong_blocks: set[int] = field(default_factory=set)
+    is_proven: bool = True
+    has_defect: bool = False
 
 
 class HeadRechecker:
@@ -108,32 +121,37 @@ class HeadRechecker:
 
     async def _recheck_blocks(self, definition: ChainDefinition, blocks: range, needs_receipts: bool) -> bool:
         """Raise the level of those that pass. Return whether all have, with complete receipts if needed."""
-        state, sequence = self._state, self._state.sequence
+        state = self._state
         blocks = range(blocks.start, min(blocks.stop, state.blocks[-1].number + 1))
-        passed, level, is_complete = BlockSet(), AssuranceLevel.PROVEN, True
+        if not blocks:
+            return True
+        recheck = _Recheck(definition, blocks, state.sequence)
         try:
             await self._children.synchronize(state.build_child_snapshot(definition))
-            if not blocks or self._children.coverage.get_frontier(definition, -1) < blocks[-1]:
-                return not blocks
-            suspects: Iterable[int] = blocks
-            if not needs_receipts:
-                suspects, level = await self._find_suspects(definition, blocks), AssuranceLevel.RECHECKED
-                passed.add(blocks[0], blocks[-1])
-                for number in suspects:
-                    passed.remove(number, number)
-            marked = state.assurance.collect_blocks(WRONG_MARK, definition.sources)
-            for run in _split_runs(number for number in suspects if marked.list_gaps(number, number)):
-                fetched = await self._fetch_stored_logs(definition, run[0], run[-1])
-                level, is_complete = min(level, fetched.level), is_complete and not fetched.defective_blocks
-                if not await self._mark_wrong_blocks(definition, run, fetched, sequence):
-                    passed.add(run[0], run[-1])
+            if self._children.coverage.get_frontier(definition, -1) >= blocks[-1]:
+                await self._read_suspects(
+                    recheck, blocks if needs_receipts else await self._find_suspects(recheck)
+                )
         except _FAILURES as error:
             logger.debug("The recheck of blocks %d to %d has failed: %s", blocks[0], blocks[-1], error)
-        await self._raise_level(definition, passed, max(level, AssuranceLevel.RECHECKED), sequence)
-        return is_complete and not passed.list_gaps(blocks[0], blocks[-1])
+        await self._commit_result(recheck)
+        return not (recheck.has_defect or recheck.passed.list_gaps(blocks[0], blocks[-1]))
 
-    async def _find_suspects(self, definition: ChainDefinition, blocks: range) -> list[int]:
+    async def _read_suspects(self, recheck: _Recheck, suspects: Iterable[int]) -> None:
+        marked = self._state.assurance.collect_blocks(WRONG_MARK, recheck.definition.sources)
+        for run in _split_runs(number for number in suspects if marked.list_gaps(number, number)):
+            fetched = await self._fetch_stored_logs(recheck.definition, run[0], run[-1])
+            recheck.is_proven &= fetched.level is AssuranceLevel.PROVEN
+            recheck.has_defect |= bool(fetched.defective_blocks)
+            lacking, extra = await self._compare_rows(recheck.definition, run, fetched.logs)
+            recheck.passed.add(run[0], run[-1])
+            recheck.wrong_blocks -= set(run)
+            # Without a proof, a shown log beats an omission.
+            recheck.wrong_blocks.update(extra, () if fetched.needs_recheck else lacking)
+
+    async def _find_suspects(self, recheck: _Recheck) -> Iterable[int]:
         """Return the blocks for which an endpoint's range query differs from the stored rows."""
+        definition, blocks, recheck.is_proven = recheck.definition, recheck.blocks, False
         indexes = range(len(self._client.chain.endpoints))
         tasks = [asyncio.create_task(self._query_endpoint(definition, blocks, index)) for index in indexes]
         try:
@@ -142,17 +160,26 @@ class HeadRechecker:
                     break
             await asyncio.wait(tasks, timeout=OTHER_ENDPOINT_SECONDS)
         finally:
-            responses = {index: task.result() for index, task in enumerate(tasks) if not task.cancel()}
-        if all(logs is None for logs in responses.values()):
-            return list(blocks)
+            results = {index: task.result() for index, task in enumerate(tasks) if not task.cancel()}
+        if not (responses := {index: logs for index, logs in results.items() if logs is not None}):
+            return blocks
         suspects: set[int] = set()
         for index, logs in responses.items():
-            if logs is not None:
-                lacking, extra = await self._compare_rows(definition, blocks, logs)
-                suspects.update(lacking, extra)
-                for number in lacking[:1]:
-                    log_filter = build_head_filter(definition.sources)
-                    await check_system_logs(self._client.get_head_client(index), number, log_filter)
+            lacking, extra = await self._compare_rows(definition, blocks, logs)
+            suspects.update(lacking, extra)
+            # These stay wrong if their receipts cannot be read.
+            recheck.wrong_blocks.update(
+                number
+                for number in extra
+                if bytes(logs.slice_blocks(number, number).block_hash[0])
+                == self._state.get_block_hash(number)
+            )
+            for number in lacking[:1]:
+                log_filter = build_head_filter(definition.sources)
+                await check_system_logs(self._client.get_head_client(index), number, log_filter)
+        recheck.passed.add(blocks[0], blocks[-1])
+        for number in suspects:
+            recheck.passed.remove(number, number)
         return sorted(suspects)
 
     async def _query_endpoint(
@@ -166,20 +193,6 @@ class HeadRechecker:
                 if header is not None and self._state.get_block_hash(header.number) in (None, header.hash):
                     return await query_range(client, blocks, build_head_filter(definition.sources))
         return None
-
-    async def _mark_wrong_blocks(
-        self, definition: ChainDefinition, blocks: range, fetched: HeadLogs, sequence: int
-    ) -> bool:
-        """Mark the blocks that `fetched` refutes. Return whether there are any."""
-        lacking, extra = await self._compare_rows(definition, blocks, fetched.logs)
-        # Without a proof, a shown log beats an omission.
-        wrong = sorted({*extra, *(() if fetched.needs_recheck else lacking)})
-        wrong = [number for number in wrong if self.schedule.take_mark(number)]
-        mark = MarkWrongBlocks(tuple(source.fingerprint for source in definition.sources), tuple(wrong))
-        if wrong:
-            has_changed = partial(self._state.assurance.has_changed_since, sequence, blocks[0], blocks[-1])
-            await self._committer.commit(lambda: [] if has_changed() else [mark])
-        return bool(wrong)
 
     async def _compare_rows(
         self, definition: ChainDefinition, blocks: range, logs: LogBatch
@@ -199,13 +212,22 @@ class HeadRechecker:
             differences.extra_blocks.extend(extra)
         return differences
 
-    async def _raise_level(
-        self, definition: ChainDefinition, passed: BlockSet, level: AssuranceLevel, sequence: int
-    ) -> None:
-        fingerprints = tuple(source.fingerprint for source in definition.sources)
-        for blocks in passed:
+    async def _commit_result(self, recheck: _Recheck) -> None:
+        state, blocks, sequence = self._state, recheck.blocks, recheck.sequence
+        fingerprints = tuple(source.fingerprint for source in recheck.definition.sources)
+        marked = state.assurance.collect_blocks(WRONG_MARK, recheck.definition.sources)
+        unmarked = (number for number in sorted(recheck.wrong_blocks) if marked.list_gaps(number, number))
+        if wrong := tuple(filter(self.schedule.take_mark, unmarked)):
+            has_changed = partial(state.assurance.has_changed_since, sequence, blocks[0], blocks[-1])
+            await self._committer.commit(
+                lambda: [] if has_changed() else [MarkWrongBlocks(fingerprints, wrong)]
+            )
+        for number in wrong:
+            recheck.passed.remove(number, number)
+        level = AssuranceLevel.PROVEN if recheck.is_proven else AssuranceLevel.RECHECKED
+        for passed in recheck.passed:
             await self._committer.commit_operation(
-                Assure(SetAssurance(fingerprints, *blocks, level), sequence)
+                Assure(SetAssurance(fingerprints, *passed, level), sequence)
             )
 
 

@@ -1,17 +1,20 @@
 """What an endpoint's receipts, or else its unfiltered logs, show about single blocks."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
+from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
 from chainfill.ingest.head.log_index import fetch_unfiltered_logs, has_last_transaction
 from chainfill.ingest.head.waiting_rules import Defect
 from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import LogFilter, compute_logs_bloom
@@ -75,7 +78,11 @@ class EvidenceReader:
             async with self._slots:
                 results = await fetch_verified_blocks(self._client, [block.header for block in group])
             for block, result in zip(group, results, strict=True):
-                block.verdict, block.log_count = result.verdict, len(result.logs)
+                block.verdict, block.log_count = (
+                    await self._excuse_other_hashes(result.verdict),
+                    len(result.logs),
+                )
+                self._client.has_served_receipts |= block.is_complete and block.header.has_transactions
                 block.logs = result.logs.take(log_filter.match(result.logs))
                 block.transaction_keys = np.unique(get_transaction_keys(result.logs))
                 is_partial = isinstance(result.verdict, Unavailable) and result.verdict.is_partial
@@ -109,6 +116,16 @@ class EvidenceReader:
         incomplete = [block for block in blocks if isinstance(block.verdict, Unavailable)]
         await asyncio.gather(*(self.read_log_index(block, log_filter) for block in incomplete))
         return blocks
+
+    async def _excuse_other_hashes(self, verdict: Verdict) -> Verdict:
+        """Without a root, a `Mismatch` is about block hashes, in which some chains always differ."""
+        if isinstance(verdict, Mismatch) and (await get_profile(self._client)).receipt_encoding is None:
+            with contextlib.suppress(RpcError):
+                if await detect_other_log_hashes(self._client):
+                    return Unavailable(
+                        "the chain's receipts never have their header's hash", has_receipts=True
+                    )
+        return verdict
 
     async def _has_unexplained_bloom(self, header: BlockHeader, logs: LogBatch) -> bool:
         """Tell whether the bloom shows more than the unfiltered `logs`, on a chain with exact blooms."""
