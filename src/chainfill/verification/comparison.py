@@ -1,6 +1,6 @@
 """Compares two reads of the same blocks, as multisets of transaction hash and content.
 
-Positions, block hashes and timestamps are left out, since honest routes differ in them.
+Positions and timestamps are left out, since honest routes differ in them. On some chains block hashes do too.
 """
 
 from collections.abc import Sequence
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.columns import (
     ADDRESS,
+    BLOCK_HASH,
     BLOCK_NUMBER,
     DATA,
     DATA_OFFSETS,
@@ -76,14 +77,16 @@ def _mix_bytes(state: int, start: int, size: int) -> int:
 
 
 @kernel
-def _hash_rows(logs: bytes, seed: int, output: NDArray[np.int64]) -> None:
+def _hash_rows(logs: bytes, seed: int, block_hash_size: int, output: NDArray[np.int64]) -> None:
     descriptor = get_address(logs)
     blocks, addresses = get_column_address(descriptor, BLOCK_NUMBER), get_column_address(descriptor, ADDRESS)
     topic_counts, topics = get_column_address(descriptor, TOPIC_COUNT), get_column_address(descriptor, TOPICS)
     offsets, data = get_column_address(descriptor, DATA_OFFSETS), get_column_address(descriptor, DATA)
     transactions = get_column_address(descriptor, TRANSACTION_HASH)
+    block_hashes = get_column_address(descriptor, BLOCK_HASH)
     for row in range(get_row_count(descriptor)):
         state = _mix(_mix(1, seed), load64(blocks + 8 * row))
+        state = _mix_bytes(state, block_hashes + WORD_SIZE * row, block_hash_size)
         state = _mix_bytes(state, transactions + WORD_SIZE * row, WORD_SIZE)
         state = _mix_bytes(state, addresses + _ADDRESS_SIZE * row, _ADDRESS_SIZE)
         state = _mix_bytes(state, topics + _TOPICS_SIZE * row, WORD_SIZE * load8(topic_counts + row))
@@ -91,10 +94,10 @@ def _hash_rows(logs: bytes, seed: int, output: NDArray[np.int64]) -> None:
         output[row] = _mix_bytes(state, data + start, load64(offsets + 8 * row + 8) - start)
 
 
-def hash_logs(logs: LogBatch, seed: int = 0) -> LogHashes:
+def hash_logs(logs: LogBatch, seed: int = 0, includes_block_hash: bool = False) -> LogHashes:
     """The result does not keep `logs` alive. Equal logs match only under the same `seed`."""
     values = np.empty(len(logs), np.int64)
-    _hash_rows(logs.descriptor, seed, values)
+    _hash_rows(logs.descriptor, seed, WORD_SIZE * includes_block_hash, values)
     return LogHashes(logs.block_number.copy(), values)
 
 

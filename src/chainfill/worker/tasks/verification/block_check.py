@@ -22,7 +22,7 @@ from chainfill.worker.tasks.runner import TaskError
 from chainfill.worker.tasks.verification.findings import Findings
 from chainfill.worker.tasks.verification.pruned_sources import PrunedSourceCheck
 from chainfill.worker.tasks.verification.settler import EARLIER_READ
-from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions
+from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions, list_block_hashes
 
 BLOCKS_PER_CALL_RATE = 0.1
 """A window then takes the calls of about a quarter of a second."""
@@ -156,8 +156,10 @@ class BlockCheck:
         is_confirmed = not all(map(any, differences[0 if isinstance(verdict, Proven | Consistent) else 1 :]))
         if isinstance(verdict, Mismatch):
             return []
-        if any(item.extra_blocks for item in differences) or (
-            isinstance(verdict, Proven) and any(differences[0])
+        if (
+            any(item.extra_blocks for item in differences)
+            or (isinstance(verdict, Proven) and any(differences[0]))
+            or not {block.header.hash, *list_block_hashes(reads)}.issuperset(list_block_hashes(stored))
         ):
             return [Reading(self._task.endpoint_index, logs, EARLIER_READ) for logs in reads if logs]
         if isinstance(verdict, Proven):

@@ -59,6 +59,8 @@ class Recheck:
         self._findings = findings
         self._open_exchange = open_exchange
         self._limits = task.limits[task.endpoint_index]
+        self._includes_block_hash = not (self._limits.profile and self._limits.profile.has_other_log_hashes)
+        """The branches of a fork often have the same transactions."""
         self._rates = {key: ExcessRate(*rate) for key, rate in task.excess_rates.items()}
         source_mask = task.event_mask | get_parent_mask(stored.matcher.definition, task.child_mask)
         self._source_filters = build_source_filters(
@@ -106,7 +108,7 @@ class Recheck:
         hashes: list[list[LogHashes]] = [[] for _ in filters]
         blocks, self._log_count = [[no_blocks] for _ in filters], 0
         async for index, rows in self._stored.iterate_rows(task.first_block, task.last_block):
-            row_hashes = hash_logs(rows, index)
+            row_hashes = hash_logs(rows, index, self._includes_block_hash)
             # A creation log is among the events too.
             is_counted = self._stored.partitions[index].kind is RecordKind.EVENTS or not task.event_mask
             self._log_count += len(rows) * is_counted
@@ -187,7 +189,7 @@ class Recheck:
             logs = _sort_by_block(drop_unrequested_logs(result.logs, log_filter, *query))
         except InvalidResponseError as error:
             return cursor.record_failure(query), LogBatch.empty(), str(error)
-        fetched = hash_partitions(self._stored.select_expected_rows(logs))
+        fetched = hash_partitions(self._stored.select_expected_rows(logs), self._includes_block_hash)
         judgement = cursor.record_response(query, fetched, result.raw_log_count, limits)
         is_confirmed = cursor.is_finished(query)
         return (

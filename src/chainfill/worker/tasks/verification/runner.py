@@ -174,7 +174,11 @@ class VerificationRunner:
                 await read_block_rows(blobs, stored, range(number, number + 1))
             )
             expected = partition.select_expected_rows(self._matcher, logs)
-            if not have_same_logs(rows, expected) or (rows.log_index != expected.log_index).any():
+            if (
+                not have_same_logs(rows, expected)
+                or (rows.log_index != expected.log_index).any()
+                or (rows.block_hash != expected.block_hash).any()
+            ):
                 break
         else:
             return False

@@ -35,7 +35,7 @@ from chainfill.verification.settlement import (
 )
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable
 from chainfill.worker.tasks.runner import TaskError
-from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions
+from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions, list_block_hashes
 
 OTHER_ENDPOINT_TIMEOUT = 15.0
 """An endpoint that takes longer for one block is left out for the rest of the task."""
@@ -66,8 +66,7 @@ class BlockSettler:
     async def settle_block(self, number: int, shown: Sequence[Reading] = ()) -> Outcome | Undecided:
         """`shown` has earlier reads. Raises `TaskError` if the block's branch is in doubt."""
         partitions = await self._stored.read_rows(range(number, number + 1))
-        stored = reduce(_add_missing_logs, partitions, LogBatch.empty())
-        stored = stored.take(np.lexsort((stored.log_index, stored.transaction_index)))
+        stored = _unite_partitions(partitions)
         results = await asyncio.gather(*(self._read_routes(index, number) for index in self._clients))
         routes = {index: item for index, item in results if item.header or item.by_range}
         if not routes:
@@ -78,7 +77,12 @@ class BlockSettler:
         }
         readings = [reading for item in routes.items() for reading in _list_readings(*item)]
         readings = [item._replace(logs=self._select_logs(item.logs)) for item in (*readings, *shown)]
-        log_hash = _choose_log_hash(stored, header, readings)
+        if not readings:
+            raise TaskError(f"no endpoint serves the logs or receipts of block {number}")
+        if has_fork_rows := await self._has_fork_rows(partitions, header, readings):
+            assert header is not None
+            stored = _unite_partitions([rows for rows in partitions if _get_block_hash(rows) == header.hash])
+        log_hash = header.hash if header and has_fork_rows else _choose_log_hash(stored, header, readings)
         readings = [item for item in readings if _get_block_hash(item.logs) in (None, log_hash)]
         is_branch_new = _get_block_hash(stored) != log_hash
 
@@ -94,8 +98,9 @@ class BlockSettler:
         if not settled.is_proven and settled.endpoint_count < self._task.disputed_blocks.get(number, 0):
             return Undecided("the endpoint that has another version of it does not answer")
         logs, wrong_block = settled.logs, None
-        if any(compare_hashes(*map(hash_partitions, (partitions, self._stored.select_expected_rows(logs))))):
-            if is_branch_new and header is not None:
+        expected = self._stored.select_expected_rows(logs)
+        if has_fork_rows or any(compare_hashes(hash_partitions(partitions), hash_partitions(expected))):
+            if (is_branch_new or has_fork_rows) and header is not None:
                 await self._confirm_header(header, [index for index, item in routes.items() if item.header])
             wrong_block = _build_wrong_block(number, header, logs)
         witnesses = [item for item in readings if isinstance(item.verdict, Proven | Consistent | None)]
@@ -129,6 +134,22 @@ class BlockSettler:
     def _select_logs(self, logs: LogBatch) -> LogBatch:
         matcher = self._stored.matcher
         return logs.select(matcher.match(logs, (1 << len(matcher.definition.sources)) - 1))
+
+    async def _has_fork_rows(
+        self, partitions: Sequence[LogBatch], header: BlockHeader | None, readings: Sequence[Reading]
+    ) -> bool:
+        """Another hash than the header's refutes rows only once a query's log has had that of its header."""
+        if header is None or not (other_hashes := set(list_block_hashes(partitions)) - {header.hash}):
+            return False
+        if header.hash in list_block_hashes(item.logs for item in readings if item.verdict is None):
+            return True
+        if other_hashes.intersection(list_block_hashes(item.logs for item in readings)):
+            return False
+        for client in list(self._clients.values()):
+            for log in filter(None, (client.limits.highest_reference_log, client.limits.lowest_reference_log)):
+                if (other := await read_header(client, log.block_number)) and other.hash == log.block_hash:
+                    return True
+        return False
 
     async def _confirm_header(self, header: BlockHeader, endpoint_indexes: Sequence[int]) -> None:
         """One URL may have a backend that has stopped on a fork, and whose receipts fit its own headers."""
@@ -166,6 +187,11 @@ class BlockSettler:
         log_count = int(build_reference_filter(build_reference_log(missing, 0)).match(logs).sum())
         reason = f"its queries omit a log in block {number}"
         return Contradiction(number, reason, build_reference_log(missing, 0, log_count))
+
+
+def _unite_partitions(partitions: Sequence[LogBatch]) -> LogBatch:
+    logs = reduce(_add_missing_logs, partitions, LogBatch.empty())
+    return logs.take(np.lexsort((logs.log_index, logs.transaction_index)))
 
 
 def _add_missing_logs(logs: LogBatch, other: LogBatch) -> LogBatch:

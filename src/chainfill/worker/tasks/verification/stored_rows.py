@@ -79,8 +79,13 @@ class StoredRows:
         return [partition.select_expected_rows(self.matcher, logs) for partition in self.partitions]
 
 
-def hash_partitions(batches: Sequence[LogBatch]) -> LogHashes:
-    return LogHashes.merge([hash_logs(rows, index) for index, rows in enumerate(batches)])
+def hash_partitions(batches: Sequence[LogBatch], includes_block_hash: bool = False) -> LogHashes:
+    return LogHashes.merge([hash_logs(rows, index, includes_block_hash) for index, rows in enumerate(batches)])
+
+
+def list_block_hashes(batches: Iterable[LogBatch]) -> list[bytes]:
+    """Each batch must be of one block."""
+    return [logs.block_hash[0].tobytes() for logs in batches if logs]
 
 
 def _list_partitions(
