@@ -45,7 +45,8 @@ async def read_header(client: EndpointClient, number: int) -> BlockHeader | None
 async def query_by_range(
     client: EndpointClient, filters: Sequence[LogFilter], number: int
 ) -> QueriedLogs | None:
-    results = await _send_calls(client, [item.build_range_call(number, number) for item in filters])
+    calls = [item.build_range_call(number, number) for item in _apply_workaround(client, filters)]
+    results = await _send_calls(client, calls)
     return _merge_results(client, filters, results, number)
 
 
@@ -53,7 +54,8 @@ async def query_by_hash(
     client: EndpointClient, filters: Sequence[LogFilter], headers: Sequence[BlockHeader]
 ) -> list[QueriedLogs | None]:
     """Some nodes show system logs in no other way. Others refuse or ignore the hash."""
-    calls = [item.build_block_call(header.hash) for header in headers for item in filters]
+    sent_filters = _apply_workaround(client, filters)
+    calls = [item.build_block_call(header.hash) for header in headers for item in sent_filters]
     results, count, blocks = await _send_calls(client, calls), len(filters), []
     for index, header in enumerate(headers):
         own_results = results[index * count : (index + 1) * count]
@@ -62,6 +64,10 @@ async def query_by_hash(
         )
         blocks.append(None if is_ignored else _merge_results(client, filters, own_results, header.number))
     return blocks
+
+
+def _apply_workaround(client: EndpointClient, filters: Sequence[LogFilter]) -> list[LogFilter]:
+    return [item.apply_workaround(client.limits.audit.workaround) for item in filters]
 
 
 async def _send_calls(client: EndpointClient, calls: Sequence[Call]) -> list[CallResult]:

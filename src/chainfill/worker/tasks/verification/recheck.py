@@ -166,12 +166,15 @@ class Recheck:
         _, log_filter, cursor = stream
         with await self._open_exchange(query[0]) as context:
             limits = self._limits = context.limits
-            if log_filter.exceeds(limits) or (log_filter.addresses is None and limits.requires_address):
+            workaround = limits.audit.workaround
+            sent_filter = log_filter.apply_workaround(workaround)
+            if sent_filter.exceeds(limits) or (sent_filter.addresses is None and limits.requires_address):
                 self._stop_for_limits()
                 cursor.return_query(query)
                 return Judgement(), LogBatch.empty(), None
-            context.report.query = QueryShape(*query, log_filter.address_count, log_filter.checksum)
-            [result] = await context.send([log_filter.build_range_call(*query)], REQUEST_TIMEOUT)
+            blocks = max(query[0], workaround.first_block), max(query[1], workaround.first_block)
+            context.report.query = QueryShape(*blocks, sent_filter.address_count, sent_filter.checksum)
+            [result] = await context.send([sent_filter.build_range_call(*blocks)], REQUEST_TIMEOUT)
             context.report.log_count = len(result.logs or ())
             if context.report.outcome in _BLOCK_OUTCOMES:
                 context.report.outcome = Outcome.CANCELLED

@@ -146,7 +146,9 @@ class BlockSettler:
         if other_hashes.intersection(list_block_hashes(item.logs for item in readings)):
             return False
         for client in list(self._clients.values()):
-            for log in filter(None, (client.limits.highest_reference_log, client.limits.lowest_reference_log)):
+            for log in filter(
+                None, (client.limits.highest_reference_log, client.limits.lowest_reference_log)
+            ):
                 if (other := await read_header(client, log.block_number)) and other.hash == log.block_hash:
                     return True
         return False

@@ -80,7 +80,9 @@ class StoredRows:
 
 
 def hash_partitions(batches: Sequence[LogBatch], includes_block_hash: bool = False) -> LogHashes:
-    return LogHashes.merge([hash_logs(rows, index, includes_block_hash) for index, rows in enumerate(batches)])
+    return LogHashes.merge(
+        [hash_logs(rows, index, includes_block_hash) for index, rows in enumerate(batches)]
+    )
 
 
 def list_block_hashes(batches: Iterable[LogBatch]) -> list[bytes]:

@@ -1,0 +1,76 @@
+# Verifying saved blocks in worker tasks
+
+**Problem.** With an honest second endpoint configured, 651 of 460,513 events were still missing two minutes after going live. Only the leader's block check
+ever looked at a saved block again, at 70,000 blocks a day. It ran on the leader's event loop, kept its position beside the endpoint's state, and had the block
+fetched again by the same queries that had omitted the log.
+
+## What is stored
+
+Levels are block ranges in the commit log, by record kind and source fingerprint, apart from the records.
+
+| Option | Why not |
+|---|---|
+| A level in each record | A merge would have to take the lowest, and one proven block could not be recorded without rewriting a segment |
+| Ranges by fingerprint only | Discovery and events of one source are separate records, which can come from different reads |
+| The precondition "the compared records still exist" | Merges start 15 s after the backfill, and would void most running comparisons |
+
+So a comparison names the log entry as of which it read, and the state keeps the last 256 block ranges whose rows changed or vanished. A repair clears only the blocks
+that it changes: clearing a whole record would lower the watermark under `required_assurance` after a mere lost object.
+
+## Who rechecks a range
+
+The backfill mixes endpoints within a record, and hedges mix them within a range.
+
+| Option | Calls with two endpoints | Result |
+|---|---|---|
+| Record who served each response | The floor | Up to an interval for each response, 200,000 on the brief's chain. Overlapping responses have several servers, and old stores have none |
+| One pass, waiting for both | Twice the floor | A dead or slow second endpoint stalls it |
+| **One pass for each endpoint** | Twice the floor, once on each rate limit | Chosen. A weak endpoint is not awaited for the level, but still reads everything |
+
+The block check is the same thing with another method, so one planner leases both.
+
+## Why the recheck has its own reader
+
+The backfill's reader overlaps its responses and confirms its gaps, since it has nothing to compare with. A recheck knows every stored count, and the comparison is its proof.
+It must also give up on a range, which that reader never does. Calls of `eth_getLogs` divided by the floor, on the rows of `benchmarks/assurance.py`:
+
+| Version | `steps` | `false-positives` |
+|---|---|---|
+| The backfill's reader (its own cost, with its checks) | 1.7 to 1.8 | 2.8 to 3.2 |
+| Exact stored counts, other logs as a density per block, a refusal halves all later ranges | 1.93 | 2.04 |
+| Other logs per block or per stored log, whichever predicts better; a margin of 2.5 deviations; one refusal halves only its own query | 1.06 | never ended |
+| Logs that two filters share count as cost, and each task advances | 1.07 | 1.14 |
+
+- **Wrong guess: a round count is suspect.** Repeating every response with a multiple of 50 logs would read a chain with 50 logs a block one block at a time. A cap can
+  hide an omission only if the response has exactly the stored count, so it is enough to stay below the largest count that the endpoint has ever sent.
+- **Wrong guess: a response with new logs vouches for its other blocks.** A test with a cap that drops the middle showed responses that had every stored log and some new
+  ones, and still lacked others.
+- **The run that never ended** had two plans that each looked dearer than the other once it was running, so tasks replaced each other without progress.
+- **Refusals of a saved range** made the endpoint unhealthy for good, since only a range query clears that and nothing else sent one. They no longer count.
+
+A task holds 24 bytes for each stored log, a hash and its block, and no rows. The filters of a plan therefore need no merging.
+
+## Repairs
+
+Fetching the record again costs about 100 calls, and on a faulty endpoint loses other blocks. The task copies the record and replaces only the settled blocks, with no call.
+A missed child still has its source fetched again, and the provider may omit the creation once more. So the leader keeps the settled logs, up to 32 MiB, and later tasks use
+them for those blocks. Without that, a scenario with altered logs had one block repaired and overwritten three times.
+
+Two versions of a log without a root are undecidable. Take two endpoints that differ in one log's data, in `eth_getLogs` and in receipts alike, on a chain whose headers
+have no usable root. Blooms do not cover data, so every answer is the same whichever of the two is the honest one. The first version only reported such a block,
+and served the altered log in half of the cases. It is now refused.
+
+Two rules of the first version were wrong:
+
+- **"The root decides" deleted system logs**, to which no root commits, on a chain that was not yet known to have them. A stored log outside the root is now removed only if a second endpoint lacks it.
+- **"Block hashes are no content" kept the rows of an abandoned branch**, since both branches of a short fork often have the same transactions. On XDC no log has its header's hash,
+  so another hash refutes rows only once some log of the chain has had that of its header.
+
+The block check asks by hash even where the root has proven a block. That is a third call, but it is the only route for system logs on a chain that is not known to have them.
+It uses the same reader of receipts as the `receipts` source, but not that source, which moves between endpoints and never gives up on a block.
+
+## The start delay
+
+A restart must not fetch a saved range again, and a provider cannot tell that from a recheck. The longest such check counts served logs until 30 s after `live`,
+with a few seconds of polling on top, so 30 s is too short. 45 s leaves room for a loaded machine, and over a minute for a recheck that must end within two minutes.
+Only time without backfill work counts. A leader skips the delay if the recheck has begun for every source, or frequent failovers would keep it from ever running.
