@@ -24,6 +24,7 @@ from tests.scenarios.faults import (
     cap_silently,
     lose_logs,
 )
+
 from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import HEAD_CHAIN, LATE_BLOCK, format_foreign_hash, omit_blocks, until_block
 
@@ -321,5 +322,18 @@ ROWS = [
         STALLED,
         [EditReceipts({"cumulativeGasUsed": "0x1"}, is_late_call)],
         LONG_CHAIN,
+    ),
+    follow(
+        "block_without_receipts_is_completed_across_a_restart",
+        RECHECKED,
+        [NO_RECEIPTS, until_block(310, Omit(is_late))],
+        restart_delays=(18,),
+    ),
+    follow(
+        "late_block_follows_one_that_never_has_all_receipts",
+        RECHECKED,
+        [until_block(350, lose_logs(is_late))],
+        replace(LONG_CHAIN, failed=[302], failed_bloom=()),
+        variants=WITHOUT_ROOT,
     ),
 ]

@@ -34,6 +34,7 @@ from tests.scenarios.faults import (
     refuse_below,
     replace_blooms,
 )
+
 from tests.scenarios.scenario import EXACT, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import BOUNDARY, SHORT_CHAIN, lack_headers_below, set_parent_hash
 
@@ -421,5 +422,18 @@ ROWS = [
         Chain(300),
         address_count=None,
         new_block_count=5,
+    ),
+    Scenario(
+        "blooms_match_by_two_logs_that_are_pruned_after_the_backfill",
+        EXACT,
+        [Since(Stage.RESTART, prune_silently(1_100))],
+        Chain(
+            1_500,
+            own=[700, 1_003, 1_201, 1_400],
+            other=[5, 200, 300, 400],
+            anonymous=[200, 300, 400],
+            has_other_topics=False,
+        ),
+        restart_block=1_490,
     ),
 ]
