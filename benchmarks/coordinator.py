@@ -39,7 +39,7 @@ from chainfill.protocol import (
     TaskFinished,
     TaskStatus,
 )
-from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport
+from chainfill.rpc.endpoints.findings import AdmissionReport, HistoryReport
 from chainfill.rpc.endpoints.permits import CallReport, PermitRequest, QueryShape
 from chainfill.runtime.tls import ClusterTls
 from chainfill.storage import BlobStore, ObjectStore
@@ -136,7 +136,11 @@ class SimulatedWorker:
         while (permit := await self.link.acquire(request)).probe_from_block is not None:
             self.link.report(
                 CallReport(
-                    "sim", 0, permit.permit_id, is_probe=True, audit=AuditReport(history=HistoryReport())
+                    "sim",
+                    0,
+                    permit.permit_id,
+                    is_probe=True,
+                    admission=AdmissionReport(history=HistoryReport(admitted_through=0)),
                 )
             )
         await asyncio.sleep(self.call_seconds * np.random.uniform(0.5, 1.5))

@@ -21,7 +21,7 @@ from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordD
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs.batch import PackedLogs
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Permit, PermitRequest
 
 WORKER_PATH = "/v1/worker"

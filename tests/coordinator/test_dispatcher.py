@@ -43,7 +43,7 @@ from chainfill.protocol import (
     TaskStatus,
 )
 from chainfill.rpc.endpoints import rate_limiter
-from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport
+from chainfill.rpc.endpoints.findings import AdmissionReport, HistoryReport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.permits import CallReport, Outcome, PermitRequest
 from chainfill.storage.record_builder import list_fingerprints
@@ -87,7 +87,11 @@ class Leader:
             ],
         )
         self.permits = LocalPermitSource(chains)
-        self.permits.report(CallReport("test", 0, is_probe=True, audit=AuditReport(history=HistoryReport())))
+        self.permits.report(
+            CallReport(
+                "test", 0, is_probe=True, admission=AdmissionReport(history=HistoryReport(admitted_through=0))
+            )
+        )
         replica = Mock(state=self.state, log=AsyncMock())
         chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits, Mock())
         self.repairs = chain.repairs

@@ -167,7 +167,7 @@ def test_next_leader_adopts_the_task_of_an_automatic_repair(state):
 def test_range_that_is_suspect_again_keeps_only_its_creation_events(state, monkeypatch, max_progress_bytes):
     monkeypatch.setattr(suspect_ranges, "MAX_PROGRESS_BYTES", max_progress_bytes)
     state.apply(3, [SetSuspectRanges(frozenset([SuspectRange(5, 5, is_incomplete=True)]), 5)])
-    stats = Mock(list_suspect_ranges=list, audit=Mock(suspect_blocks=(5, 5)))
+    stats = Mock(list_suspect_ranges=list, admission=Mock(suspect_blocks=(5, 5)))
     state, ranges, tracker = start_leader(state, stats)
     finish_attempt(state, tracker, "low")
     commit_invalidation(tracker)

@@ -8,7 +8,7 @@ from itertools import pairwise
 
 import pytest
 
-from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT
+from chainfill.ingest.admission.reader import WINDOW_LOG_COUNT
 from chainfill.testbed.http import HttpError
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.timeline import strip_finalized_label
@@ -89,7 +89,7 @@ def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbe
     bounds = [*sorted({event["block_number"] for event in new_events}), finalized_block + 1]
     gaps = [{"from_block": low + 1, "to_block": high - 1} for low, high in pairwise(bounds) if high > low + 1]
     stored_count = sum(chain.get("truth", **gap)["event_count"] for gap in gaps)
-    # The audit reads all logs of a few windows, however long the chain is.
+    # Admission reads all logs of a few windows, however long the chain is.
     assert (
         sum(chain.get("served", **gap)["events_served"] for gap in gaps)
         < 8 * WINDOW_LOG_COUNT

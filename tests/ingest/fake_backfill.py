@@ -3,35 +3,17 @@
 import asyncio
 from contextlib import aclosing
 
-from chainfill.ingest.audit import hidden_blocks
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.matching import Matcher
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys, open_client
 
 HEAD_BLOCK = 60_000
 TASK_BLOCKS = 12_000
-BLOOM_SAMPLE_CALLS = 256
-"""The headers that the history audit samples where log indexes cannot show an omission."""
 
 
-class BloomSampleCounter:
-    """Counts the calls of the bloom sample, up to `BLOOM_SAMPLE_CALLS`. A range cap makes it smaller."""
-
-    def __init__(self, monkeypatch):
-        self.call_count = 0
-        self._sample_blooms = hidden_blocks.sample_blooms
-        monkeypatch.setattr(hidden_blocks, "sample_blooms", self._count_calls)
-
-    async def _count_calls(self, reader, *arguments):
-        start_count = reader.client.call_count
-        headers = await self._sample_blooms(reader, *arguments)
-        self.call_count = min(self.call_count + reader.client.call_count - start_count, BLOOM_SAMPLE_CALLS)
-        return headers
-
-
-def count_last_log_calls(max_range=None):
-    """Return the cost of the audit's search for a log in a history that ends with 2,048 empty blocks."""
-    return 2_048 + (2_048 // max_range if max_range else 0)
+def count_fetch_calls(provider, permits):
+    """Return the provider's calls without those of admission."""
+    return provider.call_count - permits.describe_endpoints("test")[0].audit_call_count
 
 
 async def fetch_keys(client, first_block, last_block, definition=DEFINITION, hint=None):
@@ -41,12 +23,14 @@ async def fetch_keys(client, first_block, last_block, definition=DEFINITION, hin
 
 
 async def check_backfill(provider):
-    async with open_client(provider) as (client, _):
+    """Return the calls of the range proof."""
+    async with open_client(provider) as (client, permits):
         starts = range(0, HEAD_BLOCK, TASK_BLOCKS)
         parts = await asyncio.gather(
             *(fetch_keys(client, start, start + TASK_BLOCKS - 1) for start in starts)
         )
     assert [key for part in parts for key in part] == provider.list_keys(0, HEAD_BLOCK - 1)
+    return count_fetch_calls(provider, permits)
 
 
 def corrupt(fault, logs, generator, cap=137):

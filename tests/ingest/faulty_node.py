@@ -159,10 +159,10 @@ async def run_backfill(client, permits, last_block=HEAD_BLOCK):
     while True:
         task = asyncio.create_task(fetch_logs(client, first_block, last_block))
         while not (await asyncio.wait([task], timeout=0.01))[0]:
-            if all(state.audit.history_start > first_block for state in states):
+            if all(item.limits.history_start > first_block for item in permits.describe_endpoints("test")):
                 task.cancel()
-                raise StalledError(states[0].audit.findings.omission.reason)
-        if not any(state.audit.suspect_blocks for state in states):
+                raise StalledError(states[0].admission.current.findings[-1].reason)
+        if not any(state.admission.suspect_blocks for state in states):
             return task.result()
         for state in states:
-            state.discard_suspect_range(state.audit.suspect_blocks)
+            state.discard_suspect_range(state.admission.suspect_blocks)

@@ -6,8 +6,6 @@ import itertools
 import numpy as np
 import pytest
 
-from chainfill.ingest.audit.ranges import audit_contradiction
-from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.sources.get_logs.cap_check import CapCheck
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
@@ -236,16 +234,3 @@ async def test_constant_log_rate_costs_a_bounded_call_count_per_range(
     async with open_nodes(node) as (client, _), asyncio.timeout(120):
         await fetch_logs(client, 0, last_block)
     assert len(log_counts) < max_calls_per_range * range_count
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The audit takes the cap for a range limit")
-async def test_cap_that_drops_inner_logs_gets_no_range_workaround():
-    node = FaultyNode(20, head_block=LAST_BLOCK)
-    node.blocks = sorted([*node.blocks, *list(range(2_300, 2_340)) * 20])
-    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
-        known_logs = (await fetch_logs(client, 0, LAST_BLOCK)).slice_blocks(2_300, 2_339)
-        node.corrupt = lambda logs, *_: truncate_by_partition(logs, 77)
-        query = Query(build_head_filter(DEFINITION.sources), range(2_300, 2_340))
-        await audit_contradiction(client.select_endpoint(0, priority=0), query, known_logs)
-        workaround = permits.list_trust_states("test")[0].audit.findings.workaround
-    assert not (workaround.max_range or workaround.boundaries)

@@ -11,7 +11,7 @@ from chainfill.ingest.sources.get_logs.range_proof import RangeProof
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import UNFILTERED
-from tests.ingest.fake_backfill import HEAD_BLOCK, count_last_log_calls, fetch_keys
+from tests.ingest.fake_backfill import HEAD_BLOCK, count_fetch_calls, fetch_keys
 from tests.ingest.faulty_node import get_block
 from tests.rpc.fake_provider import FakeProvider, open_client
 
@@ -95,6 +95,6 @@ async def test_padded_query_that_covers_no_new_block_is_not_repeated_for_a_whole
     blocks = [number for number in range(120) for _ in range(generator.choice((0, 0, 0, 0, 1, 9, 10)))]
     provider = FakeProvider(blocks, HEAD_BLOCK)
     provider.max_range = 3
-    async with open_client(provider) as (client, _), asyncio.timeout(120):
+    async with open_client(provider) as (client, permits), asyncio.timeout(120):
         assert await fetch_keys(client, 0, 119) == provider.list_keys(0, 119)
-    assert provider.call_count - count_last_log_calls(provider.max_range) < 1_000
+    assert count_fetch_calls(provider, permits) < 1_000

@@ -4,14 +4,11 @@ import asyncio
 
 import pytest
 
-from chainfill.ingest.audit.comparison import check_query_shape
-from chainfill.ingest.audit.reader import AuditReader
-from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.blocks.block_logs import fetch_whole_block
 from chainfill.rpc.errors import OversizedBlockError
 from chainfill.rpc.headers import parse_header
-from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
-from tests.ingest.fake_backfill import BLOOM_SAMPLE_CALLS
+from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from tests.ingest.fake_backfill import count_fetch_calls
 from tests.ingest.faulty_node import (
     OWN_ADDRESS,
     FaultyNode,
@@ -43,25 +40,6 @@ async def test_block_with_a_log_without_topics_is_read_from_receipts(topics, is_
     node.corrupt = node.corrupt_block = remove_topics
     async with open_nodes(node) as (client, permits), asyncio.timeout(25):
         assert list_batch_keys(await run_backfill(client, permits)) == node.list_keys(0, node.head_block)
-
-
-@pytest.mark.parametrize("is_omitted", [False, True])
-async def test_log_without_topics_is_an_omission_only_if_a_topic_condition_excludes_it(is_omitted):
-    node = FaultyNode(10, head_block=LAST_BLOCK)
-    node.blocks = sorted([*range(1, LAST_BLOCK, 100), AFFECTED_BLOCK])
-    query = Query(LogFilter((EVENT.topic0,), pack_addresses([ADDRESS])), range(LAST_BLOCK))
-    async with open_nodes(node) as (client, _), asyncio.timeout(25):
-        known_logs = await fetch_logs(client, 0, LAST_BLOCK)
-        node.omits = lambda log, parameters: (
-            is_omitted and get_block(log) == AFFECTED_BLOCK and "topics" in (parameters or {})
-        )
-        node.corrupt = node.corrupt_block = lambda logs, *_: [
-            log | {"topics": None} if get_block(log) == AFFECTED_BLOCK else log for log in logs
-        ]
-        reader = AuditReader(client.select_endpoint(0, priority=0), query.log_filter)
-        await reader.read_window(UNFILTERED, query.blocks)
-        result = await check_query_shape(reader, query, query.shape, known_logs)
-    assert result.workaround.reads_blocks if is_omitted else result is True
 
 
 def create_node_without_block_receipts(matching_log_count):
@@ -158,11 +136,11 @@ async def test_frequent_stray_logs_without_topics_cost_only_their_headers_and_re
     add_stray_logs(node, stray_blocks)
     if ignores_topics:
         ignore_topic_conditions(node)
-    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+    async with open_nodes(node) as (client, permits), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
     # Without block receipts, the header is read twice, and a receipt is requested for each transaction.
     check_call_count = len(stray_blocks) + len(node.blocks) * (1 if has_receipts else 3)
-    assert node.call_count - BLOOM_SAMPLE_CALLS - check_call_count < len(stray_blocks)
+    assert count_fetch_calls(node, permits) - check_call_count < len(stray_blocks)
 
 
 @pytest.mark.parametrize("ignores_topics", [False, True])

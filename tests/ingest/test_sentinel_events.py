@@ -7,10 +7,8 @@ import pytest
 
 from tests.ingest.fake_backfill import (
     HEAD_BLOCK,
-    BloomSampleCounter,
     check_backfill,
     corrupt,
-    count_last_log_calls,
     fetch_keys,
 )
 from tests.ingest.faulty_node import FaultyNode, get_block, get_range, open_nodes, run_backfill
@@ -18,7 +16,6 @@ from tests.rpc.fake_provider import FakeProvider, RefusalError, list_batch_keys,
 
 MAX_RANGE = 100
 RANGE_COUNT = HEAD_BLOCK // MAX_RANGE
-LAST_LOG_CALLS = count_last_log_calls(MAX_RANGE)
 
 
 def create_provider(other_count, seed=1):
@@ -30,11 +27,10 @@ def create_provider(other_count, seed=1):
 
 
 @pytest.mark.parametrize(("other_count", "max_calls_per_range"), [(60_000, 1.25), (0, 2.7)])
-async def test_an_empty_range_costs_less_than_three_calls(other_count, max_calls_per_range, monkeypatch):
-    bloom_sample = BloomSampleCounter(monkeypatch)
+async def test_an_empty_range_costs_less_than_three_calls(other_count, max_calls_per_range):
     provider = create_provider(other_count)
-    await check_backfill(provider)
-    assert provider.call_count - bloom_sample.call_count - LAST_LOG_CALLS < max_calls_per_range * RANGE_COUNT
+    call_count = await check_backfill(provider)
+    assert call_count < max_calls_per_range * RANGE_COUNT
 
 
 @pytest.mark.parametrize("other_count", [0, 60_000])
@@ -50,8 +46,7 @@ async def test_partial_responses_leave_no_gap(fault, other_count, seed=1):
     await check_backfill(provider)
 
 
-async def test_witnesses_that_exceed_the_result_cap_are_dropped(monkeypatch):
-    bloom_sample = BloomSampleCounter(monkeypatch)
+async def test_witnesses_that_exceed_the_result_cap_are_dropped():
     provider = create_provider(30_000)
     provider.other_blocks = sorted([*provider.other_blocks, *list(range(30_000, 32_000)) * 30])
 
@@ -61,11 +56,9 @@ async def test_witnesses_that_exceed_the_result_cap_are_dropped(monkeypatch):
         return logs
 
     provider.corrupt = refuse_many
-    await check_backfill(provider)
+    call_count = await check_backfill(provider)
     cap_check_calls = 77  # See the cost in journal/bug-cap-that-drops-inner-logs.md.
-    assert (
-        provider.call_count - bloom_sample.call_count - LAST_LOG_CALLS - cap_check_calls < 1.5 * RANGE_COUNT
-    )
+    assert call_count - cap_check_calls < 1.5 * RANGE_COUNT
 
 
 @pytest.mark.parametrize("other_count", [0, 60_000])

@@ -12,7 +12,7 @@ from chainfill.model.abi import parse_signature
 from chainfill.model.config.model import FactoryRule
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import ChildSet, Matcher
-from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, Workaround
+from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, Workaround
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.log_filter import pack_addresses
@@ -53,7 +53,7 @@ async def fetch_before_discovery(node, child_sets, timeout):
     definition = msgspec.structs.replace(DEFINITION, sources=(SOURCE, CHILD_SOURCE))
     scope = InvalidLogScope(definition.sources, child_sets)
     async with open_nodes(node, definition=definition) as (client, _), asyncio.timeout(timeout):
-        client.report(0, audit=AuditReport(omission=Omission(0, "", None, Workaround(max_topics=1))))
+        client.report(0, admission=AdmissionReport(Finding(0, "", None, Workaround(max_topics=1))))
         matcher = Matcher(definition, child_sets)
         fetcher = RangeFetcher(client, matcher, 0b11, 0b10, 0, LAST_BLOCK, node.head_block, None)
         with scope.activate():

@@ -13,11 +13,10 @@ from chainfill.rpc.endpoints.permits import Dimension, Outcome, ProbedLimit
 from chainfill.rpc.log_filter import LogFilter, build_head_filter, pack_addresses
 from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.fake_backfill import (
-    BLOOM_SAMPLE_CALLS,
     HEAD_BLOCK,
     check_backfill,
     corrupt,
-    count_last_log_calls,
+    count_fetch_calls,
     fetch_keys,
 )
 from tests.rpc.fake_provider import (
@@ -101,16 +100,6 @@ async def wait_for_stall_reason(client, permits):
             assert not task.done()
             await asyncio.sleep(0.05)
     return task, reason
-
-
-@pytest.mark.parametrize("log_count", [3_000, 100_000])
-async def test_history_that_is_pruned_without_any_error_stalls(log_count):
-    provider = create_provider(log_count, seed=1)
-    provider.pruned_before = 20_000
-    async with open_client(provider) as (client, permits):
-        task, reason = await wait_for_stall_reason(client, permits)
-        task.cancel()
-    assert reason.startswith("no endpoint can serve blocks 0-60000 (provider: its log history starts at")
 
 
 async def test_no_request_overlaps_the_pruned_history_below_the_start_block():
@@ -244,9 +233,9 @@ async def test_error_that_header_calls_draw_too_counts_against_the_rate_and_keep
 async def test_gap_before_a_block_over_a_suffix_cap_takes_few_calls():
     provider = FakeProvider([1, 17_025, *[18_695] * 70], HEAD_BLOCK)
     provider.corrupt = provider.corrupt_block = lambda logs, *_: logs[-50:]
-    async with open_client(provider) as (client, _):
+    async with open_client(provider) as (client, permits):
         assert await fetch_keys(client, 15_000, 19_999) == provider.list_keys(15_000, 19_999)
-    assert provider.call_count - BLOOM_SAMPLE_CALLS - count_last_log_calls() < 300
+    assert count_fetch_calls(provider, permits) < 300
 
 
 @pytest.mark.usefixtures("disable_hedging")

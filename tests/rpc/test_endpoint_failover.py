@@ -15,10 +15,10 @@ from aiohttp.test_utils import RawTestServer
 
 from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.rpc.client import ChainClient, RpcTransport
-from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, Omission, Workaround
-from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
+from chainfill.rpc.endpoints.admission_state import PERMITS_PER_SAMPLE
+from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, Workaround
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
-from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, PermitRequest, QueryShape, RecountReport
+from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, PermitRequest, QueryShape
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import UNFILTERED
@@ -27,9 +27,9 @@ from tests.harness.head_reader import fetch_head_logs
 from tests.harness.irregular_chain import IrregularChain
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, open_nodes
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys
-from tests.rpc.test_endpoint_pool import Driver, build_chain, raise_rate
+from tests.rpc.test_endpoint_pool import Driver, build_chain, build_pruning_report, raise_rate
 
-OMISSION = AuditReport(omission=Omission(5, "it omits logs", workaround=Workaround(drops_topics=True)))
+OMISSION = AdmissionReport(Finding(5, "it omits logs", workaround=Workaround(drops_topics=True)))
 
 
 def start_successor(driver, **endpoint_fields):
@@ -42,17 +42,17 @@ def start_successor(driver, **endpoint_fields):
 
 def test_findings_survive_a_failover_to_a_node_with_its_own_url():
     driver = Driver(build_chain())
-    driver.report(audit=OMISSION)
+    driver.report(admission=OMISSION)
     _, stats = start_successor(driver, label="proxy", stored_label="e0")
-    assert stats.audit.findings.workaround.drops_topics
+    assert stats.admission.current.workaround.drops_topics
 
 
 def test_new_url_answers_for_the_blocks_of_the_old_one():
     driver = Driver(build_chain())
     driver.finish(driver.acquire(), served_ranges=((10, 20),))
-    driver.report(recount=RecountReport((90, 95)))
+    driver.pool.list_trust_states("test")[0].admission.add_unconfirmed_blocks((90, 95))
     successor, stats = start_successor(driver, label="other")
-    successor.report(audit=OMISSION)
+    successor.report(admission=OMISSION)
     assert stats.list_suspect_ranges() == [(10, 20), (90, 95)]
 
 
@@ -61,7 +61,7 @@ def test_blocks_that_were_served_under_the_last_leaders_permit_become_suspect():
     permit = driver.acquire()
     successor, stats = start_successor(driver)
     successor.finish(permit, served_ranges=((10, 20),))
-    successor.report(audit=OMISSION)
+    successor.report(admission=OMISSION)
     assert stats.list_suspect_ranges() == [(10, 20)]
 
 
@@ -83,9 +83,7 @@ def test_pruned_endpoint_allows_no_topic_scans_beside_one_that_requires_addresse
     driver = Driver(build_chain(endpoint_count=2))
     driver.report(requires_address=True)
     assert driver.pool.allows_topic_scans("test")
-    driver.report(
-        endpoint_index=1, is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500))
-    )
+    driver.report(endpoint_index=1, is_probe=True, admission=build_pruning_report(500))
     assert not driver.pool.allows_topic_scans("test")
 
 
@@ -187,15 +185,15 @@ async def test_hanging_read_of_a_replaced_block_is_aborted():
             await read
 
 
-async def test_history_audit_of_the_only_archive_waits_for_its_retry_after():
-    async def refuse_one_audit_call(request):
+async def test_admission_of_the_only_archive_waits_for_its_retry_after():
+    async def refuse_one_admission_call(request):
         is_refused = "eth_getLogs" in await request.text() and next(log_request_counts) == 3
         refusal = web.Response(status=429, headers={"Retry-After": "6"})
         return refusal if is_refused else await serve_request(request)
 
     archive, pruned = (FaultyNode(10, 10, head_block=2_000) for _ in range(2))
     pruned.omits, log_request_counts = lambda log, _: get_block(log) < 1_000, itertools.count()
-    serve_request, archive.handle_request = archive.handle_request, refuse_one_audit_call
+    serve_request, archive.handle_request = archive.handle_request, refuse_one_admission_call
     async with open_nodes(archive, pruned) as (client, permits), asyncio.timeout(60):
         permits.report = Mock(wraps=permits.report)
         assert list_batch_keys(await fetch_logs(client, 0, 500)) == archive.list_keys(0, 500)

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from chainfill.model.config.model import ChainConfig, Endpoint
-from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, Omission
+from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, HistoryReport, Workaround
 from chainfill.rpc.endpoints.limits import INFERRED_LIMIT_LIFETIME
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
@@ -26,6 +26,10 @@ def build_chain(name="test", endpoint_count=1, **options):
     return ChainConfig(msgspec.structs.replace(DEFINITION, name=name), endpoints)
 
 
+def build_pruning_report(history_start):
+    return AdmissionReport(Finding(history_start - 1, "it is pruned", history_start=history_start))
+
+
 class Driver:
     def __init__(self, *chains):
         self.pool = EndpointPool({chain.definition.name: chain for chain in chains})
@@ -36,7 +40,7 @@ class Driver:
                     chain=chain.definition.name,
                     endpoint_index=index,
                     is_probe=True,
-                    audit=AuditReport(history=HistoryReport()),
+                    admission=AdmissionReport(history=HistoryReport(admitted_through=0)),
                     head_block=10**6,
                 )
 
@@ -58,6 +62,10 @@ class Driver:
 
     def report(self, chain="test", endpoint_index=0, **fields):
         self.pool.record_report(CallReport(chain, endpoint_index, **fields), self.now)
+        if (admission := fields.get("admission")) and admission.finding:
+            self.report(
+                chain, endpoint_index, admission=AdmissionReport(history=HistoryReport(admitted_through=0))
+            )
 
     def finish(self, permit, outcome=Outcome.SUCCESS, **fields):
         fields |= {"permit_id": permit.permit_id, "outcome": outcome, "call_count": 1}
@@ -176,20 +184,21 @@ def test_served_query_beside_a_pruning_error_keeps_the_endpoint_healthy():
 
 def test_a_pruned_endpoint_serves_only_its_history():
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500)))
+    driver.report(is_probe=True, admission=build_pruning_report(500))
     assert {driver.acquire(499).endpoint_index for _ in range(6)} == {1}
     assert driver.acquire(500).endpoint_index == 0
 
 
 def test_stall_reason_names_range_endpoints_and_causes():
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500)))
+    driver.report(is_probe=True, admission=build_pruning_report(500))
     driver.finish(driver.acquire(), Outcome.QUOTA_EXCEEDED, error="Payment Required")
     assert driver.acquire(10, last_block=99).endpoint_index == 0  # Headers may outlast the logs.
     driver.enqueue(10, last_block=99, is_log_query=True)
     assert driver.pool.get_stall_reason("test", driver.now + 6) == (
         "no endpoint can serve blocks 10-99 "
-        "(e0: its log history starts at about block 500; e1: Payment Required)"
+        "(e0: its log history starts at about block 500: it is pruned. Add an archive endpoint to rpc_urls,"
+        " raise start_block, or set its history_start_block if it has all logs; e1: Payment Required)"
     )
 
 
@@ -252,7 +261,7 @@ def test_spares_are_granted_only_at_a_high_rate_with_no_known_limit():
 def test_endpoint_with_pruned_history_grants_no_spares():
     driver = Driver(build_chain())
     raise_rate(driver)
-    driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=5000)))
+    driver.report(is_probe=True, admission=build_pruning_report(5000))
     assert driver.acquire(6000, prefetch_count=5).prefetched_ids == []
 
 
@@ -280,8 +289,8 @@ def test_trailing_endpoint_is_probed_soon_when_the_other_one_fails():
 
 def test_trailing_endpoint_serves_the_start_of_a_request_that_a_pruned_one_lacks():
     driver = Driver(build_chain(endpoint_count=2))
-    audit = AuditReport(history=HistoryReport(history_start=500))
-    driver.report(endpoint_index=1, is_probe=True, audit=audit, head_block=2 * 10**6)
+    admission = build_pruning_report(500)
+    driver.report(endpoint_index=1, is_probe=True, admission=admission, head_block=2 * 10**6)
     permit = driver.acquire(0, last_block=2 * 10**6, is_log_query=True)
     assert permit.endpoint_index == 0 and 500 <= permit.limits.max_block < 10**6
     permit = driver.acquire(500, last_block=2 * 10**6, is_log_query=True)
@@ -292,14 +301,14 @@ def test_trailing_endpoint_serves_the_start_of_a_request_that_a_pruned_one_lacks
 def test_omission_makes_every_served_range_of_a_batch_suspect(outcome):
     driver = Driver(build_chain())
     driver.finish(driver.acquire(), outcome, query=QueryShape(0, 499), served_ranges=((0, 499), (500, 999)))
-    driver.report(audit=AuditReport(omission=Omission(7, "it omits a log")))
-    assert driver.pool.list_trust_states("test")[0].audit.suspect_blocks == (0, 999)
+    driver.report(admission=AdmissionReport(Finding(7, "it omits a log", workaround=Workaround(max_range=9))))
+    assert driver.pool.list_trust_states("test")[0].admission.suspect_blocks == (0, 999)
 
 
 def test_stall_reason_names_an_endpoint_of_another_network_that_still_answers():
     """Its probes and polls succeed, and each probe makes the request arrive anew."""
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500)))
+    driver.report(is_probe=True, admission=build_pruning_report(500))
     driver.finish(driver.acquire(HEAD_PRIORITY, endpoint_index=1), Outcome.SUCCESS)
     driver.pool.set_endpoint_excluded("test", 1, "it does not have block 900")
     driver.pool.set_mismatch("test", 1, "it does not have block 900")
@@ -311,13 +320,13 @@ def test_stall_reason_names_an_endpoint_of_another_network_that_still_answers():
 def test_returning_endpoint_answers_for_the_blocks_that_it_has_served(remaining_chain):
     chains = {"test": build_chain(endpoint_count=2)}
     pool, reduced_chains = EndpointPool(chains), {remaining_chain: build_chain(remaining_chain)}
-    ledger = pool.list_trust_states("test")[1].audit
-    ledger.served_blocks, ledger.checked_blocks = (0, 99), {"source": 99}
+    state = pool.list_trust_states("test")[1].admission
+    state.served_blocks = (0, 99)
     for next_chains in reduced_chains, reduced_chains, chains:
         saved_state, pool = pool.export_state(), EndpointPool(next_chains)
         pool.import_state(saved_state, 0.0)
-    ledger = pool.list_trust_states("test")[1].audit
-    assert (ledger.served_blocks, ledger.checked_blocks) == ((0, 99), {})
+    state = pool.list_trust_states("test")[1].admission
+    assert state.served_blocks == (0, 99)
     assert b"removed test-" not in pool.export_state()
 
 
@@ -327,8 +336,8 @@ def test_endpoint_that_returns_beside_its_successor_answers_for_the_blocks_that_
         return EndpointPool({"test": ChainConfig(DEFINITION, endpoints)})
 
     pool = create_pool("faulty")
-    pool.list_trust_states("test")[0].audit.served_blocks = (0, 99)
+    pool.list_trust_states("test")[0].admission.served_blocks = (0, 99)
     for paths in ["sound"], ["faulty", "sound"]:
         saved_state, pool = pool.export_state(), create_pool(*paths)
         pool.import_state(saved_state, 0.0)
-    assert [trust.audit.served_blocks for trust in pool.list_trust_states("test")] == [(0, 99)] * 2
+    assert [trust.admission.served_blocks for trust in pool.list_trust_states("test")] == [(0, 99)] * 2

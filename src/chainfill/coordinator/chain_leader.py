@@ -23,6 +23,7 @@ from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.coordinator.maintenance.verification.driver import VerificationDriver
+from chainfill.coordinator.maintenance.verification.passes import get_pass_name
 from chainfill.coordinator.progress.reporter import ProgressReporter
 from chainfill.coordinator.progress.stall_detector import StallDetector
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
@@ -60,7 +61,7 @@ from chainfill.metastore.repair_requests import (
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.config.model import ChainConfig
-from chainfill.protocol import CommitRequest, LateChild, Task
+from chainfill.protocol import CommitRequest, LateChild, Task, VerificationMethod
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.storage import BlobStore, ObjectStore
@@ -101,7 +102,14 @@ class ChainLeader:
         self.scheduler = Scheduler(self.state, create_id)
         self.committer = Committer(self.state, replica.log, leadership, self._handle_commit)
         self._suspect_ranges = SuspectRanges(
-            self.key, self.state, self.scheduler.repairs, partial(permits.list_trust_states, self.name)
+            self.key,
+            self.state,
+            self.scheduler.repairs,
+            partial(permits.list_trust_states, self.name),
+            [
+                get_pass_name(VerificationMethod.RECHECK, chain.endpoints, index)
+                for index in range(len(chain.endpoints))
+            ],
         )
         self.committer.decide_bookkeeping = self._suspect_ranges.decide_additions
         self.committer.lock_puts = self._lock_puts

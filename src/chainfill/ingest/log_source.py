@@ -28,7 +28,7 @@ class CostHint(Protocol):
 
 
 class LogSource(Protocol):
-    """The logs of one task's finalized blocks, as adjacent ranges that are sorted, complete and audited."""
+    """The logs of one task's finalized blocks, as adjacent ranges that are sorted and complete."""
 
     last_block: int
     """It may fall during the iteration. The scheduler gives the blocks above it to another task."""

@@ -15,7 +15,7 @@ from chainfill.rpc.endpoint_client import (
     EndpointClient,
     HeadListener,
 )
-from chainfill.rpc.endpoints.audit_findings import AuditReport
+from chainfill.rpc.endpoints.findings import AdmissionReport, Finding
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallReport,
@@ -41,7 +41,7 @@ ANCHOR_ATTEMPTS = 8
 """A load balancer may send several requests in a row to a backend that lags."""
 MAX_ANCHORED_ERRORS = 4
 
-HistoryAuditor = Callable[..., Awaitable[AuditReport]]
+AdmissionProbe = Callable[[EndpointClient, range, Sequence[Finding]], Awaitable[AdmissionReport]]
 
 
 class ChainClient:
@@ -236,16 +236,16 @@ class ChainClient:
         return PermitRequest(name, first_block, call_count, None, avoided_endpoints, last_block)
 
     async def open_exchange(
-        self, request: PermitRequest, audit_history: HistoryAuditor | None = None
+        self, request: PermitRequest, admit_endpoint: AdmissionProbe | None = None
     ) -> RequestContext:
         """Wait for a backfill permit, and run any probe that the pool hands out meanwhile.
 
-        With `audit_history` the permit is for logs, so its endpoint has passed that audit.
+        With `admit_endpoint` the permit is for logs, so its endpoint has passed that probe.
         """
-        request.is_log_query = audit_history is not None
+        request.is_log_query = admit_endpoint is not None
         while (permit := await self._permits.acquire(request)).probe_from_block is not None:
             self.transport.start_background_task(
-                self._probe_endpoint(permit, permit.probe_from_block, audit_history)
+                self._probe_endpoint(permit, permit.probe_from_block, admit_endpoint)
             )
         self.limits[permit.endpoint_index] = permit.limits
         return self._open_context(permit)
@@ -258,7 +258,7 @@ class ChainClient:
         self._permits.report(CallReport(self.chain.definition.name, endpoint_index, **findings))
 
     async def _probe_endpoint(
-        self, permit: Permit, start_block: int, audit_history: HistoryAuditor | None
+        self, permit: Permit, start_block: int, admit_endpoint: AdmissionProbe | None
     ) -> None:
         client = self.select_endpoint(permit.endpoint_index, 0)
         report = build_release_report(self.chain.definition.name, permit)
@@ -270,16 +270,11 @@ class ChainClient:
             )
             if head is None:
                 raise client.build_error("it has no latest block")
-            if audit_history is not None and not permit.checks_head_only:
+            if admit_endpoint is not None and not permit.checks_head_only:
                 # A `finalized` tag may be stuck far below the blocks that the backfill fetches.
                 last_block = max(head.number - DEFAULT_FINALITY_DEPTH, finalized.number if finalized else 0)
-                probe_call_count = client.call_count
-                report.audit = await audit_history(
-                    client,
-                    range(start_block, last_block + 1),
-                    permit.probe_addresses,
-                )
-                report.audit.call_count = client.call_count - probe_call_count
+                blocks = range(min(start_block, max(last_block, 0)), last_block + 1)
+                report.admission = await admit_endpoint(client, blocks, permit.due_findings)
             report.outcome = Outcome.SUCCESS
         except RpcError as error:
             report.outcome = Outcome.UNAVAILABLE

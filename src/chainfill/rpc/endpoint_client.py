@@ -79,9 +79,9 @@ class EndpointClient:
         """Without one, each head is reported to the pool."""
         self.purpose: CallPurpose | None = None
         """None leaves it to the `PermitSource`, or else to the priority."""
-        self.is_audit = False
+        self.is_admission = False
         self.has_skipped_calls = False
-        """Some were not sent because the endpoint was paused, so an audit has proved nothing."""
+        """Some were not sent because the endpoint was paused, so an admission has proved nothing."""
         self.latency = 0.0
         """Of the last response, without the wait for its permit."""
         self.response_time = -math.inf
@@ -208,7 +208,7 @@ class EndpointClient:
                 self._priority,
                 call_count,
                 self._endpoint_index,
-                is_audit=self.is_audit,
+                is_admission=self.is_admission,
                 purpose=self.purpose,
             )
         )

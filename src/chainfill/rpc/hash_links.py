@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.reference_logs import build_reference_log, has_reference_log
 

@@ -19,7 +19,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import ChildSet
 from chainfill.model.matching.kernels import WORK_LENGTH, match_filter
 from chainfill.rpc.calls import Call
-from chainfill.rpc.endpoints.audit_findings import Workaround
+from chainfill.rpc.endpoints.findings import Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
 
 MAX_BLOOM_CHECKED_ADDRESSES = 64

@@ -1,7 +1,7 @@
 """Requests a log that is known to exist, to test whether an endpoint omits logs."""
 
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 
 

@@ -36,6 +36,7 @@ class StallTracker:
             if self._reported_block is None:
                 self._reported_block = first_block
             reason = f"{endpoint.label} does not serve blocks {first_block}-{last_block}: {cause}"
+            reason += "" if "rpc_urls" in cause else ". If this lasts, add another endpoint to rpc_urls"
             self._report(stalled_block=self._reported_block, stall_reason=reason)
 
     def reset(self) -> None:

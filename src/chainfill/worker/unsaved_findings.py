@@ -2,7 +2,6 @@
 
 from collections import deque
 
-from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.endpoints.permits import CallReport
 
 SAVE_SECONDS = 5.0
@@ -16,13 +15,8 @@ class UnsavedFindings:
 
     def add_report(self, report: CallReport, now: float) -> None:
         """Keep the part of `report` that decides which blocks are fetched again, and how."""
-        # Each leader audits the history anew.
-        audit = None if report.is_probe else report.audit
-        if audit is not None:
-            has_findings = audit.omission or audit.read_blocks
-            audit = (
-                AuditReport(omission=audit.omission, read_blocks=audit.read_blocks) if has_findings else None
-            )
+        # Each leader probes the history anew.
+        admission = None if report.is_probe else report.admission
         findings = CallReport(
             report.chain,
             report.endpoint_index,
@@ -33,7 +27,8 @@ class UnsavedFindings:
             is_block_truncation=report.is_block_truncation,
             unconfirmed_blocks=report.unconfirmed_blocks,
             has_mixed_numbering=report.has_mixed_numbering,
-            audit=audit,
+            admission=admission if admission and admission.finding else None,
+            read_blocks=report.read_blocks,
             contradiction=report.contradiction,
         )
         if findings != CallReport(report.chain, report.endpoint_index):

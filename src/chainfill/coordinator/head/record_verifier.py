@@ -25,7 +25,7 @@ from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.protocol import CommitRequest
 from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import ChainClient
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 from chainfill.storage.blob_store import gather_or_cancel
@@ -198,7 +198,7 @@ class RecordVerifier:
             return is_same_block
         # Some nodes serve old logs but not their headers.
         limits = self._client.limits.get(endpoint_index, client.limits)
-        log_filter = build_reference_filter(block).apply_workaround(limits.audit.workaround)
+        log_filter = build_reference_filter(block).apply_workaround(limits.admission.workaround)
         call = log_filter.build_range_call(block.block_number, block.block_number)
         results = await self._client.call_anchored([call], anchor, endpoint_index, 0) or []
         return any(result.logs and has_reference_log(result.logs, block) for result in results) or None

@@ -11,6 +11,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 import msgspec
 
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
+from chainfill.metastore.assurance import PROVEN_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     DiscardFetches,
@@ -48,15 +49,16 @@ class SuspectRanges:
         state: ChainState,
         tracker: RepairTracker,
         list_omission_stats: Callable[[], Sequence[EndpointOmissionStats]],
+        recheck_marks: Sequence[str] = (),
     ) -> None:
+        """`recheck_marks` has for each endpoint the mark of the blocks that it has rechecked."""
+        self._recheck_marks = recheck_marks
         self._chain_key = chain_key
         self._state = state
         self._tracker = tracker
         self._list_omission_stats = list_omission_stats
         self._uncommitted: list[tuple[EndpointOmissionStats, SuspectRange]] = []
         self._saved_ranges: list[BlockRange | None] = []
-        for stats in list_omission_stats():
-            stats.audit.abandon_recount()
 
     def resume_repairs(self) -> None:
         for blocks in list_due_ranges(self._state, self._state.suspect_ranges.ranges):
@@ -64,12 +66,8 @@ class SuspectRanges:
 
     def needs_saved_findings(self, operations: Sequence[Operation]) -> bool:
         """Tell whether the endpoints' findings must be written together with `operations`."""
-        ledgers = [stats.audit for stats in self._list_omission_stats()]
-        ranges = [
-            blocks
-            for ledger in ledgers
-            for blocks in (ledger.served_blocks, ledger.pending_recount_blocks, ledger.failed_recount_blocks)
-        ]
+        states = [stats.admission for stats in self._list_omission_stats()]
+        ranges = [blocks for state in states for blocks in (state.served_blocks, state.unconfirmed_blocks)]
         has_changed, self._saved_ranges = ranges != self._saved_ranges, ranges
         return has_changed or any(
             isinstance(operation, SetSuspectRanges | DiscardFetches) for operation in operations
@@ -77,8 +75,11 @@ class SuspectRanges:
 
     def decide_additions(self) -> list[Operation]:
         """Return the operation that saves the endpoints' new suspect ranges, if they have any."""
+        for index, stats in enumerate(self._list_omission_stats()):
+            if (suspect_blocks := stats.admission.suspect_blocks) is not None:
+                stats.admission.suspect_blocks = self._exclude_verified_blocks(index, suspect_blocks)
         self._uncommitted = [
-            (stats, SuspectRange(*blocks, is_incomplete=blocks == stats.audit.suspect_blocks))
+            (stats, SuspectRange(*blocks, is_incomplete=blocks == stats.admission.suspect_blocks))
             for stats in self._list_omission_stats()
             for blocks in stats.list_suspect_ranges()
         ]
@@ -128,6 +129,18 @@ class SuspectRanges:
                 self._tracker.add_request(self._create_request(blocks))
                 stats.discard_suspect_range(bounds)
             self._uncommitted = []
+
+    def _exclude_verified_blocks(self, endpoint_index: int, blocks: BlockRange) -> BlockRange | None:
+        """Raise the start past the saved blocks that are proven, or that another endpoint has rechecked."""
+        marks = [
+            PROVEN_MARK,
+            *(mark for index, mark in enumerate(self._recheck_marks) if index != endpoint_index),
+        ]
+        sources = [source for definition in self._state.definitions for source in definition.parts.sources]
+        last_block = (
+            max(self._state.assurance.get_prefix_end(mark, sources) for mark in marks) if sources else -1
+        )
+        return (max(blocks[0], last_block + 1), blocks[1]) if last_block < blocks[1] else None
 
     def _create_request(self, blocks: SuspectRange) -> RepairRequest:
         return RepairRequest(self._chain_key, None, blocks.first_block, blocks.last_block)

@@ -10,7 +10,7 @@ import numpy as np
 
 from chainfill.coordinator.progress.estimator import BackfillEstimator, CallLimits, Estimate, RateMeter
 from chainfill.coordinator.scheduling.scheduler import Scheduler
-from chainfill.ingest.audit.reader import AuditReader
+from chainfill.ingest.admission.reader import WitnessReader
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import select_sources
 from chainfill.metastore.manifest import RecordKind
@@ -152,7 +152,7 @@ class ProgressReporter:
         log_density = profile.estimate_densities().mean() * self._sampled_log_count / self._sampled_row_count
         width = int(SAMPLE_LOG_COUNT / max(log_density, 4 * SAMPLE_LOG_COUNT / len(blocks))) + 1
         log_filter = build_head_filter(select_sources(definition, source_mask))
-        blocks, logs = await AuditReader(client, log_filter).read_window(log_filter, blocks[:width])
+        blocks, logs = await WitnessReader(client, log_filter).read_window(blocks[:width], log_filter)
         if logs is not None:
             matcher = self._children.create_matcher(definition)
             has_children = self._children.coverage.get_frontier(definition, source_mask) >= blocks[-1]

@@ -23,7 +23,7 @@ from chainfill.metastore.operations import AppendTimestamps, InvalidateTimestamp
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
 from chainfill.rpc.client import BlockHeader, ChainClient
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.rpc.request_context import wait_before_retry

@@ -128,7 +128,7 @@ async def _fetch_untruncated(
     read_narrower = functools.partial(_read_narrower, references=references)
     routes: list[_Route] = [_read_receipts, _read_transactions] if may_use_receipts else []
     # A filter that is only too long costs less in partitions than the receipts do.
-    is_too_long = log_filter.exceeds(client.limits) and not client.limits.audit.workaround.reads_blocks
+    is_too_long = log_filter.exceeds(client.limits) and not client.limits.admission.workaround.reads_blocks
     if not may_lack_topics:  # A narrower query would return the same log without its topics.
         routes.insert(0 if is_too_long else 1, read_narrower)
     for read_logs in routes:
@@ -159,7 +159,7 @@ async def renumber_receipt_logs(
     client: EndpointClient, header: BlockHeader, log_filter: LogFilter, logs: LogBatch
 ) -> LogBatch:
     """Return `logs` as `eth_getLogs` numbers them, since other filters may have read the block that way."""
-    if client.limits.audit.workaround.reads_blocks or client.limits.requires_address:
+    if client.limits.admission.workaround.reads_blocks or client.limits.requires_address:
         return logs
     addresses, rows, counts = np.unique(logs.address, axis=0, return_index=True, return_counts=True)
     row = int(rows[counts.argmin()])

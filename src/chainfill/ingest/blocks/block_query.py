@@ -14,7 +14,7 @@ import msgspec
 from chainfill.ingest.blocks.stray_logs import list_unconfirmed_blocks
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import BlockHashMismatchError, PositionConflictError, RejectedLogsError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
@@ -60,7 +60,7 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     """Return logs for `validate_block_logs`, or a rejection of the filter. Raises `RpcError`."""
     if header.is_skipped:
         return CallResult(logs=LogBatch.empty())
-    may_have_system_logs = client.has_system_logs or client.limits.audit.workaround.reads_blocks
+    may_have_system_logs = client.has_system_logs or client.limits.admission.workaround.reads_blocks
     if may_have_system_logs and (result := await _query_system_logs(client, header, log_filter)):
         return result
     if header.logs_bloom is None and not header.has_transactions:
@@ -174,7 +174,7 @@ async def _query_system_logs(
     if (
         receipt_logs
         and _select_logs(receipt_logs, header, query)
-        and not client.limits.audit.workaround.reads_blocks
+        and not client.limits.admission.workaround.reads_blocks
     ):
         client.has_omitted_block_logs = True
         raise MissingLogsError(f"{client.endpoint.label}: eth_getLogs has no logs of block {header.number}")
@@ -369,7 +369,7 @@ def _build_number_call(client: EndpointClient, header: BlockHeader, log_filter: 
 
 
 def _apply_workaround(client: EndpointClient, log_filter: LogFilter) -> LogFilter:
-    return log_filter.apply_workaround(client.limits.audit.workaround)
+    return log_filter.apply_workaround(client.limits.admission.workaround)
 
 
 def _check_logs_result(client: EndpointClient, result: CallResult, header: BlockHeader) -> None:

@@ -4,7 +4,7 @@ from chainfill.ingest.blocks.block_query import has_hash
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RejectedLogsError
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log

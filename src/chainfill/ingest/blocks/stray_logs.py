@@ -7,7 +7,7 @@ from collections import Counter
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter
 from chainfill.rpc.validation import select_logs_lacking_topics

@@ -15,7 +15,7 @@ from chainfill.rpc.validation import drop_unrequested_logs
 
 async def check_system_logs(client: EndpointClient, number: int, log_filter: LogFilter) -> None:
     """Report a log of block `number` that is outside of its bloom, and that only its hash ever returns."""
-    if client.limits.audit.workaround.reads_blocks:
+    if client.limits.admission.workaround.reads_blocks:
         return
     [log_filter, *_] = log_filter.partition(client.limits)
     calls = [log_filter.build_range_call(number - 1, number + 1)] * MAX_ATTEMPTS

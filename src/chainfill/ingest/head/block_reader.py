@@ -187,7 +187,7 @@ class BlockReader:
         client, request, profile = self._client, read.request, read.profile
         needs_checks = client.has_system_logs or profile.has_logs_outside_root or not self._has_receipts
         is_optional = profile.receipt_encoding is not None and not self._sampling.has_other_numbering
-        if needs_checks or client.limits.audit.workaround.reads_blocks:
+        if needs_checks or client.limits.admission.workaround.reads_blocks:
             return await self._query_with_checks(read)
         if request.log_filter.addresses is None and not is_filter_allowed(client, UNFILTERED):
             return None
@@ -219,12 +219,12 @@ class BlockReader:
     async def _query_with_checks(self, read: _Read) -> None:
         client, request = self._client, read.request
         while read.queried is None or not read.queried.is_checked:
-            findings = client.limits.audit.workaround, client.has_system_logs
+            findings = client.limits.admission.workaround, client.has_system_logs
             queried = await self._queries.fetch_logs(
                 request.headers, request.log_filter, request.max_log_count
             )
             client.has_system_logs |= has_system_logs(queried.logs, request.headers)
-            if findings == (client.limits.audit.workaround, client.has_system_logs):
+            if findings == (client.limits.admission.workaround, client.has_system_logs):
                 read.queried, read.has_failed_query = queried, False
 
     def _check_verdicts(self, read: _Read) -> None:

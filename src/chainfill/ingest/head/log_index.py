@@ -42,7 +42,7 @@ async def fetch_indexed_logs(
     client: EndpointClient, header: BlockHeader, log_filter: LogFilter
 ) -> LogBatch | None:
     """Return the block's logs, unfiltered where that is allowed, if one response also shows its end."""
-    number, workaround = header.number, client.limits.audit.workaround
+    number, workaround = header.number, client.limits.admission.workaround
     query = UNFILTERED if is_filter_allowed(client, UNFILTERED) else log_filter
     if not is_filter_allowed(client, query) or workaround.reads_blocks:
         return None

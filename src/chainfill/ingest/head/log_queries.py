@@ -214,7 +214,7 @@ class CheckedQueries:
     def _choose_filters(self, log_filter: LogFilter) -> list[LogFilter]:
         """Return the filters of the range queries, or none if the endpoint answers no such query."""
         limits = self._client.limits
-        workaround = limits.audit.workaround
+        workaround = limits.admission.workaround
         query = log_filter.apply_workaround(workaround)
         if workaround.reads_blocks or (limits.requires_address and query.addresses is None):
             return []
@@ -226,7 +226,7 @@ class CheckedQueries:
         )
 
     async def _query_range(self, headers: Sequence[BlockHeader], query: LogFilter) -> _RangeResult:
-        workaround = self._client.limits.audit.workaround
+        workaround = self._client.limits.admission.workaround
         has_omitted = has_omitted_logs(self._client) or workaround.drops_addresses or workaround.drops_topics
         has_omitted |= self._client.has_system_logs
         candidates = {header.number for header in headers if may_have_logs(header, query, has_omitted)}

@@ -20,7 +20,7 @@ async def query_range(client: EndpointClient, blocks: range, log_filter: LogFilt
     """Return the sorted logs of `blocks`, in as many calls as the known limits need. Raises `RpcError`."""
     size = client.limits.max_range or len(blocks)
     if len(blocks) <= size:
-        parts = log_filter.apply_workaround(client.limits.audit.workaround).partition(client.limits)
+        parts = log_filter.apply_workaround(client.limits.admission.workaround).partition(client.limits)
         results = await client.call([part.build_range_call(blocks[0], blocks[-1]) for part in parts])
         if (failure := next((result.failure for result in results if result.failure), None)) is None:
             received = LogBatch.concatenate([result.logs or LogBatch.empty() for result in results])

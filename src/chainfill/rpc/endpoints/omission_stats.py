@@ -4,10 +4,10 @@ import math
 
 from msgspec import Struct, field
 
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
-from chainfill.rpc.endpoints.audit_ledger import AuditLedger
+from chainfill.rpc.endpoints.admission_state import AdmissionState
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.limits import is_round_count
-from chainfill.rpc.endpoints.permits import CallReport, RecountReport
+from chainfill.rpc.endpoints.permits import CallReport
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange, UnconfirmedRanges
 
 ACCEPTED_RISK = 1e-9
@@ -32,7 +32,7 @@ class SavedOmissionStats(Struct):
     lowest_reference_log: ReferenceLog | None = field(default=None, name="canary")
     unconfirmed_ranges: list[BlockRange] = []
     has_mixed_numbering: bool = False
-    audit: AuditLedger = field(default_factory=AuditLedger)
+    admission: AdmissionState = field(default_factory=AdmissionState, name="audit")
     block_truncation_count: int | None = None
 
 
@@ -51,7 +51,7 @@ class EndpointOmissionStats:
         self.lowest_reference_log: ReferenceLog | None = None
         self.highest_reference_log: ReferenceLog | None = None
         self.has_mixed_numbering = False
-        self.audit = AuditLedger()
+        self.admission = AdmissionState()
         self.unconfirmed_ranges = UnconfirmedRanges()
         self._nonempty_count = 0
         self._empty_count = 0
@@ -74,7 +74,7 @@ class EndpointOmissionStats:
             self.lowest_reference_log,
             self.unconfirmed_ranges.list_ranges(),
             self.has_mixed_numbering,
-            self.audit,
+            self.admission,
             self._block_truncation_count,
         )
 
@@ -84,28 +84,32 @@ class EndpointOmissionStats:
         self.truncation_count = saved.truncation_count
         self._block_truncation_count = saved.block_truncation_count
         self.lowest_reference_log = saved.lowest_reference_log
-        self.has_mixed_numbering, self.audit = saved.has_mixed_numbering, saved.audit
+        self.has_mixed_numbering, self.admission = saved.has_mixed_numbering, saved.admission
+        self.admission.migrate_findings()
         self.unconfirmed_ranges = UnconfirmedRanges(saved.unconfirmed_ranges)
 
     def inherit_blocks(self, saved: SavedOmissionStats) -> None:
-        self.audit.inherit_blocks(saved.audit)
+        self.admission.inherit_blocks(saved.admission)
         for blocks in saved.unconfirmed_ranges:
             if saved.has_omitted_logs:
-                self.audit.record_recount(RecountReport(self.audit.pending_recount_blocks, blocks))
+                self.admission.add_unconfirmed_blocks(blocks)
             else:
                 self.unconfirmed_ranges.add_range(blocks)
 
     def list_suspect_ranges(self) -> list[BlockRange]:
-        """Return the blocks to fetch again after an omission of the endpoint, or a failed recount."""
+        """Return the blocks to fetch again after an omission of the endpoint."""
         unconfirmed = self.unconfirmed_ranges.list_ranges() if self.omission_count else []
-        return [*filter(None, [self.audit.suspect_blocks, self.audit.failed_recount_blocks]), *unconfirmed]
+        return [
+            *filter(None, [self.admission.suspect_blocks, self.admission.unconfirmed_blocks]),
+            *unconfirmed,
+        ]
 
     def discard_suspect_range(self, blocks: BlockRange) -> None:
         self.unconfirmed_ranges.discard_range(blocks)
-        if blocks == self.audit.suspect_blocks:
-            self.audit.suspect_blocks = None
-        if blocks == self.audit.failed_recount_blocks:
-            self.audit.failed_recount_blocks = None
+        if blocks == self.admission.suspect_blocks:
+            self.admission.suspect_blocks = None
+        if blocks == self.admission.unconfirmed_blocks:
+            self.admission.unconfirmed_blocks = None
 
     def get_truncation_count(self, max_log_count: int) -> int | None:
         """Ignore the count of one block if it is unlike a cap, and the endpoint's omissions explain it."""
@@ -136,7 +140,7 @@ class EndpointOmissionStats:
                 self.lowest_reference_log = self.lowest_log_block = None
             if self.highest_reference_log == abandoned:
                 self.highest_reference_log = None
-        # An audit's finding has no permit. It replaces even a lower log, which may have been pruned.
+        # A probe's report has no permit. It replaces even a lower log, which may have been pruned.
         if report.lowest_reference_log is not None and not (
             report.permit_id
             and self.lowest_reference_log
@@ -144,17 +148,18 @@ class EndpointOmissionStats:
         ):
             self.lowest_reference_log = report.lowest_reference_log
         self.highest_reference_log = report.highest_reference_log or self.highest_reference_log
-        if report.audit is not None:
-            self.audit.record_audit(report.audit)
-            if report.audit.omission is not None and report.audit.omission.workaround is not None:
+        if (admission := report.admission) is not None:
+            if admission.finding is not None and admission.finding.workaround is not None:
                 # The earlier omissions are explained, and their blocks are fetched again.
                 self.omission_count, self._recent_omission_share, self._nonempty_count = 0, 0.0, 0
-            if report.audit.history is not None:
-                self.highest_reference_log = report.audit.history.highest_reference_log
-        if report.recount is not None:
-            self.audit.record_recount(report.recount)
+            if admission.history is not None:
+                self.highest_reference_log = admission.history.highest_reference_log
+        if report.read_blocks is not None:
+            self.admission.record_query(report.read_blocks, is_outdated=False)
         if report.unconfirmed_blocks is not None and report.omission_count:
-            self.audit.record_query(report.unconfirmed_blocks, is_outdated=True)  # The omission is in them.
+            self.admission.record_query(
+                report.unconfirmed_blocks, is_outdated=True
+            )  # The omission is in them.
         elif report.unconfirmed_blocks is not None:
             self.unconfirmed_ranges.add_range(report.unconfirmed_blocks)
         if report.lowest_log_block is not None and (
@@ -163,7 +168,7 @@ class EndpointOmissionStats:
             self.lowest_log_block = report.lowest_log_block
         if report.omission_count:
             if (self.omission_count + report.omission_count).bit_length() > self.omission_count.bit_length():
-                self.audit.restart_sampling()  # No proof shows whether it also has a persistent fault.
+                self.admission.restart_sampling()  # No proof shows whether it also has a persistent fault.
             self.omission_count += report.omission_count
             retained = (1 - RECENT_WEIGHT) ** report.omission_count
             self._recent_omission_share = 1 - (1 - self._recent_omission_share) * retained

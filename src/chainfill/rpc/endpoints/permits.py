@@ -3,10 +3,11 @@
 from enum import IntEnum, StrEnum
 from typing import Protocol
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from chainfill.model.chain_profile import ChainProfile
-from chainfill.rpc.endpoints.audit_findings import AuditFindings, AuditReport, ReferenceLog
+from chainfill.rpc.endpoints.findings import Admission, AdmissionReport, Finding, ReferenceLog
+from chainfill.rpc.endpoints.findings import Contradiction as Contradiction
 
 HEAD_PRIORITY = -1
 STALL_SECONDS = 5.0
@@ -61,15 +62,6 @@ class CallPurpose(StrEnum):
     REPAIR = "repair"
 
 
-class Contradiction(Struct, frozen=True):
-    """An endpoint's query has omitted or altered a log that a verified block shows."""
-
-    block_number: int
-    reason: str
-    log: ReferenceLog | None = None
-    """Admission tests each query shape against it. None if the endpoint's receipts are wrong too."""
-
-
 class ProbedLimit(Struct, frozen=True, array_like=True):
     dimension: Dimension
     size: int | None
@@ -94,7 +86,7 @@ class PermitRequest(Struct, omit_defaults=True):
     prefetch_count: int = 0
     """How many more such requests the caller expects to make soon."""
     is_discovery: bool = False
-    is_audit: bool = False
+    is_admission: bool = False
     """A refusal would discard the caller's earlier calls."""
     purpose: CallPurpose | None = None
     is_background: bool = False
@@ -153,11 +145,14 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     """The head of the slowest backend recently seen behind the URL."""
     has_mixed_numbering: bool = False
     """Responses about this chain have given one log different indexes."""
-    audit: AuditFindings = AuditFindings()
-    audit_credit: int = 0
-    """The calls that audits may still make."""
+    admission: Admission = field(default=Admission(), name="audit")
     profile: ChainProfile | None = None
     """Of the chain, so the same for all of its endpoints. None until one has been reported."""
+
+    @property
+    def lowest_block(self) -> int:
+        """Lower blocks are pruned or have not been examined, so no query may reach them."""
+        return max(self.history_start, self.admission.admitted_from or 0)
 
 
 class Permit(Struct, omit_defaults=True):
@@ -169,9 +164,10 @@ class Permit(Struct, omit_defaults=True):
     probe_from_block: int | None = None
     """Set when the holder must first examine the endpoint: chain id, head, and history from this block."""
     checks_head_only: bool = False
-    probe_addresses: tuple[bytes, ...] = ()
+    due_findings: tuple[Finding, ...] = ()
+    """The probe tests whether they still hold."""
     is_sampled: bool = False
-    """The holder audits the blocks of its query."""
+    """The holder compares its response with a sample of the blocks."""
     prefetched_ids: list[int] = []
     """Further permits for one call each, on any blocks. See `PrefetchedPermits`."""
     pause_seconds: float = 0.0
@@ -190,14 +186,6 @@ class QueryShape(Struct, frozen=True, array_like=True):
     @property
     def block_count(self) -> int:
         return self.last_block - self.first_block + 1
-
-
-class RecountReport(Struct, frozen=True, array_like=True):
-    """Each range is the first and the last of some head blocks that no receipts have verified."""
-
-    pending_blocks: tuple[int, int] | None
-    """All that await their recount."""
-    failed_blocks: tuple[int, int] | None = None
 
 
 class ReportedHead(Struct, frozen=True, array_like=True):
@@ -267,11 +255,12 @@ class CallReport(Struct, omit_defaults=True):
     unconfirmed_blocks: tuple[int, int] | None = None
     """The first and last block of a range to fetch again if the endpoint proves to omit logs."""
     has_mixed_numbering: bool = False
-    recount: RecountReport | None = None
 
     is_probe: bool = False
     highest_reference_log: ReferenceLog | None = None
-    audit: AuditReport | None = None
+    admission: AdmissionReport | None = None
+    read_blocks: tuple[int, int] | None = None
+    """The first and the last block that were served without a range query."""
     contradiction: Contradiction | None = None
     profile: ChainProfile | None = None
 
@@ -286,7 +275,7 @@ def lowers_trust(report: CallReport) -> bool:
         or report.has_mixed_numbering
         or report.contradiction is not None
         or report.abandoned_reference_log is not None
-        or (report.audit is not None and report.audit.omission is not None)
+        or (report.admission is not None and report.admission.finding is not None)
     )
 
 
@@ -323,7 +312,6 @@ class EndpointStatus(Struct):
     head_block: int | None
     limits: EndpointLimits
     audit_call_count: int = 0
-    checked_block: int | None = None
-    """The block check has compared the stored events through this block."""
+    """Those of `calls` whose purpose is admission."""
     calls: list[CallCount] = []
     """Since this leader's election."""

@@ -19,8 +19,7 @@ import msgspec
 
 from chainfill.model.chain_profile import ChainProfile, merge_profiles
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig
-from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, Workaround
-from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
+from chainfill.rpc.endpoints.admission_state import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.limits import CapValues
 from chainfill.rpc.endpoints.log_timeouts import LogTimeouts
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
@@ -33,20 +32,18 @@ from chainfill.rpc.endpoints.permits import (
     Outcome,
     Permit,
     PermitRequest,
-    RecountReport,
     lowers_trust,
 )
 from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
-from chainfill.rpc.endpoints.state import EndpointState
+from chainfill.rpc.endpoints.state import HISTORY_PROBE_INTERVAL, EndpointState
 
 REMOVED_KEY_PREFIX = "removed "
 """Marks the saved state of an endpoint that is no longer configured."""
 REQUEUE_INTERVAL = 0.5
 PERMIT_LIFETIME = 150.0
 PROBE_TIMEOUT = 5.0
-MAX_AUDIT_PAUSE_SECONDS = 15.0
-MAX_PROBE_ADDRESSES = 3
-HISTORY_PROBE_INTERVAL = 15.0
+MAX_ADMISSION_PAUSE_SECONDS = 15.0
+MAX_SILENT_ADMISSION_SECONDS = 20.0
 HEAD_PROBE_INTERVAL = 30.0
 URGENT_HEAD_PROBE_INTERVAL = 1.0
 STALL_MEMORY_SECONDS = 30.0
@@ -140,15 +137,15 @@ class _Chain:
             else:
                 unclaimed_keys.remove(predecessor)
                 copy.deepcopy(saved_endpoints[predecessor]).restore_findings_and_rate(state)
-                state.trust.audit.revoke_trust()
+                state.trust.admission.revoke_trust()
             for other in candidates:
                 if other != predecessor:
                     state.trust.inherit_blocks(saved_endpoints[other].trust)
             # It may have served before, and another endpoint of its host has taken over its blocks since.
             for other in saved_endpoints.keys() & keys:
-                blocks = saved_endpoints[other].trust.audit.served_blocks
+                blocks = saved_endpoints[other].trust.admission.served_blocks
                 if blocks is not None and other.partition("#")[0] == host_key:
-                    state.trust.audit.record_query(blocks, is_outdated=False)
+                    state.trust.admission.record_query(blocks, is_outdated=False)
         for key, state in itertools.product(unclaimed_keys, new_states or self.endpoints):
             state.trust.inherit_blocks(saved_endpoints[key].trust)
 
@@ -171,6 +168,17 @@ def _create_chain(name: str, config: ChainConfig, limiters: dict[str, RateLimite
         states.append(state)
     return _Chain(
         config, states, min((source.start_block for source in config.definition.sources), default=0)
+    )
+
+
+def _describe_missing_history(state: EndpointState) -> str:
+    finding = state.history_finding
+    assert finding is not None
+    if finding.log is not None:
+        return f"{finding.reason}, and no other query has that log. Add another endpoint to rpc_urls"
+    return (
+        f"its log history starts at about block {finding.history_start}: {finding.reason}. Add an archive"
+        " endpoint to rpc_urls, raise start_block, or set its history_start_block if it has all logs"
     )
 
 
@@ -232,15 +240,10 @@ class EndpointPool:
         was_healthy, history_start = state.is_healthy, state.history_start
         if report.profile is not None and not (state.wrong_chain_reason or state.exclusion_reason):
             chain.merge_profile(report.profile)
-        if (found := report.contradiction) is not None:
-            workaround = Workaround(reads_blocks=True) if found.log else None
-            report.audit = AuditReport(
-                omission=Omission(found.block_number, found.reason, found.log, workaround)
-            )
         state.record_findings(report, now)
         chain.log_timeouts.record_report(report, state.endpoint.label, now)
-        is_mixed = report.audit is not None and any(
-            state.trust.audit.has_other_numbering(other.trust.audit) for other in chain.endpoints
+        is_mixed = report.admission is not None and any(
+            state.trust.admission.has_other_numbering(other.trust.admission) for other in chain.endpoints
         )
         for other in chain.endpoints if is_mixed or report.has_mixed_numbering else ():
             other.trust.has_mixed_numbering = True
@@ -255,9 +258,9 @@ class EndpointPool:
             state.record_exchange(report, lease.grant, now)
             state.update_pause(now)
         else:
-            # Its permit is of an earlier term, and so may precede an omission that is still being audited.
+            # Its permit is of an earlier term, and so may precede an omission that has just been found.
             for blocks in report.served_ranges:
-                state.trust.audit.record_query(blocks, state.trust.audit.extra_sample_count > 0)
+                state.trust.admission.record_query(blocks, state.trust.admission.extra_sample_count > 0)
         if has_health_changed := state.is_healthy != was_healthy:
             self._requeue_time = now
         if has_health_changed or state.history_start > history_start or lowers_trust(report):
@@ -285,13 +288,8 @@ class EndpointPool:
 
     def restore_findings(self, chain_name: str, endpoint_index: int, saved: SavedOmissionStats) -> None:
         state = self._chains[chain_name].endpoints[endpoint_index]
-        ledger = state.trust.audit
-        state.trust, state.is_audited = EndpointOmissionStats(), False
+        state.trust, state.has_history_probe = EndpointOmissionStats(), False
         state.trust.import_state(copy.deepcopy(saved))
-        # The head's blocks are tied to the stored branch by their hashes, so they still need their recount.
-        state.trust.audit.record_recount(
-            RecountReport(ledger.pending_recount_blocks, ledger.failed_recount_blocks)
-        )
         self._chains[chain_name].limits_epoch += 1
 
     def get_waiting_count(self, chain_name: str) -> int:
@@ -328,14 +326,20 @@ class EndpointPool:
         return self._chains[chain_name].endpoints[0].profile
 
     def list_endpoints_with_range(self, chain_name: str, first_block: int, last_block: int) -> list[int]:
-        """Return the healthy endpoints that are not known to lack any of these blocks."""
+        """Return the healthy endpoints that are not known to lack any of these blocks.
+
+        One that omits logs from every query is left out if there is another.
+        """
         chain = self._chains[chain_name]
         request = PermitRequest(chain_name, first_block, last_block=last_block, is_log_query=True)
-        return [
-            index
+        states = {
+            index: state
             for index, state in enumerate(chain.endpoints)
             if self._get_unavailability(chain, state, request) is None
-        ]
+        }
+        return [index for index, state in states.items() if not state.admission.is_last_resort] or list(
+            states
+        )
 
     def list_trust_states(self, chain_name: str) -> list[EndpointOmissionStats]:
         return [state.trust for state in self._chains[chain_name].endpoints]
@@ -353,6 +357,10 @@ class EndpointPool:
                 continue
             request, arrival_time = chain.requests[queue[0][1]]
             causes = [self._get_unavailability(chain, state, request) for state in chain.endpoints]
+            if request.is_log_query and now - arrival_time > MAX_SILENT_ADMISSION_SECONDS:
+                for index, state in enumerate(chain.endpoints):
+                    if not (causes[index] or state.is_admitted(request.priority)):
+                        causes[index] = "its history is still being examined"
             # A request arrives anew after each probe that it runs.
             is_lasting = now - arrival_time > STALL_SECONDS or all(
                 now - state.last_success_time > STALL_SECONDS
@@ -366,7 +374,8 @@ class EndpointPool:
                 # The priority of headers may be above their blocks.
                 last_block = request.last_block or request.priority
                 blocks = f"{min(request.priority, last_block)}-{last_block}"
-                return f"no endpoint can serve blocks {blocks} ({details})"
+                remedy = "" if "rpc_urls" in details else ". If this lasts, add another endpoint to rpc_urls"
+                return f"no endpoint can serve blocks {blocks} ({details}){remedy}"
         return chain.stalls[min(chain.stalls)][0] if chain.stalls else None
 
     def describe_log_timeouts(self, chain_name: str, now: float) -> str | None:
@@ -462,7 +471,7 @@ class EndpointPool:
                 healthy |= state.is_healthy << index
                 unsuitable |= (request.priority < state.history_start) << index
                 unsuitable |= (request.is_topic_scan and state.requires_address) << index
-                unsuitable |= state.trust.audit.findings.workaround.reads_blocks << index
+                unsuitable |= (request.is_log_query and state.admission.is_last_resort) << index
         if not eligible and request.is_log_query and request.priority < request.last_block:
             # One endpoint may have only the first of the blocks, and another only the rest.
             return self._select_endpoints(
@@ -477,11 +486,7 @@ class EndpointPool:
         if reason := state.exclusion_reason or state.wrong_chain_reason:
             return reason
         if request.is_log_query and request.priority < state.history_start:
-            omission = state.trust.audit.findings.omission
-            if omission is not None and state.history_start >= MAX_BLOCK:
-                return omission.reason
-            cause = "" if omission is None else f": {omission.reason}"
-            return f"its log history starts at about block {state.history_start}{cause}"
+            return _describe_missing_history(state)
         if request.last_block > self._get_safe_block(chain, state):
             return (
                 f"its head {state.trust.head_block} trails that of another endpoint, {chain.get_best_head()}"
@@ -510,7 +515,9 @@ class EndpointPool:
         """Return the earliest time at which an endpoint is ready, and the least busy one at that time."""
         best, (request, _) = (math.inf, 0, 0), chain.requests[chain.queues[key][0][1]]
         for index, state in enumerate(chain.endpoints):
-            is_probed = state.is_audited if key.is_log_query else state.probe_time > -math.inf
+            is_probed = (
+                state.is_admitted(request.priority) if key.is_log_query else state.probe_time > -math.inf
+            )
             if key.endpoint_mask >> index & 1 and (key.is_pinned or is_probed):
                 window_time = state.limiter.window.get_ready_time(state.limit_call_count(request.call_count))
                 ready_time = max(now, window_time, state.get_ready_time(key.is_head, key.is_pinned))
@@ -527,7 +534,7 @@ class EndpointPool:
         )
         grant = state.grant(call_count + len(prefetched_ids), key.is_head, key.is_pinned, now)
         state.in_flight_count += len(prefetched_ids)
-        state.trust.audit.record_prefetched_permits(len(prefetched_ids))
+        state.trust.admission.record_prefetched_permits(len(prefetched_ids))
         purpose = request.get_purpose()
         self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, 1, purpose)))
         self._leases[ticket] = _Lease(state, grant, call_count, purpose)
@@ -547,7 +554,7 @@ class EndpointPool:
             call_count,
             limits,
             is_sampled=key.is_log_query
-            and state.trust.audit.grant_sample(request.last_block, state.trust.head_block or 0),
+            and state.trust.admission.grant_sample(request.last_block, state.trust.head_block or 0),
             prefetched_ids=prefetched_ids,
             is_count_binding=state.limiter.window.has_limit,
             purpose=purpose,
@@ -559,8 +566,8 @@ class EndpointPool:
             return 0
         # Any request may take one, and none of them is sampled.
         if (
-            not state.is_audited
-            or state.trust.audit.extra_sample_count
+            not state.is_admitted(chain.start_block)
+            or state.trust.admission.extra_sample_count
             or not self._serves_all_blocks(chain, state)
         ):
             return 0
@@ -583,40 +590,44 @@ class EndpointPool:
                 and (state := chain.endpoints[request.endpoint_index]).is_paused
             ):
                 pause_seconds = state.limiter.get_pause_seconds(now)
-                if request.is_audit and self._must_audit_wait(chain, state, pause_seconds):
+                if request.is_admission and self._must_admission_wait(chain, state, pause_seconds):
                     continue
                 self._remove(chain, ticket)
                 limits = state.get_limits()
                 permits.append(Permit(ticket, request.endpoint_index, 1, limits, pause_seconds=pause_seconds))
         return permits
 
-    def _must_audit_wait(self, chain: _Chain, state: EndpointState, pause_seconds: float) -> bool:
-        """An audit may need more calls than fit between two pauses, so that it would never end otherwise."""
+    def _must_admission_wait(self, chain: _Chain, state: EndpointState, pause_seconds: float) -> bool:
+        """An admission may need more calls than fit between two pauses, and would then never end."""
         has_replacement = any(
-            other.is_healthy and other.is_audited and self._serves_all_blocks(chain, other)
+            other.is_healthy and other.is_admitted(MAX_BLOCK) and self._serves_all_blocks(chain, other)
             for other in chain.endpoints
         )
-        return pause_seconds <= MAX_AUDIT_PAUSE_SECONDS or not has_replacement
+        return pause_seconds <= MAX_ADMISSION_PAUSE_SECONDS or not has_replacement
 
     def _start_probes(self, chain: _Chain, now: float) -> list[Permit]:
         """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""
         permits = []
+        queues = {key: queue for key, queue in chain.queues.items() if queue}
+        is_blocked = any(not key.endpoint_mask for key in queues)
+        heads = (chain.requests.get(queue[0][1]) for key, queue in queues.items() if key.is_log_query)
+        log_blocks = [entry[0].priority for entry in heads if entry is not None]
         for index, state in enumerate(chain.endpoints):
             if now < state.next_probe_time or state.wrong_chain_reason or state.is_paused:
                 continue
             age = now - state.probe_time
-            is_blocked = state.history_start > 0 and any(
-                queue and not key.endpoint_mask for key, queue in chain.queues.items()
-            )
-            is_degraded = is_blocked or state.trust.audit.findings.workaround.reads_blocks
-            checks_history = not state.is_audited or (
-                age > HISTORY_PROBE_INTERVAL and (state.needs_history_probe or is_degraded)
+            needed_block = min(log_blocks, default=MAX_BLOCK)
+            due_findings = state.list_due_findings(is_blocked, now)
+            checks_history = (
+                bool(due_findings)
+                or not state.is_admitted(max(needed_block, state.history_start))
+                or (age > HISTORY_PROBE_INTERVAL and state.needs_history_probe)
             )
             head_age = min(age, now - state.trust.head_time)
             checks_head = state.has_alternative and head_age > self._get_head_probe_interval(chain, state)
             if not (checks_history or checks_head):
                 continue
-            # Only a caller that asks for logs can audit the history.
+            # Only a caller that asks for logs can examine the history.
             waiting = (
                 ticket
                 for ticket, (request, _) in chain.requests.items()
@@ -625,10 +636,13 @@ class EndpointPool:
             )
             if (ticket := next(waiting, None)) is None:
                 continue
-            self._remove(chain, ticket)
+            if self._remove(chain, ticket).is_log_query and checks_history:
+                state.renew_findings(due_findings, now)
             addresses = chain.list_addresses()
             has_wildcard = any(source.matches_any_address for source in chain.config.definition.sources)
-            state.trust.audit.set_sources_checksum(zlib.crc32(b"".join(sorted(set(addresses))), has_wildcard))
+            state.trust.admission.set_sources_checksum(
+                zlib.crc32(b"".join(sorted(set(addresses))), has_wildcard)
+            )
             state.probe_id, state.next_probe_time = ticket, now + PROBE_TIMEOUT
             permits.append(
                 Permit(
@@ -636,12 +650,24 @@ class EndpointPool:
                     index,
                     0,
                     state.get_limits(),
-                    chain.start_block,
+                    self._choose_probe_start(chain, state, needed_block),
                     not checks_history,
-                    tuple(addresses[-MAX_PROBE_ADDRESSES:]),
+                    due_findings,
+                    purpose=CallPurpose.ADMISSION,
                 )
             )
         return permits
+
+    @staticmethod
+    def _choose_probe_start(chain: _Chain, state: EndpointState, needed_block: int) -> int:
+        """Tasks start in any order, so a second probe for a lower one covers all that may follow."""
+        is_extension = needed_block < (state.admission.admitted_from or 0) and state.has_history_probe
+        has_served = any(other.trust.admission.served_blocks for other in chain.endpoints)
+        return (
+            needed_block
+            if has_served and not is_extension and needed_block < MAX_BLOCK
+            else min(chain.start_block, needed_block)
+        )
 
     @staticmethod
     def _get_head_probe_interval(chain: _Chain, state: EndpointState) -> float:

@@ -36,5 +36,7 @@ class ScopedPermitSource:
 
     def report(self, report: CallReport) -> None:
         if self.is_background:
-            report = replace(report, served_ranges=(), unconfirmed_blocks=None, stalled_block=None)
+            report = replace(
+                report, served_ranges=(), read_blocks=None, unconfirmed_blocks=None, stalled_block=None
+            )
         self.source.report(report)

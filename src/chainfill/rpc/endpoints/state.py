@@ -2,10 +2,11 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 
 from chainfill.model.chain_profile import ChainProfile
-from chainfill.model.config.model import Endpoint
-from chainfill.rpc.endpoints.audit_findings import get_lowest_limit
+from chainfill.model.config.model import MAX_BLOCK, Endpoint
+from chainfill.rpc.endpoints.findings import Admission, Finding, get_lowest_limit
 from chainfill.rpc.endpoints.limits import EndpointCaps
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import (
@@ -27,6 +28,9 @@ MIN_SLOW_CALL_LATENCY = 0.6
 HEDGE_QUANTILE = 0.97
 MAX_AWAITED_PAUSE = 5.0
 """An endpoint that asks for a longer pause is unhealthy until it ends, if the chain has another."""
+HISTORY_PROBE_INTERVAL = 15.0
+FINDING_LIFETIME = 600.0
+"""A finding is tested again after this long, or after `HISTORY_PROBE_INTERVAL` if it holds the chain up."""
 IDLE_SECONDS = 0.01
 """Beyond its own share of the rate, the head gets the calls that the backfill leaves unused for this long."""
 
@@ -55,8 +59,10 @@ class EndpointState:
         self.mismatch: str | None = None
         """How it has contradicted the stored branch. The next leader's network guard starts from this."""
         self.wrong_chain_reason: str | None = None
-        self.is_audited = False
-        """Its history has passed in this term, and since its last persistent fault."""
+        self.has_history_probe = False
+        """One has ended in this term."""
+        self._finding_times: dict[Finding, float] = {}
+        """When each was last found or tested in this term."""
         self.is_paused = False
         self.probe_id = 0
         self.probe_time = -math.inf
@@ -83,12 +89,44 @@ class EndpointState:
         return not (is_failing or self.is_paused) and self.wrong_chain_reason is None
 
     @property
+    def admission(self) -> Admission:
+        return self.trust.admission.current
+
+    @property
+    def history_finding(self) -> Finding | None:
+        if not self.admission.findings:
+            return None
+        block = self.endpoint.history_start_block
+        return self.trust.admission.get_history_finding(block if isinstance(block, int) else MAX_BLOCK)
+
+    @property
     def history_start(self) -> int:
-        return self.trust.audit.history_start
+        return finding.history_start if (finding := self.history_finding) else 0
+
+    def is_admitted(self, first_block: int) -> bool:
+        admitted_from = self.admission.admitted_from
+        is_current = self.has_history_probe and self.admission.contradiction is None
+        return is_current and admitted_from is not None and admitted_from <= first_block
+
+    def list_due_findings(self, is_needed: bool, now: float) -> tuple[Finding, ...]:
+        """`is_needed` tells that a request waits for blocks that no endpoint can serve."""
+        due = []
+        for finding in self.admission.findings:
+            reads_blocks = finding.workaround is not None and finding.workaround.reads_blocks
+            is_urgent = reads_blocks or (is_needed and finding.history_start > 0)
+            lifetime = HISTORY_PROBE_INTERVAL if is_urgent else FINDING_LIFETIME
+            if now - self._finding_times.setdefault(finding, now - HISTORY_PROBE_INTERVAL) >= lifetime:
+                due.append(finding)
+        return tuple(due)
+
+    def renew_findings(self, findings: Iterable[Finding], now: float) -> None:
+        self._finding_times = {
+            item: time for item, time in self._finding_times.items() if item in self.admission.findings
+        } | dict.fromkeys(findings, now)
 
     @property
     def requires_address(self) -> bool:
-        return self.caps.values.requires_address or self.trust.audit.findings.workaround.requires_address
+        return self.caps.values.requires_address or self.admission.workaround.requires_address
 
     def update_pause(self, now: float) -> None:
         max_seconds = 0.0 if self.is_paused else MAX_AWAITED_PAUSE
@@ -121,7 +159,7 @@ class EndpointState:
     def get_limits(self, query_caps: tuple[int | None, int] | None = None) -> EndpointLimits:
         values, trust = self.caps.values, self.trust
         max_range, max_results = query_caps or (self.caps.get_range_cap(), self.caps.get_result_cap())
-        workaround = trust.audit.findings.workaround
+        workaround = self.admission.workaround
         return EndpointLimits(
             max_range=get_lowest_limit(max_range, workaround.max_range),
             max_results=max_results,
@@ -147,8 +185,7 @@ class EndpointState:
             lowest_log_block=trust.lowest_log_block,
             lowest_head=trust.lowest_head,
             has_mixed_numbering=trust.has_mixed_numbering,
-            audit=trust.audit.findings,
-            audit_credit=max(0, int(trust.audit.credit)),
+            admission=self.admission,
             profile=self.profile,
         )
 
@@ -162,8 +199,9 @@ class EndpointState:
             refused_count=self._refused_count,
             error_count=self._error_count,
             omission_count=self.trust.omission_count,
-            audit_call_count=self.trust.audit.call_count,
-            checked_block=self.trust.audit.checked_block,
+            audit_call_count=sum(
+                count for (_, purpose), count in self.call_counts.items() if purpose is CallPurpose.ADMISSION
+            ),
             head_block=self.trust.head_block,
             limits=self.get_limits(),
             calls=[CallCount(*key, count) for key, count in sorted(self.call_counts.items())],
@@ -172,14 +210,18 @@ class EndpointState:
     def record_findings(self, report: CallReport, now: float) -> None:
         self.trust.record_report(report, now)
         self.needs_history_probe |= report.needs_probe
-        if (audit := report.audit) is not None:
-            if audit.omission is not None:
-                self.is_audited, self.last_error = False, audit.omission.reason
-                self._omission_time = self._omission_time if audit.omission.is_refusal else now
-            elif audit.has_first_log:
-                self.is_audited &= not self.trust.audit.findings.lacks_logs
-            elif audit.history is not None:
-                self.is_audited, self.needs_history_probe = True, False
+        if (contradiction := report.contradiction) is not None:
+            self.last_error = contradiction.reason
+            if self.trust.admission.record_contradiction(contradiction):
+                self._omission_time = now
+        if (admission := report.admission) is not None:
+            if self.trust.admission.record_report(admission):
+                self._omission_time = now
+            if admission.finding is not None:
+                self.last_error = admission.finding.reason
+                self.renew_findings([admission.finding], now)
+            if admission.history is not None:
+                self.has_history_probe, self.needs_history_probe = True, False
         if report.is_truncation_disruptive and not report.is_block_truncation:
             self.caps.limit_results(report.truncation_count, now)
         if report.requires_address:
@@ -200,7 +242,7 @@ class EndpointState:
         outcome = report.outcome
         self._call_count += report.call_count
         for blocks in report.served_ranges:
-            self.trust.audit.record_query(blocks, grant.time < self._omission_time)
+            self.trust.admission.record_query(blocks, grant.time < self._omission_time)
         if (
             outcome is Outcome.CANCELLED
             and report.failed_count
@@ -217,8 +259,6 @@ class EndpointState:
 
         if outcome is Outcome.SUCCESS:
             self.caps.record_success(report, may_omit_logs=self.trust.omission_count > 0)
-            if report.query is not None:
-                self.trust.audit.add_credit(report.call_count)
             self._record_success(report, now)
         else:
             self._error_count += 1

@@ -14,7 +14,7 @@ from chainfill.metastore.operations import Operation
 from chainfill.metastore.progress import VerificationProgress
 from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import VerificationReport
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.storage.record_builder import create_id
 

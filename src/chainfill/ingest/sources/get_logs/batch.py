@@ -6,7 +6,7 @@ from typing import NamedTuple
 from chainfill.ingest.sources.get_logs.gap_checks import Check
 from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, RangeQuery, RangeResponse
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import BlockHeader, build_header_call, is_block_missing, parse_header
@@ -46,7 +46,7 @@ class Batch(NamedTuple):
                 calls.append(build_header_call(target))
             else:
                 blocks = choose_check_blocks(target.block_number, limits, lowest_block, skipped_blocks)
-                log_filter = build_reference_filter(target).apply_workaround(limits.audit.workaround)
+                log_filter = build_reference_filter(target).apply_workaround(limits.admission.workaround)
                 calls.append(log_filter.build_range_call(blocks[0], blocks[-1]))
         return calls
 
@@ -111,9 +111,9 @@ def choose_check_blocks(
     """An endpoint may add logs of a range's first block to a cut response, or exclude its last block."""
     padding = (limits.max_range or MIN_PADDED_BLOCKS) >= MIN_PADDED_BLOCKS
     padding &= skipped_blocks.isdisjoint((block - 1, block + 1))
-    start = block - (padding and block > max(lowest_block, limits.history_start))
+    start = block - (padding and block > max(lowest_block, limits.lowest_block))
     stop = block + 1 + (padding and block < limits.lowest_head)
-    return limits.audit.workaround.clip_range(range(start, stop), block)
+    return limits.admission.workaround.clip_range(range(start, stop), block)
 
 
 def _parse_check_header(result: CallResult, block_number: int) -> BlockHeader | None:

@@ -9,12 +9,15 @@ from chainfill.ingest.blocks.block_query import fetch_receipt_logs
 from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
 from chainfill.ingest.blocks.range_evidence import has_other_branch
 from chainfill.ingest.sources.get_logs.numbering import Numbering
+from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
+from chainfill.verification.blocks import can_exclude
+from chainfill.verification.verdicts import Mismatch
 
 
 async def read_whole_blocks(
@@ -23,23 +26,58 @@ async def read_whole_blocks(
     """Raises `RpcError`, and `InvalidResponseError` if the blocks' `known_logs` are of another network."""
     # An endpoint that omits logs may send any part of a block, so its response needs a second route.
     min_partial_count = 1 if client.limits.has_omitted_logs else MIN_HIDDEN_CAP
-    suspect_count = 0 if client.limits.audit.workaround.reads_blocks else min_partial_count
+    suspect_count = 0 if client.limits.admission.workaround.reads_blocks else min_partial_count
     headers = list(filter(None, await client.get_headers(numbers)))
     if len(headers) < len(numbers):
         raise client.build_error(f"it does not have block {numbers[-1]}")
     if has_other_branch(known_logs, headers) and not await detect_other_log_hashes(client):
         raise InvalidResponseError(f"earlier responses had other hashes for the blocks from {numbers[0]}")
     references: list[list[LogBatch]] = [[] for _ in headers]
-    reads = (
-        fetch_whole_block(client, header, log_filter, suspect_count, block_references)
-        for header, block_references in zip(headers, references, strict=True)
-    )
-    logs = LogBatch.concatenate(await asyncio.gather(*reads))
+    verified = await _read_verified_logs(client, headers, log_filter) if not suspect_count else {}
+
+    async def read_block(header: BlockHeader, block_references: list[LogBatch]) -> LogBatch:
+        if (logs := verified.get(header.number)) is None:
+            return await fetch_whole_block(client, header, log_filter, suspect_count, block_references)
+        block_references += filter(None, [logs])
+        return logs.take(log_filter.match(logs))
+
+    logs = LogBatch.concatenate(await asyncio.gather(*map(read_block, headers, references)))
     for reference in chain.from_iterable(references) if numbering.is_shared else ():
         numbering.record_receipts(reference, logs)
     for header in headers if numbering.is_shared and len(logs) >= suspect_count else ():
-        numbering.record_receipts(await fetch_receipt_logs(client, header), logs)
+        if header.number not in verified:
+            numbering.record_receipts(await fetch_receipt_logs(client, header), logs)
     return headers, logs
+
+
+async def _read_verified_logs(
+    client: EndpointClient, headers: list[BlockHeader], log_filter: LogFilter
+) -> dict[int, LogBatch]:
+    """Return by number the logs of those blocks whose header or receipts suffice. Raises `RpcError`."""
+    profile = await get_profile(client)
+    if profile.has_logs_outside_root:
+        return {}
+    logs = {
+        header.number: LogBatch.empty()
+        for header in headers
+        if can_exclude(header, log_filter, profile) or not (header.has_transactions or header.logs_bloom)
+    }
+    for block in await fetch_verified_blocks(client, [item for item in headers if item.number not in logs]):
+        if isinstance(block.verdict, Mismatch):
+            raise client.build_error(f"the receipts of block {block.header.number} contradict its header")
+        if block.is_complete:
+            logs[block.header.number] = block.logs
+    # An unknown chain may have logs outside its receipts.
+    part = log_filter.partition(client.limits)[0]
+    [result] = await client.call(
+        [part.build_range_call(headers[0].number, headers[-1].number)], is_conclusive
+    )
+    served = result.logs or LogBatch.empty()
+    for number in set(served.block_number[log_filter.match(served)].tolist()) & logs.keys():
+        block_logs = served.take(served.block_number == number)
+        if log_filter.match(block_logs).sum() > log_filter.match(logs[number]).sum():
+            del logs[number]
+    return logs
 
 
 async def is_from_other_network(client: EndpointClient, logs: LogBatch) -> bool:

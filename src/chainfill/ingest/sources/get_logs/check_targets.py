@@ -2,7 +2,7 @@
 
 import contextlib
 
-from chainfill.ingest.audit.ranges import audit_failed_check
+from chainfill.ingest.admission.ranges import examine_failed_check
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget, choose_check_blocks
 from chainfill.ingest.sources.get_logs.gap_checks import Check
@@ -44,13 +44,13 @@ class CheckTargets:
             self._skipped_blocks.update(header.number for header in headers if header and header.is_skipped)
         return len(self._skipped_blocks) > known_count
 
-    async def audit_check(self, check: CheckResult, lowest_block: int) -> bool:
+    async def examine_check(self, check: CheckResult, lowest_block: int) -> bool:
         """Return whether a persistent fault affects the shape of `check`, whose target is a log."""
         assert not isinstance(check.target, int)
         blocks = choose_check_blocks(
             check.block_number, self._context.limits, lowest_block, self._skipped_blocks
         )
-        return await audit_failed_check(self._client, check.target, blocks)
+        return await examine_failed_check(self._client, check.target, blocks)
 
     async def _is_target_void(self, batch: Batch, target: CheckTarget, has_log_array: bool) -> bool:
         if isinstance(target, int):

@@ -5,16 +5,17 @@ import time
 from functools import partial
 from itertools import takewhile
 
-from chainfill.ingest.audit import index_lag
-from chainfill.ingest.audit.history import audit_history
-from chainfill.ingest.audit.ranges import (
+from chainfill.ingest.admission import log_index
+from chainfill.ingest.admission.history import admit_endpoint
+from chainfill.ingest.admission.ranges import (
+    EDGE_BLOCK_COUNT,
+    RangeAdmission,
     ServedQuery,
     ServedRange,
-    audit_contradiction,
-    audit_range,
-    list_tail_blocks,
+    examine_response,
 )
-from chainfill.ingest.audit.sampling import GapTracker, Query
+from chainfill.ingest.admission.reader import WitnessReader
+from chainfill.ingest.admission.witnesses import Query
 from chainfill.ingest.blocks.block_query import list_damaged_blocks
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, read_response
 from chainfill.ingest.sources.get_logs.block_reads import is_from_other_network, read_whole_blocks
@@ -33,7 +34,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.audit_findings import AuditReport, ReferenceLog, Workaround
+from chainfill.rpc.endpoints.findings import ReferenceLog, Workaround
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, PositionConflictError, RpcError
@@ -52,7 +53,7 @@ MAX_INDEX_FAILURES = 16
 """After this many batches in a row without its known log, an endpoint's index is searched again."""
 MAX_CONCURRENT_ATTEMPTS = 3
 MAX_HEDGE_GROWTH = 8
-CONCURRENT_BLOCK_COUNT = 32
+CONCURRENT_BLOCK_COUNT = 64
 MIN_SAMPLED_RANGES = 6
 """A task with fewer ranges left gains less from sentinel events than their sample costs."""
 
@@ -108,6 +109,7 @@ class FilterStream:
         self._indexed_logs: dict[int, ReferenceLog] = {}
         """The logs that have shown it. Another backend of the endpoint may lack them."""
         self._index_failure_count = 0
+        self._examined_block: int | None = None
         self._header_block = -1
         """The highest block whose header has been the check above a gap."""
         self._retries = RetryState()
@@ -116,13 +118,13 @@ class FilterStream:
         self._endpoint_index = 0
         """Of the last response."""
         self._failed_endpoints = 0
-        self._has_mixed_numbering = self._has_audited_span = self._has_read_failed = False
+        self._has_mixed_numbering = self._has_examined_span = self._has_read_failed = False
         self._skipped_blocks: set[int] = set()
         """A node may refuse a range that starts or ends at one of these numbers."""
         self._refused_query: RangeQuery | None = None
         self._matching_log: ReferenceLog | None = None
         """Of a response that also had a log without topics."""
-        self._gaps = GapTracker(first_block)
+        self._admission = RangeAdmission(client, log_filter, first_block)
         self._in_flight: tuple[RequestContext, Batch] | None = None
         self._restart()
 
@@ -143,7 +145,7 @@ class FilterStream:
         self._intact_blocks: set[int] = set()
         """Their logs without topics are no damaged events."""
         self._queries: list[ServedQuery] = []
-        """Those that no audit has seen."""
+        """Those that `_admission` has not seen."""
         self._earlier_queries: list[ServedQuery] = []
         """Of the last range that had any."""
 
@@ -162,7 +164,7 @@ class FilterStream:
                 logs = self._select_own_logs(self._cursor.take_logs(blocks[0], blocks[-1]))
                 queries = [entry for entry in self._queries if entry.query.blocks.start < blocks.stop]
                 self._queries = [entry for entry in self._queries if entry.query.blocks.start >= blocks.stop]
-                if await self._audit_range(ServedRange(self.log_filter, blocks, logs, queries, self._gaps)):
+                if await self._admit_range(blocks, logs, queries):
                     break
                 self._restart()
         self._earlier_queries = queries or self._earlier_queries
@@ -171,54 +173,44 @@ class FilterStream:
                 self._client.report(index, unconfirmed_blocks=(blocks[0], blocks[-1]))
         proof.has_weak_gap &= blocks.stop < proof.next_block
         self._failed_endpoints, self._hedge_count, self._retries = 0, 0, RetryState()
-        self._gaps.record_logs(logs.block_number)
         self._intact_blocks -= {number for number in self._intact_blocks if number < blocks.start}
         self.next_block = blocks.stop
         return logs
 
-    async def _audit_range(self, served: ServedRange) -> bool:
-        """Return False if `served` has to be fetched again."""
-        client, blocks = self._select_endpoint(self._endpoint_index), served.blocks
-        is_new = blocks[-1] > client.limits.audit.audited_through
-        is_last = blocks[-1] >= self._bounds.get_last_block()
-        if served.queries and (self._has_lag_expired or (is_new and is_last)):
-            query = Query(self.log_filter, blocks)
-            if found := await index_lag.find_unindexed_block(
-                client, query, served.logs, self._has_lag_expired
-            ):
+    async def _admit_range(self, blocks: range, logs: LogBatch, queries: list[ServedQuery]) -> bool:
+        """Return False if `blocks` have to be fetched again."""
+        client, task_end = self._select_endpoint(self._endpoint_index), self._bounds.get_last_block()
+        last_admitted = client.limits.admission.admitted_through
+        if queries and (self._has_lag_expired or last_admitted < blocks[-1] >= task_end):
+            tail = Query(
+                self.log_filter, range(int(logs.block_number.max(initial=blocks.start)), blocks.stop)
+            )
+            depths = log_index.choose_depths(tail.blocks, bool(logs), client.limits)
+            if self._indexed_blocks.get(self._endpoint_index, -1) >= blocks[-1] and not self._has_lag_expired:
+                depths = 1, 1  # `_check_index` has preceded the responses.
+            with WitnessReader(client, self.log_filter) as reader:
+                found = await log_index.search_index_end(reader, tail, depths, logs)
+            if isinstance(found, log_index.UnindexedBlock):
                 if await self._wait_for_index(self._endpoint_index, blocks, found):
                     return False
-                served = served._replace(unindexed_logs=found.known_logs)
             elif client.has_skipped_calls:
                 return False
-        if is_new:
-            served = self._add_tail_blocks(served)
-            is_first = blocks.start <= max(self._first_block, client.limits.audit.audited_through + 1)
-            served = served._replace(needs_windows=is_first or bool(served.tail_blocks))
-        if await audit_range(self._client, served):
+        is_at_edge = (
+            blocks.start <= max(self._first_block, last_admitted + 1)
+            or blocks.stop > task_end - EDGE_BLOCK_COUNT
+        )
+        if not queries and (is_at_edge or self._admission.witnesses):
+            # A query belongs to the range that has its first block.
+            earlier = (entry for entry in self._earlier_queries if entry.query.blocks.stop > blocks.start)
+            queries = [entry._replace(is_sampled=False) for entry in earlier]
+        if await self._admission.check_range(ServedRange(blocks, logs, queries, is_at_edge)):
             return True
-        cause = "the audit of its responses does not pass"
+        cause = (
+            "its responses lack logs that other routes or its headers show. Add another endpoint to rpc_urls"
+        )
         self._lag_stall.record_failure(client.endpoint, blocks[0], blocks[-1], cause)
         await wait_before_retry(self._lag_stall.failure_count)
         return False
-
-    def _add_tail_blocks(self, served: ServedRange) -> ServedRange:
-        """Add the blocks up to the task's end and up to its last log, which several ranges may share."""
-        task_end, log_block = self._bounds.get_last_block(), None
-        sent = (*self._earlier_queries, *served.queries, *self._queries)
-        if any(entry.query.blocks.stop > task_end for entry in sent):
-            log_block = self._cursor.buffer.find_last_block(task_end)
-            if log_block is None and served.logs:
-                log_block = served.logs.block_number.item(-1)
-        if not (tail_blocks := list_tail_blocks(served.blocks, task_end, log_block)):
-            return served
-        # A query belongs to the range that has its first block.
-        queries = served.queries or [
-            entry._replace(is_sampled=False)
-            for entry in self._earlier_queries
-            if entry.query.blocks.stop > served.blocks.start
-        ]
-        return served._replace(tail_blocks=tail_blocks, queries=queries)
 
     def _needs_index_check(self, context: RequestContext, batch: Batch) -> bool:
         """A header above a gap does not show that the log index has reached it, as a log does."""
@@ -244,10 +236,12 @@ class FilterStream:
             return
         self._attempts.set_hedge_delay(None)
         client = self._select_endpoint(endpoint_index)
-        is_recent = last_block > context.limits.audit.audited_through - index_lag.MAX_RECENT_BLOCKS
-        found = await index_lag.check_log_index(
-            client, Query(self.log_filter, blocks), is_recent or self._lag_time is not None
-        )
+        follows_log = self._cursor.proof.anchor_block is not None or self._lag_time is not None
+        depths = log_index.choose_depths(blocks, follows_log, context.limits)
+        with WitnessReader(client, self.log_filter) as reader:
+            found = await reader.find_later_log(last_block) or await log_index.search_index_end(
+                reader, Query(self.log_filter, blocks), depths
+            )
         if client.has_skipped_calls:
             return
         if isinstance(found, ReferenceLog):
@@ -266,35 +260,37 @@ class FilterStream:
             self._indexed_blocks.pop(endpoint_index, None)
 
     async def _wait_for_index(
-        self, endpoint_index: int, blocks: range, found: index_lag.UnindexedBlock
+        self, endpoint_index: int, blocks: range, found: log_index.UnindexedBlock
     ) -> bool:
-        """Wait before the next check. Return False at once if the block is left to the audit."""
+        """Wait before the next check. Return False at once if the block is left to `_admission`."""
         self._lag_time = self._lag_time or time.monotonic()
         self._indexed_blocks.pop(endpoint_index, None)
         self._cursor.proof.discard_tail_claims(endpoint_index)
         other_block = max(self._indexed_blocks.values(), default=-1)
         has_alternative = other_block >= blocks[-1] and not self._has_lag_expired
-        has_expired = time.monotonic() - self._lag_time >= index_lag.MAX_LAG_SECONDS
-        # The audit would take a bloom without logs for pruning of all blocks below it.
-        if found.known_logs and has_expired and not has_alternative:
-            self._has_lag_expired, self._indexed_blocks[endpoint_index] = True, self._bounds.get_last_block()
-            return False
         endpoint = self._client.chain.endpoints[endpoint_index]
-        cause = f"its log index lacks block {found.number}"
+        is_vouched = (
+            isinstance(endpoint.history_start_block, int) and found.number >= endpoint.history_start_block
+        )
+        has_expired = time.monotonic() - self._lag_time >= log_index.MAX_LAG_SECONDS
+        if has_expired and (found.witnesses or is_vouched) and not has_alternative:
+            self._has_lag_expired, self._indexed_blocks[endpoint_index] = True, self._bounds.get_last_block()
+            self._admission.stop_waiting(found.witnesses or LogBatch.empty())
+            return False
+        cause = (
+            f"its log index lacks block {found.number}. Add another endpoint to rpc_urls, or set its"
+            " history_start_block if it has all logs"
+        )
         self._lag_stall.record_failure(endpoint, blocks[0], blocks[-1], cause)
         self._failed_endpoints = 1 << endpoint_index
-        if found.known_logs:
-            await self._audit_filter(endpoint_index, found.number, found.known_logs)
+        if found.witnesses and self._examined_block != found.number:
+            # If the index has these logs for another filter, waiting cannot help.
+            self._examined_block, client = found.number, self._select_endpoint(endpoint_index)
+            log_filter = self.log_filter.apply_workaround(client.limits.admission.workaround)
+            query = Query(log_filter, range(found.number, found.number + 1))
+            await examine_response(client, query, query.select_logs(found.witnesses))
         await asyncio.sleep(LAG_RETRY_SECONDS)
         return True
-
-    async def _audit_filter(self, endpoint_index: int, number: int, known: LogBatch) -> None:
-        """If the index has the `known` logs of block `number` for another filter, waiting cannot help."""
-        client = self._select_endpoint(endpoint_index)
-        log_filter = self.log_filter.apply_workaround(client.limits.audit.workaround)
-        query = Query(log_filter, range(number, number + 1))
-        if await index_lag.is_filter_faulty(client, query, known):
-            await audit_contradiction(client, query, known)
 
     def _has_new_blocks(self) -> bool:
         return self._cursor.proof.next_block > self.next_block
@@ -336,8 +332,8 @@ class FilterStream:
         )
         request.is_topic_scan = self._query_filter.addresses is None
         request.is_discovery = self._bounds.is_discovery
-        audit = partial(audit_history, log_filter=self.log_filter)
-        with await self._client.open_exchange(request, audit) as context:
+        probe = partial(admit_endpoint, log_filter=self.log_filter)
+        with await self._client.open_exchange(request, probe) as context:
             if self._has_new_blocks():
                 return  # Another attempt has ended while this one waited for its permit.
             limits, batch, should_wait = context.limits, None, False
@@ -345,7 +341,7 @@ class FilterStream:
             self._has_mixed_numbering |= limits.has_mixed_numbering
             if self._conditions[1] != self._combine_workarounds():
                 self._restart()
-            if self._cursor.proof.next_block < (first_block := limits.audit.workaround.first_block):
+            if self._cursor.proof.next_block < (first_block := limits.admission.workaround.first_block):
                 self._cursor.record_blocks(first_block - 1, LogBatch.empty())
                 return
             endpoint_index, needs_receipts = context.permit.endpoint_index, self._needs_receipts(limits)
@@ -388,7 +384,7 @@ class FilterStream:
         return self._failed_endpoints or proof.confirming_endpoints
 
     def _combine_workarounds(self) -> Workaround:
-        workarounds = [limits.audit.workaround for limits in self._client.limits.values()]
+        workarounds = [limits.admission.workaround for limits in self._client.limits.values()]
         return Workaround(
             drops_addresses=any(workaround.drops_addresses for workaround in workarounds),
             drops_topics=any(workaround.drops_topics for workaround in workarounds),
@@ -405,7 +401,7 @@ class FilterStream:
         ):
             self._sentinels.drop_events()
             self._restart()
-        return is_scan_refused or limits.audit.workaround.reads_blocks
+        return is_scan_refused or limits.admission.workaround.reads_blocks
 
     async def _send_batch(self, context: RequestContext, batch: Batch, is_fallback: bool) -> bool:
         """Return whether the next batch may follow at once."""
@@ -430,9 +426,9 @@ class FilterStream:
 
         self._record_checks(context, batch, checks)
         omitted = [check for check in checks if check.has_log_array and not check.has_passed]
-        if omitted and self._retries.start_audit("check"):
+        if omitted and self._retries.start_examination("check"):
             self._attempts.set_hedge_delay(None)
-            if await self._open_targets(context).audit_check(omitted[0], self._bounds.lowest_block):
+            if await self._open_targets(context).examine_check(omitted[0], self._bounds.lowest_block):
                 self._restart()
         if cursor is not self._cursor:
             return True
@@ -566,18 +562,18 @@ class FilterStream:
             self._record_failure(context, batch, "its responses omit logs")
         for claim in refuted[-1:]:
             # No proof holds against an endpoint that omits logs between others.
-            is_urgent = claim.is_span and not (claim.response.may_be_truncated or self._has_audited_span)
-            if is_urgent or (has_fault and self._retries.start_audit("response")):
-                self._has_audited_span |= is_urgent
-                await self._audit_contradiction(claim.response.endpoint_index, claim.response.query, logs)
+            is_urgent = claim.is_span and not (claim.response.may_be_truncated or self._has_examined_span)
+            if is_urgent or (has_fault and self._retries.start_examination("response")):
+                self._has_examined_span |= is_urgent
+                await self._examine_response(claim.response.endpoint_index, claim.response.query, logs)
         return has_fault
 
-    async def _audit_contradiction(self, endpoint_index: int, query: RangeQuery, latest: LogBatch) -> None:
+    async def _examine_response(self, endpoint_index: int, query: RangeQuery, latest: LogBatch) -> None:
         """Either `query` has a persistent fault, or the known logs that `latest` lacks may be false."""
         self._attempts.set_hedge_delay(None)
         client, known = self._select_endpoint(endpoint_index), self._cursor.buffer.get_logs(*query[:2])
         sent = Query(self._query_filter, range(query.first_block, query.last_block + 1))
-        has_fault = await audit_contradiction(client, sent, known)
+        has_fault = await examine_response(client, sent, known)
         if has_fault or await is_from_other_network(client, subtract_logs(known, latest)):
             self._restart()
 
@@ -654,7 +650,7 @@ class FilterStream:
             await wait_before_retry(stall.failure_count)
         else:
             self._client.hash_links.record_headers(headers, numbers[0])
-            client.report(audit=AuditReport(read_blocks=(numbers[0], numbers[-1])))
+            client.report(read_blocks=(numbers[0], numbers[-1]))
             self._record_insertion(insertion._replace(is_renumbered=False), context.permit.endpoint_index)
 
     def _select_own_logs(self, logs: LogBatch) -> LogBatch:

@@ -25,7 +25,7 @@ from chainfill.ingest.sources.get_logs.range_response import (
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.reference_logs import build_reference_log

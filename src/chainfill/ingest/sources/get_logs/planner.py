@@ -235,7 +235,11 @@ class Planner:
             )
         )
         scan_counts = range(1 if limits.requires_address else len(optional) + 1)
-        for scan_count in scan_counts[-1:] if limits.audit.workaround.drops_addresses else scan_counts:
+        # Each filter would read the same logs or receipts again.
+        is_scan_forced = (
+            limits.admission.workaround.drops_addresses or limits.admission.workaround.reads_blocks
+        )
+        for scan_count in scan_counts[-1:] if is_scan_forced else scan_counts:
             yield build_plan(required + optional[:scan_count], optional[scan_count:], limits)
 
     def _add_partitions(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:

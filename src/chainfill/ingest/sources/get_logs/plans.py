@@ -132,7 +132,7 @@ def _needs_list(source_filter: SourceFilter, limits: EndpointLimits) -> bool:
     if source_filter.address_count > MAX_REQUIRED_LIST_COUNT * limits.max_addresses:
         return False
     # With `drops_addresses`, each of the lists would be sent as the same scan.
-    return source_filter.has_stored_events and not limits.audit.workaround.drops_addresses
+    return source_filter.has_stored_events and not limits.admission.workaround.drops_addresses
 
 
 def _apply_topic_limit(group: Group, limits: EndpointLimits) -> Group:

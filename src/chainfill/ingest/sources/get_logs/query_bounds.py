@@ -5,13 +5,13 @@ from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.model.config.model import MAX_BLOCK
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits
 
 
 class TaskBounds(NamedTuple):
     lowest_block: int
-    """No query reaches below it, since that history is not audited and may be pruned."""
+    """No query reaches below it, since that history is not examined and may be pruned."""
     get_last_block: Callable[[], int]
     head_block: int
     get_max_bytes: Callable[[EndpointLimits], int]
@@ -41,12 +41,12 @@ class QueryBounds:
     def clip_query(
         self, first_block: int, last_block: int, kept_block: int, limits: EndpointLimits
     ) -> RangeQuery:
-        first_block = min(kept_block, max(first_block, self.task.lowest_block, limits.history_start))
+        first_block = min(kept_block, max(first_block, self.task.lowest_block, limits.lowest_block))
         last_block = min(last_block, max(kept_block, limits.max_block or MAX_BLOCK))
         for block in self.oversized_blocks:
             if first_block <= block < kept_block:
                 first_block = block + 1
             elif kept_block < block <= last_block:
                 last_block = block - 1
-        blocks = limits.audit.workaround.clip_range(range(first_block, last_block + 1), kept_block)
+        blocks = limits.admission.workaround.clip_range(range(first_block, last_block + 1), kept_block)
         return RangeQuery(blocks[0], blocks[-1])

@@ -31,7 +31,7 @@ from chainfill.ingest.sources.get_logs.gap_checks import (
 )
 from chainfill.ingest.sources.get_logs.log_buffer import LogBuffer
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.validation import MIN_HIDDEN_CAP

@@ -1,4 +1,4 @@
-"""When the batches of one filter back off, and when their faults are audited. No I/O and no clock."""
+"""When the batches of one filter back off, and when their faults are examined. No I/O and no clock."""
 
 from collections import Counter
 from collections.abc import Mapping
@@ -8,7 +8,7 @@ from typing import Literal
 from chainfill.ingest.sources.get_logs.gap_checks import Check
 
 MAX_PROMPT_RETRIES = 16
-"""An endpoint that keeps lacking a block or omitting logs is then audited, and asked only slowly."""
+"""An endpoint that keeps lacking a block or omitting logs is then examined, and asked only slowly."""
 MAX_PROMPT_BATCHES = 512
 """Without a new log or a proven block, as when all checks draw errors."""
 
@@ -25,8 +25,8 @@ class RetryState:
     """By kind of check, or None for the responses: the last batches in a row in which all were wrong."""
     _confirmation_count: int = 0
     """The most that the gap at the frontier has had."""
-    _audit_counts: dict[str, int] = field(default_factory=dict)
-    """`_idle_count` at the last audit of each subject."""
+    _examination_counts: dict[str, int] = field(default_factory=dict)
+    """`_idle_count` at the last examination of each subject."""
 
     @property
     def backoff_count(self) -> int:
@@ -55,8 +55,8 @@ class RetryState:
         if confirmation_count > self._confirmation_count:
             self._confirmation_count, self._progress_idle_count = confirmation_count, self._idle_count
 
-    def start_audit(self, subject: Literal["check", "response"]) -> bool:
-        """Return whether the current fault is to be audited, which one of every few batches is."""
-        if is_due := self._idle_count + 1 - self._audit_counts.get(subject, 0) >= MAX_PROMPT_RETRIES:
-            self._audit_counts[subject] = self._idle_count + 1
+    def start_examination(self, subject: Literal["check", "response"]) -> bool:
+        """Return whether the current fault is to be examined, which one of every few batches is."""
+        if is_due := self._idle_count + 1 - self._examination_counts.get(subject, 0) >= MAX_PROMPT_RETRIES:
+            self._examination_counts[subject] = self._idle_count + 1
         return is_due

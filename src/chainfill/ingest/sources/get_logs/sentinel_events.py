@@ -1,7 +1,7 @@
 """Widens a quiet filter with other contracts' events, so that its ranges come back with logs.
 
 Under a range cap an empty range costs two queries and checks. One with logs near its end costs one query.
-A widened filter keeps its conditions, since the audit takes queries without them as its reference.
+A widened filter keeps its conditions, since admission takes queries without them as its reference.
 See journal/completeness-witnesses.md.
 """
 
@@ -125,7 +125,7 @@ async def fetch_sample(client: EndpointClient, first_block: int) -> tuple[LogBat
     """Return all logs of a few blocks from `first_block` on, and the number of those blocks."""
     limits = client.limits
     block_count = int(
-        min(_get_log_budget(limits) / 4 / (limits.audit.log_density or 1) + 1, limits.max_range or 1)
+        min(_get_log_budget(limits) / 4 / (limits.admission.log_density or 1) + 1, limits.max_range or 1)
     )
     call = UNFILTERED.build_range_call(first_block, first_block + block_count - 1)
     if limits.requires_address:

@@ -66,7 +66,9 @@ class PrunedSourceCheck:
                 and await self._is_pruned(source, number)
             ):
                 reason = f"the bloom of block {number} shows a log of {source.name} that it does not serve"
-                self._findings.add_contradiction(self._task.endpoint_index, Contradiction(number, reason))
+                self._findings.add_contradiction(
+                    self._task.endpoint_index, Contradiction(number, reason, needs_refetch=True)
+                )
 
     async def _find_first_event_block(self, source: Source) -> int:
         """Return `MAX_BLOCK` if the source has no stored event."""

@@ -20,7 +20,7 @@ from chainfill.ingest.source_filters import build_source_filters
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask, WrongBlock
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import Contradiction
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter

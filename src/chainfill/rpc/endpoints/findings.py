@@ -1,4 +1,4 @@
-"""What audits report about an endpoint, and what permits tell their holders about it."""
+"""What admission reports about an endpoint, and what permits tell their holders about it."""
 
 import msgspec
 from msgspec import Struct
@@ -13,6 +13,17 @@ class ReferenceLog(Struct, frozen=True, array_like=True):
     block_hash: bytes = b""
     log_count: int = 1
     """The block has at least this many logs with `address` and `topic`."""
+
+
+class Contradiction(Struct, frozen=True):
+    """An endpoint's query has omitted or altered a log that a verified block shows."""
+
+    block_number: int
+    reason: str
+    log: ReferenceLog | None = None
+    """Admission tests each query shape against it. None if the endpoint's receipts are wrong too."""
+    needs_refetch: bool = False
+    """The block is saved, and the reporter cannot repair it."""
 
 
 class FilterShape(Struct, frozen=True, array_like=True):
@@ -39,11 +50,11 @@ class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=Tru
     """The condition is left out of the query, and applied to the response."""
     requires_address: bool = False
     first_block: int = 0
-    """The chain has no logs below this block, and no range may start there."""
+    """The chain has no block below this one, and no range may start there."""
     boundaries: tuple[int, ...] = ()
     """No range may hold one of these blocks and the block before it."""
     reads_blocks: bool = False
-    """No range query works, so each block is read by its hash and from its receipts."""
+    """No range query works, so each block is read from its receipts or by its hash."""
 
     def clip_range(self, blocks: range, kept_block: int) -> range:
         """Return the part of `blocks` around `kept_block` that one query may have."""
@@ -67,73 +78,79 @@ class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=Tru
         )
 
 
-class Omission(Struct, frozen=True, omit_defaults=True):
-    """A persistent fault: the endpoint omits logs of `block_number`."""
+class Finding(Struct, frozen=True, omit_defaults=True):
+    """A fault that `block_number` has shown. It expires once that block no longer does."""
 
     block_number: int
     reason: str
     log: ReferenceLog | None = None
+    """The omitted log. None if evidence is missing."""
     workaround: Workaround | None = None
-    """Without one, the endpoint serves only higher blocks."""
-    lacks_header: bool = False
-    """No log is known to be omitted, but neither headers nor logs have shown that none is."""
-    is_refusal: bool = False
-    """The endpoint answers with an error, which casts no doubt on its other responses."""
+    history_start: int = 0
+    """The endpoint serves no lower block."""
+    defects: int = 0
+    """The `Defect` flags of the block."""
+    shape: FilterShape | None = None
+    first_block: int = 0
+    """Both are of the query that has omitted `log`."""
+    is_last_resort: bool = False
+    """No range query is known to avoid the fault, so every other endpoint is preferred."""
 
 
 class HistoryReport(Struct, omit_defaults=True):
-    history_start: int = 0
+    admitted_from: int = 0
+    admitted_through: int | None = None
+    """None if the earlier admission still holds, with all the following values."""
     first_block: int = 0
     """Of the chain."""
-    audited_from: int | None = None
-    audited_through: int = 0
-    """0 if an earlier audit still holds."""
-    is_cured: bool = False
-    """`AuditFindings.omission` no longer repeats."""
+    usual_defects: int = 0
+    has_block_receipts: bool | None = None
+    has_exact_blooms: bool = False
+    log_density: float = 0.0
     highest_reference_log: ReferenceLog | None = None
-    has_state_roots: bool = False
-    lacks_logs: bool = False
     positions: dict[bytes, tuple[int, int]] = {}
     """By transaction. They show whether two endpoints number logs differently."""
 
 
-class AuditReport(Struct, omit_defaults=True):
-    call_count: int = 0
-    read_blocks: tuple[int, int] | None = None
-    """The first and the last block that were served without a range query."""
-    sample_count: int = 0
-    """The permits with `is_sampled` that have paid for this audit."""
-    omission: Omission | None = None
+class AdmissionReport(Struct, omit_defaults=True):
+    finding: Finding | None = None
+    doubtful_blocks: tuple[int, int] | None = None
+    """If the finding has no workaround, the first and the last block that it may have affected so far."""
+    expired_findings: tuple[Finding, ...] = ()
+    examined_contradiction: Contradiction | None = None
     shape: FilterShape | None = None
-    log_density: float | None = None
-    has_exact_blooms: bool = False
     history: HistoryReport | None = None
-    has_first_log: bool = False
-    """A task has found a log although `AuditFindings.lacks_logs`."""
 
 
-class AuditFindings(Struct, frozen=True, omit_defaults=True):
-    audited_from: int | None = None
-    """The history from this block on has passed."""
-    audited_through: int = 0
-    """The last block of that history."""
+class Admission(Struct, frozen=True, omit_defaults=True):
+    admitted_from: int | None = None
+    admitted_through: int = 0
+    """The first and the last block of the history that has passed."""
     shapes: tuple[FilterShape, ...] = ()
+    findings: tuple[Finding, ...] = ()
     workaround: Workaround = Workaround()
-    omission: Omission | None = None
-    """The one that keeps the endpoint from serving ranges. Each history audit tests it again."""
+    """Those of all `findings`, combined."""
+    contradiction: Contradiction | None = None
+    """The endpoint serves no range until a probe has examined it."""
+    usual_defects: int = 0
+    """The `Defect` flags that every sampled block has had, which therefore show nothing."""
+    has_block_receipts: bool | None = None
+    """None until a block with many transactions has needed them."""
+    has_exact_blooms: bool = False
+    """A bloom has equaled that of its block's logs, which shows on an endpoint without receipts too."""
     log_density: float = 0.0
     """Logs of all contracts per block, near the head."""
-    has_exact_blooms: bool = False
-    has_state_roots: bool = False
-    lacks_logs: bool = False
-    """The history audit has seen no log, so it is repeated with the first that a task finds."""
+
+    @property
+    def is_last_resort(self) -> bool:
+        return any(finding.is_last_resort for finding in self.findings)
 
     def covers(self, shape: FilterShape) -> bool:
         shape = msgspec.structs.replace(shape, block_count=max(2, shape.block_count))
-        # The code path for one value needs its own audit, but not at every width.
+        # The code path for one value needs its own test, but not at every width.
         narrow = msgspec.structs.replace(shape, block_count=2)
-        return any(audited.covers(narrow) for audited in self.shapes) and any(
-            audited.covers(shape, min_list_length=1) for audited in self.shapes
+        return any(admitted.covers(narrow) for admitted in self.shapes) and any(
+            admitted.covers(shape, min_list_length=1) for admitted in self.shapes
         )
 
 

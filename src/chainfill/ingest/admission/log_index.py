@@ -1,0 +1,216 @@
+"""Finds blocks at the end of a task that an endpoint has finalized, but has not added to its log index.
+
+Above the highest known log, a range proof checks only headers. An index grows in block order, so the blocks
+below its highest log are complete, and those above it are compared with their receipts.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from functools import reduce
+from operator import and_
+from typing import NamedTuple
+
+from chainfill.ingest.admission.evidence import Defect, Reading, may_have_events
+from chainfill.ingest.admission.missing_history import get_vouched_block
+from chainfill.ingest.admission.reader import LATER_BLOCK_COUNT, REPEAT_COUNT, WitnessReader
+from chainfill.ingest.admission.witnesses import Query, select_block
+from chainfill.ingest.admission.workarounds import RECENT_BLOCK_COUNT
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.findings import ReferenceLog
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_filter import UNFILTERED
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
+
+MAX_LAG_SECONDS = 60.0
+"""An index that lacks known logs for longer counts as faulty."""
+FIRST_STEP = 8
+MAX_STEP = 256
+NEW_TASK_DEPTH = 64
+
+
+class UnindexedBlock(NamedTuple):
+    number: int
+    witnesses: LogBatch | None = None
+    """Without them, only the header suggests logs, or it can't be read."""
+
+
+IndexResult = UnindexedBlock | ReferenceLog | None
+"""A backend that serves the `ReferenceLog` has all logs of the query. None if no block has shown a log."""
+
+
+async def search_index_end(
+    reader: WitnessReader, query: Query, depths: tuple[int, int], served: LogBatch | None = None
+) -> IndexResult:
+    """Read down to the highest log of the index, over `depths` blocks at the two ends of `query`.
+
+    `served` are the sorted logs that a task has fetched. Without them, they are requested.
+    """
+    search = _IndexSearch(reader, query, served)
+    for blocks in _iterate_steps(query.blocks, *depths):
+        if result := await search.check_blocks(blocks):
+            return result
+        if query.blocks.stop - blocks.start > RECENT_BLOCK_COUNT:
+            reader.report_progress(blocks.start, "it serves no later log, so the headers are being checked")
+    return None
+
+
+def choose_depths(blocks: range, follows_log: bool, limits: EndpointLimits) -> tuple[int, int]:
+    """An index ends near the head, or where the logs stop. Most tasks of a quiet chain have neither."""
+    last_admitted = limits.admission.admitted_through
+    is_at_start = follows_log or last_admitted + 1 in blocks
+    is_at_end = (
+        min(abs(blocks[-1] - last_admitted), (limits.lowest_head - blocks[-1]) // 4) < RECENT_BLOCK_COUNT
+    )
+    upper_depth = NEW_TASK_DEPTH if blocks[-1] > last_admitted else FIRST_STEP
+    return RECENT_BLOCK_COUNT * is_at_start, RECENT_BLOCK_COUNT if is_at_end else upper_depth
+
+
+def _iterate_steps(blocks: range, lower_depth: int, upper_depth: int) -> Iterator[range]:
+    step = FIRST_STEP
+    for part in blocks[-upper_depth:], blocks[:-upper_depth][:lower_depth]:
+        while part:
+            yield part[-step:]
+            part, step = part[:-step], min(2 * step, MAX_STEP)
+
+
+class _IndexSearch:
+    def __init__(self, reader: WitnessReader, query: Query, served: LogBatch | None) -> None:
+        self._reader = reader
+        self._query = query
+        self._served = served
+        self._has_final_blooms = False
+        """A later block has no bloom because it has no logs, so the lower ones have all their bits."""
+
+    async def check_blocks(self, blocks: range) -> IndexResult:
+        reader = self._reader
+        width = reader.get_window_width(reader.admission.log_density)
+        known = await reader.read_any_logs(blocks[-width:], keeps_end=True)
+        blocks = range(int(known.block_number.max(initial=blocks.start)), blocks.stop)
+        indexed_log = build_reference_log(known, len(known) - 1) if known else None
+        headers, absent = await self._read_headers(blocks)
+        if absent:
+            if (indexed_log := await reader.find_later_log(absent[-1])) is None:
+                with contextlib.suppress(RpcError):  # It tells the pool how far the head has fallen.
+                    await reader.client.get_tagged_header("latest")
+                return UnindexedBlock(absent[-1])
+            if self._served is None:
+                return indexed_log
+        # The window may be too narrow, refused or always empty, so any block with logs is tested too.
+        active = [header for header in headers if header.logs_bloom and header.has_transactions][-1:]
+        candidates = [
+            header for header in headers if self._may_match(header) or (header in active and not known)
+        ]
+        for reading in reversed(await reader.read_blocks(candidates, known)):
+            if result := await self._check_reading(reading, known):
+                return result
+        return indexed_log
+
+    def _may_match(self, header: BlockHeader) -> bool:
+        is_final = header.logs_bloom is None and self._has_final_blooms
+        return not is_final and may_have_events(header, self._query.log_filter)
+
+    async def _read_headers(self, blocks: range) -> tuple[list[BlockHeader], list[int]]:
+        """Also return the blocks without a header, unless the chain skips them or they may be pruned."""
+        reader, limits = self._reader, self._reader.client.limits
+        first_block = max(limits.lowest_block, limits.admission.workaround.first_block)
+        if get_vouched_block(reader.client) < blocks.stop:
+            first_block = max(first_block, limits.admission.admitted_through + 1)
+        headers = {header.number: header for header in await reader.read_headers(blocks)}
+        while absent := [number for number in blocks if number not in headers and number >= first_block]:
+            header_count = len(headers)
+            with contextlib.suppress(RpcError):
+                resolved = await reader.client.get_headers(absent, raises_if_pruned=False)
+                headers |= {header.number: header for header in resolved if header}
+            if len(headers) == header_count:
+                if (header := await reader.read_known_header(absent[-1])) is None:
+                    break
+                headers[header.number] = header
+        return [headers[number] for number in sorted(headers)], absent
+
+    async def _check_reading(self, reading: Reading, known: LogBatch) -> IndexResult:
+        """Return None if the block says nothing about those below it."""
+        reader, number = self._reader, reading.number
+        if self._is_incomplete(reading):
+            await self._update_usual_defects()
+        if self._is_incomplete(reading):
+            if not await self._is_below_end(reading.block.header):
+                return UnindexedBlock(number)
+            [reading] = await reader.read_blocks([reading.block.header])
+        if not reading.logs:
+            profile = reader.client.limits.profile
+            has_blooms = profile is not None and profile.has_reliable_blooms
+            self._has_final_blooms |= (
+                has_blooms and reading.block.is_complete and not reading.block.header.logs_bloom
+            )
+            return None
+        own_logs = self._query.select_logs(reading.logs)
+        if own_logs and self._served is not None:
+            missing = reader.find_missing_logs(own_logs, self._served.slice_blocks(number, number))
+            if missing:
+                await self._find_unserved_logs(own_logs)  # It shows whether the logs are unreadable.
+            missing = reader.find_missing_logs(missing, LogBatch.empty())
+        elif missing := reader.find_missing_logs(own_logs or reading.logs, select_block(known, number)):
+            missing = await self._find_unserved_logs(own_logs or missing)
+        if missing:
+            return UnindexedBlock(number, own_logs or reading.logs)
+        if self._served is not None and not known and not own_logs:
+            return None  # The index may have passed the lower blocks only after the task's responses.
+        logs = own_logs or reading.logs
+        return build_reference_log(logs, len(logs) - 1)
+
+    async def _update_usual_defects(self) -> None:
+        """An endpoint may have stopped serving receipts since its admission."""
+        reader, limits = self._reader, self._reader.client.limits
+        logs = filter(None, (limits.lowest_reference_log, limits.highest_reference_log))
+        numbers = sorted({log.block_number for log in logs if log.block_number < self._query.blocks.start})
+        if readings := await reader.read_blocks(await reader.read_headers(numbers)):
+            reader.usual_defects |= reduce(and_, (reading.defects for reading in readings))
+
+    def _is_incomplete(self, reading: Reading) -> bool:
+        defects = reading.defects & ~self._reader.usual_defects
+        if reading.logs:
+            defects &= ~Defect.NO_RECEIPTS  # They may be too large.
+        return bool(defects) and Defect.NO_LOGS not in defects
+
+    async def _is_below_end(self, header: BlockHeader) -> bool:
+        """Tell whether the endpoint has passed the block, whose defect is then a trait of the chain."""
+        reader = self._reader
+        if await reader.find_later_log(header.number):
+            return True
+        blocks = range(header.number + 1, reader.client.limits.lowest_head + 1)
+        later = await reader.read_headers(sorted({*blocks[:LATER_BLOCK_COUNT], *blocks[-LATER_BLOCK_COUNT:]}))
+        later = [item for item in later if item.has_transactions]
+        for other in dict.fromkeys(later[:1] + later[-1:]):
+            if await self._has_passed(header, other):
+                return True
+        return False
+
+    async def _has_passed(self, header: BlockHeader, later_header: BlockHeader) -> bool:
+        """Receipts are stored in block order too. Both blocks are read in turn, since backends differ."""
+        for _ in range(REPEAT_COUNT):
+            [later] = await self._reader.read_blocks([later_header], LogBatch.empty())
+            if not later.block.is_complete or self._is_incomplete(later):
+                return False
+            if not self._is_incomplete((await self._reader.read_blocks([header]))[0]):
+                return False  # Another backend has more of it.
+        return True
+
+    async def _find_unserved_logs(self, logs: LogBatch) -> LogBatch:
+        """Request `logs`, which are of one block, by the task's filter or else by the event of the last."""
+        reader, log = self._reader, build_reference_log(logs, len(logs) - 1)
+        log_filters = [build_reference_filter(log)]
+        if self._query.select_logs(logs) and self._query.log_filter is not UNFILTERED:
+            log_filters = [self._query.log_filter, *log_filters]
+        for log_filter in log_filters:
+            query = Query(
+                log_filter.apply_workaround(reader.admission.workaround),
+                range(log.block_number, log.block_number + 1),
+            )
+            if (served := (await reader.send_query(query)).logs) is not None:
+                missing = reader.find_missing_logs(query.select_logs(logs), served)
+                # A hidden cap may have cut the block, which the task then reads whole.
+                return missing if len(served) < MIN_HIDDEN_CAP else LogBatch.empty()
+        return LogBatch.empty()

@@ -1,0 +1,208 @@
+"""A *witness* is a log that is known to exist. These queries must return witnesses. No I/O and no clock."""
+
+import math
+import operator
+import random
+from collections import Counter
+from collections.abc import Iterable
+from itertools import accumulate, compress
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.findings import FilterShape
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.log_comparison import match_any_hash
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.validation import drop_unrequested_logs
+
+WIDTH_GROWTH = 4
+LIST_GROWTH = 32
+WITNESS_BLOCK_COUNT = 24
+"""A fault that affects a third of the blocks spares all of these in under 1 of 10,000 tests."""
+EPOCH_FACTORS = (2, 2, 2, 2, 2, 2, 5, 5, 2, 2, 3, 5, 3, 3, 2, 2)
+"""System logs are emitted at the start of a sprint or an epoch, whose length is a round number."""
+POSITION_SAMPLE_COUNT = 16
+SPACING_LOG_COUNT = 128
+SURPRISING_GAP_SPACINGS = 10
+"""A gap of this many times the distance between logs is not empty by chance."""
+GAP_SPACINGS = 6
+"""If a gap's logs are only hidden, a run of this many times their distance lacks one in 1 of 400 cases."""
+
+
+class Query(NamedTuple):
+    log_filter: LogFilter
+    blocks: range
+
+    def select_logs(self, logs: LogBatch) -> LogBatch:
+        """Return the logs that the query asks for. Unlike `LogFilter.match`, compare whole topics."""
+        logs = drop_unrequested_logs(logs, self.log_filter, self.blocks[0], self.blocks[-1])
+        if self.log_filter.topics is None:
+            return logs
+        topics = np.ascontiguousarray(logs.topics[:, 0]).view("S32").ravel()
+        return logs.take(np.isin(topics, np.array(self.log_filter.topics, "S32")) & (logs.topic_count > 0))
+
+    @property
+    def shape(self) -> FilterShape:
+        return FilterShape(self.log_filter.address_count, len(self.log_filter.topics or ()), len(self.blocks))
+
+
+def find_missing_logs(witnesses: LogBatch, served: LogBatch, needed: LogFilter | None = None) -> LogBatch:
+    """Return the `witnesses` that `served` lacks, whatever their positions and transaction hashes.
+
+    A route may send `null` as data, which is read as empty. That loses a log only if `needed` matches it.
+    """
+    missing = witnesses.take(match_any_hash(witnesses, served) < 0)
+    if not missing or not served:
+        return missing
+    has_data, has_served_data = _has_data(missing), _has_data(served)
+    if has_data.all() and has_served_data.all():
+        return missing
+    keys = set(zip(_list_event_keys(served), has_served_data.tolist(), strict=True))
+    is_kept = [
+        (key, not flag) not in keys for key, flag in zip(_list_event_keys(missing), has_data, strict=True)
+    ]
+    return missing.take(np.array(is_kept) | (has_data & (needed is None or needed.match(missing))))
+
+
+def unite_logs(*batches: LogBatch | None) -> LogBatch:
+    """The result is only for comparisons by content, since its positions come from several responses."""
+    logs = LogBatch.empty()
+    for other in filter(None, batches):
+        logs = LogBatch.concatenate([logs, find_missing_logs(other, logs)]) if logs else other
+    return logs
+
+
+def select_block(logs: LogBatch, number: int) -> LogBatch:
+    """Unlike `LogBatch.slice_blocks`, this needs no order."""
+    return logs.take(logs.block_number == number)
+
+
+def list_log_blocks(logs: LogBatch) -> list[int]:
+    return sorted(set(logs.block_number.tolist()))
+
+
+def choose_witness_events(witnesses: LogBatch, query: Query) -> LogBatch:
+    """Return a log of each of a few events that together occur in many blocks and at both ends.
+
+    The filter's own events come first, and then the rarest, which overflow no wide range.
+    """
+    columns = [witnesses.topics[:, 0], *([] if query.log_filter.addresses is None else [witnesses.address])]
+    keys = [row.tobytes() for row in np.hstack(columns)]
+    counts, own_keys = Counter(keys), set(compress(keys, query.log_filter.match(witnesses)))
+    numbers = witnesses.block_number.tolist()
+    ranked = sorted(range(len(keys)), key=lambda row: (keys[row] not in own_keys, counts[keys[row]]))
+    best_rows = {numbers[row]: row for row in reversed(ranked)}
+    blocks = sorted(best_rows)
+    inner_blocks = random.sample(blocks, min(len(blocks), WITNESS_BLOCK_COUNT))
+    return witnesses.take(np.array([best_rows[number] for number in (blocks[-1], blocks[0], *inner_blocks)]))
+
+
+def build_witness_filter(shape: FilterShape, logs: LogBatch, is_last: bool = True) -> LogFilter:
+    """Return a filter with the counts of `shape`: the values of `logs`, and random ones before or after."""
+
+    def list_values(required: Iterable[bytes], count: int) -> list[bytes]:
+        values = list(dict.fromkeys(required))[:count]
+        values += [random.randbytes(len(values[0])) for _ in range(count - len(values))]
+        return values[::-1] if is_last else values
+
+    topics = addresses = None
+    if shape.topic_count and logs.topic_count[0]:
+        topics = tuple(list_values(map(bytes, logs.topics[:, 0]), shape.topic_count))
+    if shape.address_count:
+        values = list_values(map(bytes, logs.address), shape.address_count)
+        addresses = np.frombuffer(bytearray().join(values), np.uint8).reshape(-1, 20)
+    return LogFilter(topics, addresses)
+
+
+def enlarge_shape(shape: FilterShape, width_growth: float, limits: EndpointLimits) -> FilterShape:
+    """Return a larger shape that the endpoint accepts, so that one test admits a growing filter."""
+
+    def enlarge_count(count: int, growth: float, limit: int | None) -> int:
+        return count if count <= 1 else max(count, int(min(growth * count, limit or math.inf)))
+
+    max_topics = min(limits.max_topics, max(LIST_GROWTH, 2 * shape.topic_count))
+    return FilterShape(
+        enlarge_count(shape.address_count, LIST_GROWTH, limits.max_addresses),
+        enlarge_count(shape.topic_count, LIST_GROWTH, max_topics),
+        enlarge_count(shape.block_count, width_growth, limits.max_range),
+    )
+
+
+def draw_window(blocks: range, block_count: float) -> range:
+    width = max(1, int(min(block_count, len(blocks))))
+    start = random.randrange(blocks.start, blocks.stop - width + 1)
+    return range(start, start + width)
+
+
+def spread_windows(blocks: range, block_count: float, window_count: int) -> list[range]:
+    """Return disjoint windows at both ends of `blocks`, and at random in between."""
+    width = max(1, int(min(block_count, len(blocks))))
+    if len(blocks) <= window_count * width:
+        return [blocks[start : start + width] for start in range(0, len(blocks), width)]
+    inner = blocks[width:-width]
+    size = len(inner) // max(1, window_count - 2)
+    parts = (inner[index * size :][:size] for index in range(window_count - 2))
+    return [blocks[:width], *(draw_window(part, width) for part in parts), blocks[-width:]]
+
+
+def choose_epoch_block(blocks: range) -> int:
+    """Return the highest of `blocks` whose number has the most of `EPOCH_FACTORS`."""
+    multiples = (blocks[-1] // divisor * divisor for divisor in accumulate(EPOCH_FACTORS, operator.mul))
+    return min((number for number in multiples if number > blocks.start), default=blocks[-1])
+
+
+def sample_positions(logs: LogBatch) -> dict[bytes, tuple[int, int]]:
+    """Return the first position of the oldest and the newest transactions, by the end of their hash."""
+    columns = logs.block_number.tolist(), logs.transaction_index.tolist(), logs.log_index.tolist()
+    rows = sorted(zip(*columns, map(bytes, logs.transaction_hash[:, -8:]), strict=True))
+    positions = list({key: (transaction, log) for _, transaction, log, key in reversed(rows)}.items())
+    return dict(positions[:POSITION_SAMPLE_COUNT] + positions[-POSITION_SAMPLE_COUNT:])
+
+
+def _has_data(logs: LogBatch) -> NDArray[np.bool_]:
+    return np.diff(logs.data_offsets) > 0
+
+
+def _list_event_keys(logs: LogBatch) -> list[tuple[int, bytes, tuple[bytes, ...]]]:
+    return [
+        (logs.block_number.item(row), bytes(logs.address[row]), tuple(logs.get_topics(row)))
+        for row in range(len(logs))
+    ]
+
+
+class GapTracker:
+    """Finds where the logs of one filter stop abruptly, as they do at a hole in an index."""
+
+    def __init__(self, first_block: int) -> None:
+        self._recent_blocks = np.empty(0, np.int64)
+        self._reported_block = self._pending_block = first_block - 1
+
+    @staticmethod
+    def find_widest_gap(logs: LogBatch, blocks: range) -> range:
+        """Return the longest run of `blocks` without one of the sorted `logs`."""
+        bounds = np.concatenate([[blocks.start - 1], logs.block_number, [blocks.stop]])
+        index = int(np.diff(bounds).argmax())
+        return range(int(bounds[index]) + 1, int(bounds[index + 1]))
+
+    def find_gap(self, logs: LogBatch, blocks: range, min_length: float) -> tuple[range, float]:
+        """Return the part of such a gap that lies in `blocks`, and the spacing of the logs before it."""
+        start = self._recent_blocks.item(-1) + 1 if len(self._recent_blocks) else blocks.start
+        if blocks.stop - start >= min_length:
+            gap = self.find_widest_gap(logs, range(start, blocks.stop))
+            earlier = logs.block_number[: logs.block_number.searchsorted(gap.start)][-SPACING_LOG_COUNT:]
+            earlier = np.unique(np.append(self._recent_blocks, earlier)[-SPACING_LOG_COUNT:])
+            if len(gap) >= min_length and len(earlier) >= 4 and gap.start > self._reported_block:
+                spacing = float(earlier[-1] - earlier[0]) / (len(earlier) - 1)
+                if len(gap) >= SURPRISING_GAP_SPACINGS * spacing:
+                    self._pending_block = gap.start
+                    return range(max(gap.start, blocks.start), gap.stop), spacing
+        return range(0), 0.0
+
+    def record_logs(self, logs: LogBatch) -> None:
+        """Their range has passed, so its gap is not returned again."""
+        self._reported_block = self._pending_block
+        recent_blocks = np.append(self._recent_blocks, logs.block_number[-SPACING_LOG_COUNT:])
+        self._recent_blocks = recent_blocks[-SPACING_LOG_COUNT:]

@@ -1,0 +1,383 @@
+"""Tests a query against witnesses, and finds the way around an omission that repeats.
+
+The ways are a fixed list: narrower ranges, shorter lists, fewer conditions, and reads of single blocks.
+"""
+
+import logging
+import random
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from chainfill.ingest.admission.reader import REPEAT_COUNT, WitnessReader, bisect_boundary
+from chainfill.ingest.admission.witnesses import (
+    Query,
+    build_witness_filter,
+    choose_witness_events,
+)
+from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.findings import FilterShape, Finding, ReferenceLog, Workaround
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
+from chainfill.rpc.validation import MIN_HIDDEN_CAP, is_possibly_truncated, is_suspicious_count
+
+logger = logging.getLogger(__name__)
+
+QUICK_TRIAL_COUNT = 3
+RATE_TRIAL_COUNT = 32
+"""A backend that gets a quarter of the calls answers none of these in 1 of 10,000 tests."""
+MIN_FAILURE_COUNT = 3
+RECENT_BLOCK_COUNT = 2_048
+"""A log index may trail the finalized headers by this much without being faulty."""
+MAX_REPEATED_LOG_COUNT = 500
+
+_Trial = Callable[[], Awaitable[bool | None]]
+
+
+async def check_shape(
+    reader: WitnessReader,
+    query: Query,
+    shape: FilterShape,
+    witnesses: LogBatch,
+    response_count: int = 1,
+    may_wait: bool = True,
+) -> Finding | bool:
+    """Send `query` with the counts of `shape`, changed so that it must return `witnesses`.
+
+    Return whether it has done so, or the fault. Each of `response_count` responses may be another backend's.
+    """
+    witnesses = Query(LogFilter(None, None), query.blocks).select_logs(witnesses)
+    witnesses = witnesses.take(witnesses.topic_count >= min(1, shape.topic_count))
+    if not witnesses or reader.admission.workaround.reads_blocks:
+        return False
+    query = Query(build_witness_filter(shape, choose_witness_events(witnesses, query)), query.blocks)
+    witnesses, has_passed, empty_count = query.select_logs(witnesses), False, 0
+    while response_count > 0:
+        response_count -= 1
+        if (logs := (await reader.send_query(query)).logs) is None:
+            continue
+        if missing := reader.find_missing_logs(witnesses, logs):
+            if finding := await find_workaround(reader, query, witnesses, missing, may_wait=may_wait):
+                return finding
+            if logs or (empty_count := empty_count + 1) == QUICK_TRIAL_COUNT:
+                return False
+            response_count = 1  # A response that is empty by chance shows no fault of other logs.
+            continue
+        reader.client.report(reference_log_count=1)
+        has_passed = True
+        if len(logs) > MAX_REPEATED_LOG_COUNT and not reader.client.limits.has_omitted_logs:
+            break
+    return has_passed
+
+
+async def find_workaround(
+    reader: WitnessReader,
+    query: Query,
+    witnesses: LogBatch,
+    missing: LogBatch,
+    is_proven: bool = False,
+    may_wait: bool = True,
+) -> Finding | None:
+    """Return the fault for which `query` lacks the `missing` ones of `witnesses`, if it repeats.
+
+    With `is_proven`, the range proof has accepted the response, so that no hidden cap explains it.
+    With `may_wait`, an outage or a trailing log index is left to end by itself.
+    """
+    log = build_reference_log(missing, int(missing.block_number.argsort()[len(missing) // 2]))
+    expected = Query(build_reference_filter(log), range(log.block_number, log.block_number + 1)).select_logs(
+        witnesses
+    )
+    finding = await _Search(reader, query, expected, is_proven).find_fault(may_wait)
+    if finding is None or reader.is_outdated:
+        return None
+    label = reader.client.endpoint.label
+    logger.warning("%s: %s. Workaround: %s", label, finding.reason, finding.workaround or "none")
+    return finding
+
+
+async def has_ceased(reader: WitnessReader, query: Query, expected: LogBatch) -> bool:
+    """Tell whether every response to `query` has the `expected` logs."""
+    for _ in range(RATE_TRIAL_COUNT):
+        logs = (await reader.send_query(query)).logs
+        if logs is None or reader.find_missing_logs(expected, logs):
+            return False
+    return True
+
+
+async def request_known_log(reader: WitnessReader, log: ReferenceLog) -> bool | None:
+    """Send the query of the range proof's checks. Return None for a refusal."""
+    limits, number = reader.client.limits, log.block_number
+    # A pruned node may still add the logs of a range's first block.
+    blocks = range(number - (number > limits.lowest_block), number + 1 + (number < limits.lowest_head))
+    blocks = limits.admission.workaround.clip_range(blocks[-(limits.max_range or len(blocks)) :], number)
+    log_filter = build_reference_filter(log).apply_workaround(limits.admission.workaround)
+    logs = (
+        await reader.send_query(Query(log_filter, blocks if number in blocks else range(number, number + 1)))
+    ).logs
+    return None if logs is None else has_reference_log(logs, log)
+
+
+async def serves_known_log(reader: WitnessReader, log: ReferenceLog | None) -> bool:
+    for _ in range(REPEAT_COUNT if log else 0):
+        if log and await request_known_log(reader, log):
+            return True
+    return False
+
+
+def _find_span(query: Query, logs: LogBatch) -> tuple[int, int]:
+    """Return the first and last block of `logs`. An endpoint may add the range's first to a cut response."""
+    numbers = logs.block_number[logs.block_number > query.blocks.start]
+    return (numbers.item(0), numbers.item(-1)) if len(numbers) else (query.blocks.start, query.blocks.start)
+
+
+class _Search:
+    def __init__(self, reader: WitnessReader, query: Query, expected: LogBatch, is_proven: bool) -> None:
+        """`expected` are the logs of one event in one block."""
+        self._reader = reader
+        self._query = query
+        self._expected = expected
+        self._is_proven = is_proven
+        self._log = build_reference_log(expected, 0, len(expected))
+        number = self._block = self._log.block_number
+        self._narrow_blocks = range(max(query.blocks.start, number - 1), min(query.blocks.stop, number + 2))
+        self._is_intermittent = False
+        """Only some backends have the fault, so a query has to pass nearly every time."""
+        self._allowed_failure_count = 0
+        """Of `RATE_TRIAL_COUNT` responses, as many as any query loses at random."""
+        self._has_inner_omission = self._has_later_log = False
+        """Both are of the responses that lacked the log. No range proof notices the first."""
+
+    async def find_fault(self, may_wait: bool) -> Finding | None:
+        reader, header = self._reader, await self._reader.read_known_header(self._block)
+        if header is not None and not await is_log_of_header(reader.client, self._log, header):
+            reader.void_blocks.add(self._block)
+            return None
+        # The other logs of the filter only make the responses large, unless they cause the fault.
+        original = self._query
+        self._query = self._build_query(original.shape, original.blocks)
+        if not await self._is_reproducible():
+            self._query = original
+            if not self._is_proven or not await self._is_reproducible():
+                return None
+        workaround = await self._change_query()
+        if workaround is None and (header is None or not await self._needs_last_resort(may_wait)):
+            return None
+        # An outage that has ended during the search would pass for a fault of the query.
+        if not await self._is_reproducible():
+            return None
+        (log_filter, blocks), shape = self._query, self._query.shape
+        reason = (
+            f"eth_getLogs with {shape.address_count} addresses and {shape.topic_count} topics for blocks"
+            f" {blocks[0]}-{blocks[-1]} omits a log of 0x{self._log.address.hex()} in block {self._block}"
+        )
+        finding = Finding(self._block, reason, self._log, workaround, shape=shape, first_block=blocks.start)
+        if workaround is not None or header is None:
+            return finding
+        if (workaround := await reader.find_block_route(header, self._expected, log_filter)) is not None:
+            return replace(finding, workaround=workaround, is_last_resort=True)
+        return replace(finding, history_start=MAX_BLOCK, is_last_resort=True)
+
+    def _build_query(self, shape: FilterShape, blocks: range, is_last: bool = True) -> Query:
+        return Query(build_witness_filter(shape, self._expected, is_last), blocks)
+
+    async def _send_query(self, query: Query) -> bool | None:
+        """Return whether the response has the expected logs. None stands for a refusal or a possible cap."""
+        reader, number = self._reader, self._block
+        if reader.is_outdated:
+            return None
+        reader.report_progress(
+            number, "it has omitted a log of this block, and other queries are being tested"
+        )
+        if (logs := (await reader.send_query(query)).logs) is None:
+            return None
+        if not reader.find_missing_logs(self._expected, logs):
+            return True
+        if len(logs) >= MIN_HIDDEN_CAP and await self._may_be_capped(query, logs):
+            return None
+        if logs:
+            first_block, last_block = _find_span(query, logs)
+            self._has_inner_omission |= first_block < number < last_block
+            self._has_later_log |= bool(logs.block_number[-1] > number)
+        return False
+
+    async def _may_be_capped(self, query: Query, logs: LogBatch) -> bool:
+        """No cap has cut a smaller response, so resume as the range proof would."""
+        blocks, number = query.blocks, self._block
+        limits = replace(self._reader.client.limits, max_log_count=self._reader.max_log_count)
+        first_block, last_block = _find_span(query, logs)
+        if first_block < number < last_block:
+            if self._is_proven or not is_possibly_truncated(len(logs), limits):
+                return is_suspicious_count(len(logs), limits)
+            blocks = range((blocks.start + number) // 2, (number + blocks.stop) // 2 + 1)
+        else:
+            blocks = (
+                range(last_block, blocks.stop)
+                if number >= last_block
+                else range(blocks.start, first_block + 1)
+            )
+        other = (await self._reader.send_query(Query(query.log_filter, blocks))).logs
+        return (
+            other is None
+            or len(other) >= len(logs)
+            or not self._reader.find_missing_logs(self._expected, other)
+        )
+
+    async def _run_trials(self, trials: list[_Trial], count: int) -> list[Counter[bool | None]]:
+        results: list[Counter[bool | None]] = [Counter() for _ in trials]
+        for _ in range(count):
+            # In a fixed order, a round-robin balancer could send each query to its own backend.
+            for index in random.sample(range(len(trials)), len(trials)):
+                results[index][await trials[index]()] += 1
+        return results
+
+    async def _is_reproducible(self) -> bool:
+        """Random omissions that the range proof's checks share are left to that proof."""
+        send_query, limits = partial(self._send_query, self._query), self._reader.client.limits
+        [results] = await self._run_trials([send_query], REPEAT_COUNT)
+        if results[False] == REPEAT_COUNT and not self._is_intermittent:
+            return True
+        if not results[False] and not (self._is_proven or self._is_intermittent):
+            return False
+        logs = {self._log, limits.lowest_reference_log, limits.highest_reference_log}
+        controls: list[_Trial] = [partial(request_known_log, self._reader, log) for log in logs if log]
+        results, *control_results = await self._run_trials([send_query, *controls], RATE_TRIAL_COUNT)
+        # A control that always fails has a persistent fault of its own.
+        noise = max((item[False] for item in control_results if item[True]), default=0)
+        self._is_intermittent = results[False] < RATE_TRIAL_COUNT
+        self._allowed_failure_count = (
+            0 if self._has_inner_omission else min(2 * noise, (noise + results[False]) // 2)
+        )
+        if results[False] >= MIN_FAILURE_COUNT * (1 + noise) or (results[False] and self._has_inner_omission):
+            return True
+        is_persistent = not self._is_intermittent and noise < RATE_TRIAL_COUNT * 3 / 4
+        self._reader.client.report(omission_count=int(results[False] > 0 and not is_persistent))
+        return is_persistent
+
+    async def _is_served(self, query: Query, accepts_refusal: bool = False) -> bool:
+        results: Counter[bool | None] = Counter()
+        if self._is_intermittent:
+            while results.total() < RATE_TRIAL_COUNT and results[False] <= self._allowed_failure_count:
+                results[await self._send_query(query)] += 1
+            return results[False] <= self._allowed_failure_count and (results[True] > 0 or accepts_refusal)
+        # A rare healthy backend lets any query pass, and any response may be empty at random.
+        max_failure_count = REPEAT_COUNT if self._reader.client.limits.has_omitted_logs else REPEAT_COUNT // 2
+        while results[False] < max_failure_count and results[None] < QUICK_TRIAL_COUNT:
+            results[await self._send_query(query)] += 1
+            if results[True] >= (QUICK_TRIAL_COUNT if results[False] else 2):
+                return True
+        return accepts_refusal and not results[False]
+
+    async def _is_confirmed(self, query: Query) -> bool:
+        """Unlike `_is_served`, rule out that `query` has only reached a rare healthy backend."""
+        if not await self._is_served(query) or self._is_intermittent:
+            return self._is_intermittent and await self._is_served(query)
+        trials: list[_Trial] = [partial(self._send_query, item) for item in (query, self._query)]
+        results, original = await self._run_trials(trials, 2 * REPEAT_COUNT)
+        return results[True] >= REPEAT_COUNT / 2 * (1 + original[True])
+
+    async def _change_query(self) -> Workaround | None:
+        log_filter, shape, blocks = self._query.log_filter, self._query.shape, self._narrow_blocks
+        if blocks != self._query.blocks and await self._is_confirmed(Query(log_filter, blocks)):
+            return await self._narrow_range()
+        for name, limit_name in ("address_count", "max_addresses"), ("topic_count", "max_topics"):
+
+            async def accepts_count(count: int, name: str = name) -> bool:
+                # A node may read only the first or only the last values of a list.
+                queries = (
+                    self._build_query(replace(shape, **{name: count}), blocks, end) for end in (True, False)
+                )
+                return all([await self._is_served(query) for query in queries])
+
+            shortest = self._build_query(replace(shape, **{name: 1}), blocks)
+            if (count := getattr(shape, name)) > 1 and await self._is_confirmed(shortest):
+                # If the list's length is not the cause, the other logs that it matches are.
+                count = 1 if await accepts_count(count) else await bisect_boundary(1, count, accepts_count)
+                return replace(Workaround(), **{limit_name: count})
+        for workaround in (
+            Workaround(drops_addresses=True),
+            Workaround(drops_topics=True),
+            Workaround(drops_addresses=True, drops_topics=True),
+        ):
+            wider = log_filter.apply_workaround(workaround)
+            if wider is not log_filter and await self._is_confirmed(Query(wider, blocks)):
+                return workaround
+        listed = Query(LogFilter(log_filter.topics, self._expected.address[:1]), blocks)
+        is_scan_forced = self._reader.admission.workaround.drops_addresses
+        if not (shape.address_count or is_scan_forced) and await self._is_confirmed(listed):
+            return Workaround(requires_address=True)
+        return None
+
+    async def _narrow_range(self) -> Workaround:
+        """Find the widest range that passes. It ends at a limit on the width, or at a shard's boundary."""
+        (log_filter, blocks), narrow = self._query, self._narrow_blocks
+
+        async def accepts_range(start: int, stop: int) -> bool:
+            return await self._is_served(Query(log_filter, range(start, stop)), accepts_refusal=True)
+
+        if not await accepts_range(blocks.start, narrow.stop):
+            edge = await bisect_boundary(
+                narrow.start, blocks.start, lambda start: accepts_range(start, narrow.stop)
+            )
+            width, ends_at_log = narrow.stop - edge, True
+            wider = edge, narrow.stop + 1
+        elif not await accepts_range(narrow.start, blocks.stop):
+            edge = await bisect_boundary(
+                narrow.stop, blocks.stop, lambda stop: accepts_range(narrow.start, stop)
+            )
+            width, ends_at_log = edge - narrow.start, False
+            wider = narrow.start - 1, edge
+        else:
+            edge = await bisect_boundary(
+                narrow.start, blocks.start, lambda start: accepts_range(start, blocks.stop)
+            )
+            return Workaround(max_range=blocks.stop - edge)
+        if self._has_inner_omission:  # A shard has all logs on one side of its boundary.
+            return Workaround(max_range=width)
+        # A fault of wide ranges may spare other logs, so the same log is tried first.
+        limits = self._reader.client.limits
+        if (
+            limits.lowest_block <= wider[0]
+            and wider[1] <= limits.lowest_head + 1
+            and not await accepts_range(*wider)
+        ):
+            return Workaround(max_range=width)
+        if (has_passed := await self._serves_width(width, edge, ends_at_log)) is None:
+            return Workaround(max_range=width, boundaries=(edge,))
+        # A limit on the distance from one end of the range spares the log's neighbours in `narrow`.
+        return Workaround(boundaries=(edge,)) if has_passed else Workaround(max_range=max(1, width - 1))
+
+    async def _serves_width(self, width: int, edge: int, ends_at_log: bool) -> bool | None:
+        """Tell whether a wider range than `width` that avoids `edge` returns another log at that end."""
+        limits = self._reader.client.limits
+        for log in filter(None, (limits.highest_reference_log, limits.lowest_reference_log)):
+            first_block = log.block_number - width - 1 if ends_at_log else log.block_number
+            blocks = range(first_block, first_block + width + 2)
+            is_allowed = limits.lowest_block <= blocks.start and blocks.stop <= limits.lowest_head + 1
+            if not is_allowed or edge in blocks[1:]:
+                continue
+            numbers = range(log.block_number, log.block_number + 1)
+            log_filter = build_reference_filter(log).apply_workaround(limits.admission.workaround)
+            if logs := (await self._reader.send_query(Query(log_filter, numbers))).logs:
+                search = _Search(self._reader, self._query, logs.slice(0, 1), self._is_proven)
+                search._is_intermittent = self._is_intermittent
+                search._allowed_failure_count = self._allowed_failure_count
+                return await search._is_served(search._build_query(self._query.shape, blocks))
+        return None
+
+    async def _needs_last_resort(self, may_wait: bool) -> bool:
+        reader, limits = self._reader, self._reader.client.limits
+        if self._has_inner_omission or not may_wait:
+            return True
+        if self._is_intermittent:
+            reader.client.report(omission_count=1)
+            return False
+        if self._has_later_log or await reader.find_later_log(self._block):
+            return True
+        is_old = self._block < limits.lowest_head - RECENT_BLOCK_COUNT
+        return is_old and (
+            not (lowest := limits.lowest_reference_log) or await serves_known_log(reader, lowest)
+        )

@@ -1,0 +1,122 @@
+"""The state of an endpoint's admission, and its cost. The faults that it finds are in tests/scenarios."""
+
+import asyncio
+import random
+
+import msgspec
+import pytest
+
+from chainfill.rpc.endpoints import state as endpoint_state
+from chainfill.rpc.endpoints.findings import Contradiction, ReferenceLog, Workaround
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_range, open_nodes, run_backfill
+from tests.rpc.fake_provider import ADDRESS, EVENT, list_batch_keys
+from tests.rpc.test_endpoint_pool import Driver, build_chain
+
+LAST_BLOCK = 3_000
+
+
+@pytest.fixture(autouse=True)
+def seed_samples():
+    random.seed(1)
+
+
+def build_log(node, block):
+    return ReferenceLog(block, ADDRESS, EVENT.topic0, block.to_bytes(32), node.blocks.count(block))
+
+
+def describe_endpoint(permits, index=0):
+    return permits.describe_endpoints("test")[index]
+
+
+@pytest.mark.parametrize("max_range", [None, 50])
+async def test_honest_endpoint_of_a_busy_chain_is_admitted_with_at_most_60_calls(max_range):
+    node = FaultyNode(2, 0.5, head_block=LAST_BLOCK)
+    node.max_range, node.receipts_refusal, node.has_transaction_receipts = max_range, "not allowed", False
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits, LAST_BLOCK)) == node.list_keys(
+            0, LAST_BLOCK
+        )
+        assert 10 < describe_endpoint(permits).audit_call_count <= 60
+
+
+async def test_next_leader_reads_no_saved_block_but_that_of_its_lowest_known_log():
+    node, numbers = FaultyNode(7, 3, head_block=LAST_BLOCK), set()
+    async with open_nodes(node) as (client, permits):
+        await fetch_logs(client, 0, 1_999)
+        saved_state, lowest_log = (
+            permits.export_state(),
+            describe_endpoint(permits).limits.lowest_reference_log,
+        )
+    node.omits = lambda log, _: get_block(log) < 1_500
+    node.edit_header = lambda header: numbers.add(int(header["number"], 16)) or header
+    node.corrupt = lambda logs, first_block, last_block: numbers.update((first_block, last_block)) or logs
+    async with open_nodes(node) as (client, permits):
+        permits.import_state(saved_state)
+        assert list_batch_keys(await fetch_logs(client, 2_000, LAST_BLOCK)) == node.list_keys(
+            2_000, LAST_BLOCK
+        )
+        assert permits.list_trust_states("test")[0].list_suspect_ranges() == []
+    assert {
+        number for number in numbers if abs(number - lowest_log.block_number) > 1 and number < 2_000
+    } == set()
+
+
+async def test_workaround_expires_only_once_its_fault_has_ended(monkeypatch):
+    monkeypatch.setattr(endpoint_state, "FINDING_LIFETIME", 0.05)
+    node = FaultyNode(7, 3, head_block=LAST_BLOCK)
+    node.omits = lambda log, query: len(get_range(query)) > 200
+    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+        for _ in range(2):
+            assert list_batch_keys(await run_backfill(client, permits, 999)) == node.list_keys(0, 999)
+            assert 100 < describe_endpoint(permits).limits.admission.workaround.max_range <= 200
+            await asyncio.sleep(0.1)
+        node.omits = lambda log, query: False
+        while describe_endpoint(permits).limits.admission.workaround != Workaround():
+            await fetch_logs(client, 0, 99)
+
+
+async def test_contradicted_endpoint_yields_to_another_and_its_blocks_are_suspect():
+    faulty, sound = FaultyNode(7, 3, head_block=LAST_BLOCK), FaultyNode(7, 3, head_block=LAST_BLOCK)
+    block = faulty.blocks[100]
+    async with open_nodes(faulty, sound) as (client, permits), asyncio.timeout(60):
+        client.report(0, served_ranges=((0, 1_999),))
+        faulty.omits = lambda log, query: query is not None and get_block(log) == block
+        client.report(0, contradiction=Contradiction(block, "it omits a log", build_log(faulty, block)))
+        state = permits.list_trust_states("test")[0]
+        assert state.list_suspect_ranges() == [(0, 1_999)]
+        while state.admission.current.contradiction or state.admission.current.admitted_from != 0:
+            assert list_batch_keys(await fetch_logs(client, 0, 1_999)) == sound.list_keys(0, 1_999)
+        await fetch_logs(client, 0, 1_999)
+        assert state.admission.served_blocks is None
+        assert permits.list_endpoints_with_range("test", 0, 1_999) == [1]
+
+
+def test_state_of_format_3_keeps_its_suspect_blocks_and_is_admitted_again():
+    driver, log = Driver(build_chain()), [70, ADDRESS, EVENT.topic0, bytes(32), 1]
+    saved = msgspec.msgpack.decode(driver.pool.export_state())
+    for entry in saved.values():
+        workaround = {"max_range": 1, "drops_topics": True, "reads_blocks": True}
+        omission = {"block_number": 70, "reason": "it omits a log", "log": log, "workaround": workaround}
+        entry["trust"]["audit"] = {
+            "findings": {
+                "audited_from": 0,
+                "shapes": [[1, 1, 9]],
+                "workaround": workaround,
+                "omission": omission,
+            },
+            "history_start": 0,
+            "credit": 400.0,
+            "suspect_blocks": [0, 99],
+            "pending_recount_blocks": [200, 205],
+            "checked_blocks": {"source": 50},
+        }
+    successor = Driver(build_chain())
+    successor.pool.import_state(msgspec.msgpack.encode(saved), 0.0)
+    assert successor.pool.list_trust_states("test")[0].list_suspect_ranges() == [(0, 99), (200, 205)]
+    permit = successor.acquire(is_log_query=True)
+    admission = permit.limits.admission
+    assert permit.probe_from_block == 0 and not permit.checks_head_only
+    assert (admission.workaround, admission.contradiction.log) == (
+        Workaround(drops_topics=True),
+        ReferenceLog(*log),
+    )
