@@ -5,7 +5,6 @@ below its highest log are complete, and those above it are compared with their r
 """
 
 import contextlib
-from collections.abc import Iterator
 from functools import reduce
 from operator import and_
 from typing import NamedTuple
@@ -29,6 +28,7 @@ MAX_LAG_SECONDS = 60.0
 FIRST_STEP = 8
 MAX_STEP = 256
 NEW_TASK_DEPTH = 64
+MAX_WINDOW_COUNT = 64
 
 
 class UnindexedBlock(NamedTuple):
@@ -48,13 +48,26 @@ async def search_index_end(
 
     `served` are the sorted logs that a task has fetched. Without them, they are requested.
     """
-    search = _IndexSearch(reader, query, served)
-    for blocks in _iterate_steps(query.blocks, *depths):
-        if result := await search.check_blocks(blocks):
-            return result
-        if query.blocks.stop - blocks.start > RECENT_BLOCK_COUNT:
-            reader.report_progress(blocks.start, "it serves no later log, so the headers are being checked")
-    return None
+    search, (lower_depth, upper_depth) = _IndexSearch(reader, query, served), depths
+    if result := await search.check_blocks(query.blocks[-upper_depth:]):
+        return result
+    if not (lower_depth and (blocks := query.blocks[:-upper_depth])):
+        return None
+    if served is None and len(blocks) > lower_depth:
+        blocks = range(await _find_last_log_block(reader, blocks), blocks.stop)
+    return await search.check_blocks(blocks[:lower_depth])
+
+
+async def _find_last_log_block(reader: WitnessReader, blocks: range) -> int:
+    """Return the first of `blocks` if the last windows have no log."""
+    for _ in range(MAX_WINDOW_COUNT):
+        window = await reader.read_window(blocks, keeps_end=True)
+        if window.logs:
+            return window.logs.block_number.item(-1)
+        if window.logs is None or window.blocks.start == blocks.start:
+            break
+        blocks = range(blocks.start, window.blocks.start)
+    return blocks.start
 
 
 def choose_depths(blocks: range, follows_log: bool, limits: EndpointLimits) -> tuple[int, int]:
@@ -68,23 +81,24 @@ def choose_depths(blocks: range, follows_log: bool, limits: EndpointLimits) -> t
     return RECENT_BLOCK_COUNT * is_at_start, RECENT_BLOCK_COUNT if is_at_end else upper_depth
 
 
-def _iterate_steps(blocks: range, lower_depth: int, upper_depth: int) -> Iterator[range]:
-    step = FIRST_STEP
-    for part in blocks[-upper_depth:], blocks[:-upper_depth][:lower_depth]:
-        while part:
-            yield part[-step:]
-            part, step = part[:-step], min(2 * step, MAX_STEP)
-
-
 class _IndexSearch:
     def __init__(self, reader: WitnessReader, query: Query, served: LogBatch | None) -> None:
         self._reader = reader
         self._query = query
         self._served = served
+        self._has_controls = False
         self._has_final_blooms = False
         """A later block has no bloom because it has no logs, so the lower ones have all their bits."""
 
     async def check_blocks(self, blocks: range) -> IndexResult:
+        step = FIRST_STEP
+        while blocks:
+            if result := await self._check_step(blocks[-step:]):
+                return result
+            blocks, step = blocks[:-step], min(2 * step, MAX_STEP)
+        return None
+
+    async def _check_step(self, blocks: range) -> IndexResult:
         reader = self._reader
         width = reader.get_window_width(reader.admission.log_density)
         known = await reader.read_any_logs(blocks[-width:], keeps_end=True)
@@ -103,6 +117,8 @@ class _IndexSearch:
         candidates = [
             header for header in headers if self._may_match(header) or (header in active and not known)
         ]
+        if candidates and not self._has_controls:
+            await self._update_usual_defects()
         for reading in reversed(await reader.read_blocks(candidates, known)):
             if result := await self._check_reading(reading, known):
                 return result
@@ -134,8 +150,6 @@ class _IndexSearch:
         """Return None if the block says nothing about those below it."""
         reader, number = self._reader, reading.number
         if self._is_incomplete(reading):
-            await self._update_usual_defects()
-        if self._is_incomplete(reading):
             if not await self._is_below_end(reading.block.header):
                 return UnindexedBlock(number)
             [reading] = await reader.read_blocks([reading.block.header])
@@ -164,6 +178,7 @@ class _IndexSearch:
     async def _update_usual_defects(self) -> None:
         """An endpoint may have stopped serving receipts since its admission."""
         reader, limits = self._reader, self._reader.client.limits
+        self._has_controls = True
         logs = filter(None, (limits.lowest_reference_log, limits.highest_reference_log))
         numbers = sorted({log.block_number for log in logs if log.block_number < self._query.blocks.start})
         if readings := await reader.read_blocks(await reader.read_headers(numbers)):
