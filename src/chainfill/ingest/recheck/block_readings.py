@@ -67,7 +67,7 @@ async def query_by_hash(
 
 
 def _apply_workaround(client: EndpointClient, filters: Sequence[LogFilter]) -> list[LogFilter]:
-    return [item.apply_workaround(client.limits.audit.workaround) for item in filters]
+    return [item.apply_workaround(client.limits.admission.workaround) for item in filters]
 
 
 async def _send_calls(client: EndpointClient, calls: Sequence[Call]) -> list[CallResult]:

@@ -236,7 +236,7 @@ class FilterStream:
             return
         self._attempts.set_hedge_delay(None)
         client = self._select_endpoint(endpoint_index)
-        follows_log = self._cursor.proof.anchor_block is not None or self._lag_time is not None
+        follows_log = self._cursor.buffer.log_count > 0 or self._lag_time is not None
         depths = log_index.choose_depths(blocks, follows_log, context.limits)
         with WitnessReader(client, self.log_filter) as reader:
             found = await reader.find_later_log(last_block) or await log_index.search_index_end(

@@ -166,7 +166,7 @@ class Recheck:
         _, log_filter, cursor = stream
         with await self._open_exchange(query[0]) as context:
             limits = self._limits = context.limits
-            workaround = limits.audit.workaround
+            workaround = limits.admission.workaround
             sent_filter = log_filter.apply_workaround(workaround)
             if sent_filter.exceeds(limits) or (sent_filter.addresses is None and limits.requires_address):
                 self._stop_for_limits()
