@@ -24,6 +24,7 @@ from tests.scenarios.faults import (
     cap_silently,
     lose_logs,
 )
+
 from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import HEAD_CHAIN, LATE_BLOCK, format_foreign_hash, omit_blocks, until_block
 

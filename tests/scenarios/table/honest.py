@@ -34,6 +34,7 @@ from tests.scenarios.faults import (
     refuse_below,
     replace_blooms,
 )
+
 from tests.scenarios.scenario import EXACT, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import BOUNDARY, SHORT_CHAIN, lack_headers_below, set_parent_hash
 

@@ -109,7 +109,8 @@ class FilterStream:
         self._indexed_logs: dict[int, ReferenceLog] = {}
         """The logs that have shown it. Another backend of the endpoint may lack them."""
         self._index_failure_count = 0
-        self._examined_block: int | None = None
+        self._unindexed_block = -1
+        """The last one that a search has found."""
         self._header_block = -1
         """The highest block whose header has been the check above a gap."""
         self._retries = RetryState()
@@ -239,9 +240,12 @@ class FilterStream:
         follows_log = self._cursor.buffer.log_count > 0 or self._lag_time is not None
         depths = log_index.choose_depths(blocks, follows_log, context.limits)
         with WitnessReader(client, self.log_filter) as reader:
-            found = await reader.find_later_log(last_block) or await log_index.search_index_end(
-                reader, Query(self.log_filter, blocks), depths
-            )
+            found: log_index.IndexResult = await reader.find_later_log(last_block)
+            if found is None and self._unindexed_block in blocks:  # While it lasts, it saves the search.
+                query = Query(self.log_filter, range(self._unindexed_block, self._unindexed_block + 1))
+                found = await log_index.search_index_end(reader, query, (0, 1))
+                found = found if isinstance(found, log_index.UnindexedBlock) else None
+            found = found or await log_index.search_index_end(reader, Query(self.log_filter, blocks), depths)
         if client.has_skipped_calls:
             return
         if isinstance(found, ReferenceLog):
@@ -283,9 +287,10 @@ class FilterStream:
         )
         self._lag_stall.record_failure(endpoint, blocks[0], blocks[-1], cause)
         self._failed_endpoints = 1 << endpoint_index
-        if found.witnesses and self._examined_block != found.number:
+        is_new, self._unindexed_block = self._unindexed_block != found.number, found.number
+        if found.witnesses and is_new:
             # If the index has these logs for another filter, waiting cannot help.
-            self._examined_block, client = found.number, self._select_endpoint(endpoint_index)
+            client = self._select_endpoint(endpoint_index)
             log_filter = self.log_filter.apply_workaround(client.limits.admission.workaround)
             query = Query(log_filter, range(found.number, found.number + 1))
             await examine_response(client, query, query.select_logs(found.witnesses))
