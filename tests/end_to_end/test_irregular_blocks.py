@@ -20,6 +20,16 @@ class OtherLogHashChain(IrregularChain):
         return served_log
 
 
+class HeaderHashReceiptsChain(OtherLogHashChain):
+    """Only the logs within a receipt have another hash."""
+
+    def _eth_getblockreceipts(self, reference):
+        receipts = super()._eth_getblockreceipts(reference)
+        return receipts and [
+            item | {"blockHash": self.get_block_hash(int(item["blockNumber"], 16))} for item in receipts
+        ]
+
+
 class MigratedChain(IrregularChain):
     """Refuses the ranges that have blocks on both sides of block 1,700, with the text `error`."""
 
@@ -42,6 +52,7 @@ class FalseCopyChain(IrregularChain):
 def deployment(module_testbed):
     chains = {
         "other_hashes": OtherLogHashChain(finality_depth=18),  # The finalized block has a log.
+        "other_inner_hashes": HeaderHashReceiptsChain(),
         "positions": IrregularChain(),
         "false_copy": FalseCopyChain(),
         "internal_error": MigratedChain(error="internal error"),
@@ -54,7 +65,9 @@ def deployment(module_testbed):
     return start_irregular_indexer(module_testbed, chains), chains
 
 
-@pytest.mark.parametrize("name", ["positions", "internal_error", "range_error", "lost_headers"])
+@pytest.mark.parametrize(
+    "name", ["other_inner_hashes", "positions", "internal_error", "range_error", "lost_headers"]
+)
 def test_chain_is_indexed_exactly(deployment, name):
     indexer, chains = deployment
     assert_follows_chain(indexer, name, chains[name])

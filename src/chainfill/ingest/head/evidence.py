@@ -12,6 +12,7 @@ from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
 from chainfill.ingest.head.log_index import fetch_unfiltered_logs, has_last_transaction
 from chainfill.ingest.head.waiting_rules import Defect
 from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
+from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RpcError
@@ -118,13 +119,14 @@ class EvidenceReader:
         return blocks
 
     async def _excuse_other_hashes(self, verdict: Verdict) -> Verdict:
-        """Without a root, a `Mismatch` is about block hashes, in which some chains always differ."""
-        if isinstance(verdict, Mismatch) and (await get_profile(self._client)).receipt_encoding is None:
-            with contextlib.suppress(RpcError):
-                if await detect_other_log_hashes(self._client):
-                    return Unavailable(
-                        "the chain's receipts never have their header's hash", has_receipts=True
-                    )
+        """Find out whether a `Mismatch` only shows a chain whose logs never have their header's hash."""
+        client, profile = self._client, await get_profile(self._client)
+        with contextlib.suppress(RpcError):
+            if isinstance(verdict, Mismatch) and await detect_other_log_hashes(client):
+                if not profile.has_other_log_hashes:
+                    client.report(profile=ChainProfile(has_other_log_hashes=True))
+                if profile.receipt_encoding is None:  # Without a root, no other `Mismatch` is possible.
+                    return Unavailable("the chain's logs never have their header's hash", has_receipts=True)
         return verdict
 
     async def _has_unexplained_bloom(self, header: BlockHeader, logs: LogBatch) -> bool:
