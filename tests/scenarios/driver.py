@@ -273,6 +273,8 @@ class ScenarioRun:
         if outcome == Outcome.EXACT and max_lag_blocks is not None and self._max_lag_blocks > max_lag_blocks:
             outcome = Outcome.NO_REASON
             details.append(f"the watermark trailed by {self._max_lag_blocks} blocks")
+        if "failed and restarts" in (observer.status.get("last_error") or ""):
+            outcome = Outcome.CRASHED
         if observer.first_wrong_read and outcome != Outcome.WRONG:
             details.append(f"first wrong read: {observer.first_wrong_read}")
         if outcome in COMPLETE_OUTCOMES and observer.is_recheck_pending():
