@@ -64,7 +64,10 @@ def test_verify_passes_over_skipped_numbers(deployment, name):
     indexer.wait_for_watermark(2_200, chain=name)
     arguments = ["verify", str(indexer.config_path), "--url", indexer.api.url, "--chain", name]
     result = CliRunner().invoke(app, [*arguments, "--from-block=1890", "--to-block=2109"])
-    assert result.stdout == f"{name}: 0 differences in 4 events of 220 blocks.\n"
+    summary, proof = result.stdout.splitlines()
+    assert summary == f"{name}: 0 differences in 4 events of 220 blocks."
+    # A parent hash proves that 200 numbers have no block. The 20 headers have no receiptsRoot.
+    assert "proven complete for 200 of 220 blocks" in proof and "skips their numbers" in proof
 
 
 @pytest.mark.parametrize(("name", "end_block"), [("ended", 2_000), ("ending", 3_003)])

@@ -176,7 +176,7 @@ def print_report(chain_name: str, report: VerificationReport) -> None:
     if report.proven_block_count is not None:
         print(
             f"The reference is proven complete for {report.proven_block_count:,} of {report.block_count:,} "
-            "blocks, by their headers' receiptsRoot or bloom."
+            "blocks, by their headers' receiptsRoot or bloom, or because the chain skips their numbers."
         )
     if report.renumbered_count:
         print(
