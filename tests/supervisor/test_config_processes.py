@@ -59,10 +59,14 @@ def test_status_follows_the_file_and_the_stored_config(testbed):
     path.write_text(first.replace("Ping()", "provider-key"))
     assert "-key" not in wait_for_warning("is invalid")
 
-    path.write_text(first + SOURCE.format("Edited"))
+    (abi_path := testbed.directory / "abi.json").write_text('["event Edited()"]')
+    path.write_text(first + SOURCE.format("Edited").replace('events = ["Edited()"]', 'abi = "abi.json"'))
     command = shlex.split(wait_for_warning("source Edited added").split("`")[1])
     subprocess.run([*CHAINFILL_COMMAND, *command[1:]], check=True, capture_output=True, timeout=120)
     wait_for_warning(None)
+
+    abi_path.write_text('["event Edited()", "event Added()"]')
+    wait_for_warning("source Edited changed")
 
 
 async def test_replacement_is_recognized_after_an_interrupted_first_start(testbed):

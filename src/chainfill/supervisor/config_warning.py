@@ -16,7 +16,7 @@ from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.metastore.stored_config import CONFIG_KEY, decode_config
 from chainfill.model.config.changes import describe_changes
 from chainfill.model.config.errors import ConfigError
-from chainfill.model.config.loader import load_config
+from chainfill.model.config.loader import list_abi_paths, load_config
 from chainfill.model.config.model import ChainConfig
 from chainfill.runtime.files import write_file
 from chainfill.supervisor.credentials import derive_config_key
@@ -39,23 +39,24 @@ class ConfigComparison:
         self._data_directory = data_directory
         self._started_chains = chains
         self._content: bytes | None = None
-        self._file_time: float | None = None
+        self._file_times: dict[Path, float] = {}
+        """Of the file and its ABIs, at the last refresh."""
         self._warning = ""
 
     async def refresh(self, store: MetadataStore) -> None:
-        file_time, content = get_modification_time(self._config_path), await store.get(CONFIG_KEY)
+        file_times, content = await asyncio.to_thread(self._read_file_times), await store.get(CONFIG_KEY)
         warning = self._warning
         if (stored := decode_config(self._key, content)) is not None:
             in_use = await read_node_chains(store, self._key, self._node, stored)
             warning = await asyncio.to_thread(self._describe_difference, in_use)
         if warning and warning != self._warning:
             logger.warning("%s", warning)
-        self._file_time, self._content, self._warning = file_time, content, warning
+        self._file_times, self._content, self._warning = file_times, content, warning
         with contextlib.suppress(OSError):  # A full disk is no reason to stop.
             write_file(self._data_directory / CONFIG_WARNING_FILE, warning.encode(errors="replace"), False)
 
     async def follow(self, store: MetadataStore) -> None:
-        """Refresh after each change of the stored config or of the file, until cancelled."""
+        """Refresh after each change of the stored config or of the files, until cancelled."""
         stored_value = self._content
 
         def has_changed(value: bytes) -> bool:
@@ -65,11 +66,17 @@ class ConfigComparison:
 
         while True:
             await store.wait_for_value(CONFIG_KEY, has_changed, FILE_POLL_SECONDS)
-            if (stored_value, get_modification_time(self._config_path)) != (self._content, self._file_time):
+            is_edited = any(get_modification_time(path) != time for path, time in self._file_times.items())
+            if is_edited or stored_value != self._content:
                 with contextlib.suppress(MetadataUnavailableError):
                     await self.refresh(store)
                 if stored_value != self._content:
                     await asyncio.sleep(RETRY_SECONDS)
+
+    def _read_file_times(self) -> dict[Path, float]:
+        times = {self._config_path: get_modification_time(self._config_path)}
+        abi_paths = list_abi_paths(self._config_path) if self._config_path.is_file() else []
+        return times | {path: get_modification_time(path) for path in abi_paths}
 
     def _describe_difference(self, in_use: dict[str, ChainConfig]) -> str:
         path = self._config_path

@@ -102,7 +102,7 @@ def get_modification_time(path: Path) -> float:
     """Return 0 for a missing file."""
     try:
         return path.stat().st_mtime
-    except OSError:
+    except (OSError, ValueError):
         return 0.0
 
 

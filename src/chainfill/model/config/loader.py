@@ -66,6 +66,18 @@ def parse_config(text: str, base_directory: Path, reads_endpoints: bool = True) 
     return Config(chains, api)
 
 
+def list_abi_paths(path: Path) -> list[Path]:
+    """Return the files that the config at `path` may read, even if they or the config are invalid."""
+    try:
+        with path.open(encoding="utf-8-sig") as file:
+            sources = _parse_root(file.read(MAX_CONFIG_FILE_SIZE)).sources
+    except (OSError, UnicodeDecodeError, ConfigError):
+        return []
+    names = [str(table["abi"]) for table in sources.values() if isinstance(table, dict) and "abi" in table]
+    # A name may end in `#CONTRACT`.
+    return [path.parent / item for name in names for item in {name, name.rpartition("#")[0]} if item]
+
+
 def _parse_root(text: str) -> RootTable:
     try:
         return convert_table(tomllib.loads(text), RootTable, "")
