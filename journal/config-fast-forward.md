@@ -34,7 +34,8 @@ workaround of another endpoint, which is [how events were lost](bug-reordered-rp
 would use the editor's proxy. So each stored endpoint has an id, and a start binds the node's URLs to ids. An edit touches no other node's record.
 Options such as a rate limit are now always the stored ones; before, they were those of the leader's file.
 
-The table found one bug in this: a binding outlived a change of `chain_id`.
+The table found one bug in this: a binding outlived a change of `chain_id`. An independent tester (a model) found another. The upgrade bound every
+URL anew, so a node whose file still had a key that another node had rotated went back to it. The upgrade now converts the layouts of format 3.
 
 ## Secrets
 

@@ -24,8 +24,10 @@ from tests.end_to_end.test_store_fixture import copy_fixture
 from tests.fixtures.config_0_1_0 import create_backups
 from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
 from tests.harness.waiting import wait_until_async
+from tests.supervisor.config_steps import parse_notation
 from tests.supervisor.nodes import NodeCluster
 
+FORMAT_3_BACKUP_PATH = Path(__file__).parents[1] / "fixtures" / "config_format_3" / "rotated.backup"
 ROTATED_CONFIG = FILE_CONFIG.replace("old-key", "new-key")
 EDITED_CONFIG = ROTATED_CONFIG.replace("First", "Edited")
 
@@ -71,6 +73,18 @@ async def test_config_of_the_first_release_is_migrated(store, backup_name, text,
     items = dict(await store.get_prefix("config"))
     assert list(items) == [CONFIG_KEY, "config/starts/a", "config/starts/b"]
     assert not any(b".invalid" in value for value in items.values())
+
+
+@pytest.mark.parametrize(
+    ("first_file", "expected"),
+    [("y2 a/new y1", "x2 a/new x1"), ("B y1 a/new y2", "B x1 a/new x2")],
+    ids=["unedited", "edited"],
+)
+async def test_upgrade_keeps_the_urls_that_format_3_used(config_steps, store, first_file, expected):
+    """Node y has rotated the shared key and reordered its URLs. The file of x has neither edit."""
+    await store.transact({}, Backup.decode(FORMAT_3_BACKUP_PATH.read_bytes()).items)
+    await config_steps.run_steps(f"start y: {first_file}; start: x1 a/old x2; start: x1 a/old x2")
+    assert (await config_steps.open_active_config()).config.chains == parse_notation(expected).chains
 
 
 async def test_first_release_keeps_its_sources_on_all_nodes_under_a_new_secret(tmp_path):

@@ -1,5 +1,8 @@
 """Reads the config records of earlier store formats, in a store or a restored backup, for their migration."""
 
+import hashlib
+from collections.abc import Sequence
+
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -8,8 +11,8 @@ from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.node_config import FileChain, NodeStart, bind_endpoints, summarize_file
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import MetadataStore
-from chainfill.metastore.stored_config import StoredConfig, decrypt_value
-from chainfill.model.config.model import ChainConfig, ChainDefinition
+from chainfill.metastore.stored_config import ProviderConfig, StoredConfig, decrypt_value
+from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint
 from chainfill.runtime.key_derivation import derive_key
 
 LEGACY_CONFIG_KEY = "config/active"
@@ -69,7 +72,7 @@ async def read_legacy_start(
     file = decrypt_value(key, await store.get(LEGACY_FILE_PREFIX + node), dict[str, FileChain])
     if file is not None:
         for name, chain in file.items():
-            endpoint_ids = bind_endpoints(chain.endpoints, stored.providers.index_endpoints(name), None)
+            endpoint_ids = _bind_legacy_endpoints(stored.providers, name, chain.endpoints)
             is_stored = name in stored.definitions and stored.definitions[name].version == chain.version
             known = (stored.chains if is_stored else chains).get(name)
             chain_key = known.definition.key if known else ""
@@ -79,6 +82,21 @@ async def read_legacy_start(
         return None
     previous_chains = _infer_previous_file(secret, digest, stored, chains)
     return NodeStart(summarize_file(previous_chains, stored, {}), applied_time=stored.applied_time)
+
+
+def _bind_legacy_endpoints(
+    providers: ProviderConfig, chain_name: str, endpoints: Sequence[Endpoint]
+) -> tuple[int, ...]:
+    """Keep the URLs that format 3 used for a file, and no others, such as one with a key that was rotated.
+
+    A layout has for each stored endpoint, whose id is its index, the index of the file's URL for it or None.
+    """
+    identities = msgspec.msgpack.encode([(item.url, item.headers or ()) for item in endpoints])
+    layout = providers.file_layouts.get(chain_name, {}).get(hashlib.sha256(identities).digest())
+    if layout is None:
+        return bind_endpoints(endpoints, providers.index_endpoints(chain_name), None)
+    unbound_ids = bind_endpoints(endpoints, {}, None)
+    return tuple(layout.index(index) if index in layout else item for index, item in enumerate(unbound_ids))
 
 
 def _infer_previous_file(

@@ -135,7 +135,7 @@ def fast_forward_config(
     file: Mapping[str, FileChain],
 ) -> StoredConfig:
     """Return the config with `chains`, whose summary is `file`. `previous` is the file before the edit."""
-    old, new = stored.providers, ProviderConfig()
+    old, new = stored.providers, ProviderConfig(file_layouts=stored.providers.file_layouts)
     for name, chain in chains.items():
         new.endpoints[name], new.endpoint_ids[name] = chain.endpoints, file[name].endpoint_ids
         if name not in stored.definitions or stored.definitions[name].key != chain.definition.key:

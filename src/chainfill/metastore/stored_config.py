@@ -47,6 +47,8 @@ class ProviderConfig(Struct):
     """One for each endpoint. By default they are the indexes."""
     removed_digests: dict[str, set[bytes]] = {}
     """`hash_identity` of the endpoints that an edit has removed from a file. No node uses them as its own."""
+    file_layouts: dict[str, dict[bytes, list[int | None]]] = {}
+    """Of format 3, for the nodes that have yet to be upgraded. See `legacy_config`."""
 
     def index_endpoints(self, chain_name: str) -> dict[int, Endpoint]:
         """Return the chain's endpoints by id, in their order."""
