@@ -35,13 +35,19 @@ The others were rejected on paper, and not measured.
 A repair names a superset of its rows. Sending only the difference would put an old log after newer ones, which breaks a bot that keeps the last value.
 Removing everything above the ancestor would make it undo events that have not changed. So the sent logs are compared with the stored ones, and removed from the first block that differs.
 
-geth also removes logs from before a filter's creation. The same tester showed that a bot which reads them with `eth_getLogs` keeps abandoned ones here. Sending them would
-break a bot that deletes each removed log from its own list, so only sent logs are removed, and `fromBlock` is the way to read history.
+geth also removes logs from before a filter's creation. The same tester showed that a bot which reads them with `eth_getLogs` keeps abandoned ones here. The first answer
+was to document that, since a bot may not expect the removal of a log that it lacks. But the replacements were sent, and a rollback below finality, which goes back to a stored hash,
+sent about 1,500 old and unchanged logs as new. Ending the watch at every such reorg would stop ethers for good after a reorg of one block. So a watch without `fromBlock`
+reads one page of the unfinalized logs at its creation and counts them as sent, and a deeper reorg ends it.
 
 ## A lost response
 
 The file is marked before a response is written, and unmarked once the kernel has all of it. That was not enough: a client that closed its connection during a response of 50 KB
 lost those logs. The lock is now kept until `tcpi_bytes_acked` has passed the response. Keeping the mark that long was rejected: a delayed ACK takes 40 ms, and a kill in that time would end a filter whose response had arrived.
+
+Over a WebSocket a timeout closes nothing. With the API process paused for 13 s, viem repeated its poll, discarded the first response and lost 15 of 43 logs without an error.
+A poll now consumes nothing 8 s after its earliest possible arrival, which a tick of the event loop bounds. Cancelling a poll when the next one arrives was rejected: it misses a response
+between the timeout and the retry. A delay in the network, or behind 16 running messages of the connection, is still not seen.
 
 ## Measurements
 

@@ -42,6 +42,10 @@ class LogList:
                 self.logs.append(log)
         return logs
 
+    async def read_history(self, server, log_filter):
+        """Start with the result of `eth_getLogs`, as a bot does beside a watch without `fromBlock`."""
+        self.logs = await call_rpc(server, "eth_getLogs", log_filter)
+
     async def wait_for_logs(self, expected):
         async def has_expected_logs():
             await self.receive_logs()
@@ -96,6 +100,9 @@ class SocketClient(LogList):
 
     async def call(self, method, *params):
         await self.socket.send_json(build_call(method, *params))
+        return await self.receive_result()
+
+    async def receive_result(self):
         return get_result(await asyncio.wait_for(self._replies.get(), 30))
 
     async def receive_logs(self):

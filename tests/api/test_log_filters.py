@@ -5,6 +5,7 @@ import contextlib
 import json
 import random
 import socket
+import time
 
 import aiohttp
 import pytest
@@ -12,7 +13,7 @@ import pytest
 from chainfill.api import responses
 from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth import keys
-from chainfill.api.jsonrpc import filter_store, filters, log_watch, sent_logs
+from chainfill.api.jsonrpc import filter_store, filters, log_watch, sent_logs, websocket
 from chainfill.metastore import replica
 from chainfill.metastore.manifest import (
     ActivateDefinition,
@@ -105,19 +106,34 @@ async def expect_filter_not_found(client):
 
 
 @with_both_clients
-async def test_reorg_removes_exactly_the_abandoned_logs_that_were_sent(servers, leader, client_type):
+async def test_reorg_removes_exactly_the_abandoned_logs(servers, leader, client_type):
     client = await client_type.create(servers, SWAPS)
+    await client.read_history(servers[0], SWAPS | {"fromBlock": hex(90)})
     await leader.mine_blocks(4)
-    await client.wait_for_logs(list_logs(leader, 111))
+    await client.wait_for_logs(list_logs(leader, 90))
 
     await leader.reorganize(112, length=0)
-    await client.wait_for_logs(list_logs(leader, 111))
+    await client.wait_for_logs(list_logs(leader, 90))
     assert list_block_numbers(client.removed) == [114, 114, 113, 113]
 
-    # The client never had blocks 108 to 110, but it gets their replacements.
+    # Blocks 108 to 110 precede the watch.
     await leader.reorganize(107, length=8)
-    await client.wait_for_logs(list_logs(leader, 108))
-    assert list_block_numbers(client.removed[4:]) == [111, 111]
+    await client.wait_for_logs(list_logs(leader, 90))
+    assert list_block_numbers(client.removed[4:]) == [111, 111, 110, 110, 109, 109, 108, 108]
+
+
+@with_both_clients
+async def test_reorg_below_the_kept_earlier_logs_ends_the_watch(servers, leader, monkeypatch, client_type):
+    monkeypatch.setattr(log_watch, "MAX_EARLIER_LOG_COUNT", 5)
+    client = await client_type.create(servers, SWAPS)
+    await client.read_history(servers[0], SWAPS | {"fromBlock": hex(90)})
+    await leader.reorganize(108, length=3)
+    await client.wait_for_logs(list_logs(leader, 90))
+
+    await leader.reorganize(107, length=5)
+
+    await expect_filter_not_found(client)
+    assert list_block_numbers(client.removed) == [110, 110, 109, 109]
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -311,8 +327,9 @@ async def test_filter_that_cannot_be_created_yet_is_not_found(servers, monkeypat
 async def test_watch_of_a_child_survives_a_reorg_that_creates_it_again(servers, leader, client_type):
     log_filter = SWAPS | {"address": format_hex(POOL_C)}
     client = await client_type.create(servers, log_filter)
+    await client.read_history(servers[0], log_filter | {"fromBlock": hex(104)})
     await leader.mine_blocks(1)
-    await client.wait_for_logs(list_logs(leader, 111, log_filter=log_filter))
+    await client.wait_for_logs(list_logs(leader, 104, log_filter=log_filter))
 
     await leader.reorganize(101, length=0)
     await client.wait_for_logs([])
@@ -416,6 +433,19 @@ async def test_socket_has_the_other_methods_and_unsubscribes(servers, leader):
     await client.wait_for_logs(list_logs(leader, 111))
     await client.call("eth_chainId")
     assert len(client.logs) == 2
+
+
+async def test_socket_poll_that_may_have_timed_out_consumes_no_logs(servers, leader, monkeypatch):
+    client = await SocketClient.connect(servers[0])
+    filter_id = await client.call("eth_newFilter", SWAPS | {"fromBlock": hex(109)})
+    with monkeypatch.context() as patch:
+        patch.setattr(websocket, "POLL_TIMEOUT_SECONDS", 1.0)
+        await client.socket.send_json(build_call("eth_getFilterChanges", filter_id))
+        time.sleep(1.1)  # Pauses the server before it reads the message.
+        with pytest.raises(CallError, match="timed out") as raised:
+            await client.receive_result()
+    assert raised.value.code == -32002
+    assert await client.call("eth_getFilterChanges", filter_id) == list_logs(leader, 109)
 
 
 async def test_socket_needs_a_key_obeys_its_quotas_and_ends_with_it(deployment, server):

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth.access import AccessControl, Client, OpenRequest
+from chainfill.api.jsonrpc.arrival_clock import ArrivalClock
 from chainfill.api.jsonrpc.deployments import ShownDeployments
 from chainfill.api.jsonrpc.filter_store import FilterStore
 from chainfill.api.jsonrpc.sent_logs import MemoryBudget
@@ -158,6 +159,7 @@ class Context:
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.admission = AdmissionControl(self.shared_directory, settings.api_process_count)
         self.filters = FilterStore(self.shared_directory / "filters")
+        self.arrival_clock = ArrivalClock()
         self.subscription_memory = MemoryBudget()
         self.bulk_launcher = BulkLauncher(settings, config)
         self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config), self.holders)

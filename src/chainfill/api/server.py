@@ -163,6 +163,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                     FaultBoundary("The merged index").run_with_restarts(context.scanner.follow_indexes)
                 )
                 tasks.create_task(context.filters.run())
+                tasks.create_task(context.arrival_clock.run())
                 tasks.create_task(_publish_metrics(context))
                 tasks.create_task(context.progress.run())
                 ledger = context.admission.ledger

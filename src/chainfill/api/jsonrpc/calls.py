@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import math
 from collections.abc import Callable
 from typing import Any, Literal, NamedTuple, Protocol
 
@@ -347,8 +348,13 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
         except QueryError as error:
             return create_query_error_reply(call.id, error)
 
-    async def run(self, data: bytes, is_connected: Callable[[], bool]) -> bytes | None:
-        """Return the response, which must be written without an await, or None if there is none."""
+    async def run(
+        self, data: bytes, is_connected: Callable[[], bool], deadline: float = math.inf
+    ) -> bytes | None:
+        """Return the response, which must be written without an await, or None if there is none.
+
+        After `deadline`, on the monotonic clock, no filter's logs are consumed.
+        """
         self._reported_sequence = await self._chain.wait_for_reported_state()
         calls, is_batch = _parse_message(data)
         replies = [await self._answer_call(index, call) for index, call in enumerate(calls)]
@@ -364,7 +370,7 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
             except QueryError as error:
                 replace_results({index: error})
                 replace_results(self.filters.discard_result(index, error))
-        replace_results(self.filters.list_outdated_results())
+        replace_results(self.filters.list_outdated_results(deadline))
         body = _encode_replies(replies, is_batch)
         self._request.hold_response(len(body or b""))
         if self.filters.needs_confirmation and not is_connected():

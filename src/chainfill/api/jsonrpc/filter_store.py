@@ -71,6 +71,11 @@ def _encode_header(mark: bytes, header: _Header) -> bytes:
     return mark + _SIZE.pack(len(data)) + data
 
 
+def _encode_chunk(chunk: LogChunk) -> bytes:
+    data = b"\n".join(chunk.logs)
+    return data + _SIZE.pack(len(data))
+
+
 @contextlib.contextmanager
 def _convert_disk_errors() -> Iterator[None]:
     try:
@@ -119,8 +124,7 @@ class FilterFile(SentLogs):
             self._unloaded_size = 0
         with _convert_disk_errors():
             if self._chunks or self._unloaded_size != header.history_size:
-                chunks = (b"\n".join(chunk.logs) for chunk in self._chunks)
-                data = b"".join(chunk + _SIZE.pack(len(chunk)) for chunk in chunks)
+                data = b"".join(map(_encode_chunk, self._chunks))
                 self._write_bytes(_PENDING, 0)
                 self._write_bytes(data, self._history_offset + self._unloaded_size)
                 if (size := self._unloaded_size + len(data)) < header.history_size:
@@ -192,21 +196,32 @@ class FilterStore:
         self._releases.add(task := asyncio.create_task(self._close_after_delivery(files, delivery)))
         task.add_done_callback(self._releases.discard)
 
-    def create_filter(self, client: Client, chain_key: str, criteria: bytes, state: WatchState) -> str:
+    def create_filter(
+        self,
+        client: Client,
+        chain_key: str,
+        criteria: bytes,
+        state: WatchState,
+        sent_logs: LogChunk,
+        dropped_block: int,
+    ) -> str:
         """Return the id."""
         if self._filter_count >= MAX_FILTERS_PER_NODE or self._byte_count >= 2 * MAX_NODE_BYTES:
             raise UnavailableError("The node has its maximum number or size of filters.")
         quota = MAX_FILTERS_PER_ADDRESS if client.key is None else client.key.max_streams
-        header = _Header(chain_key, _get_key_digest(client), len(criteria), 0, -1, state)
+        history = _encode_chunk(sent_logs) if sent_logs.logs else b""
+        header = _Header(
+            chain_key, _get_key_digest(client), len(criteria), len(history), dropped_block, state
+        )
         path = self._directory / f"{_SLOT_OFFSET + client.slot:x}" / secrets.token_hex(13)
         with _convert_disk_errors():
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             is_full = len(os.listdir(path.parent)) >= quota
             if is_full and len(_delete_idle_files(path.parent, REPLACEABLE_SECONDS)) >= quota:
                 raise RateLimitedError(f"The quota is {quota} filters. Call eth_uninstallFilter.")
-            path.write_bytes(_encode_header(_SETTLED, header).ljust(HEADER_BYTES) + criteria)
+            path.write_bytes(_encode_header(_SETTLED, header).ljust(HEADER_BYTES) + criteria + history)
         self._filter_count += 1
-        self._byte_count += HEADER_BYTES + len(criteria)
+        self._byte_count += HEADER_BYTES + len(criteria) + len(history)
         return f"0x{path.parent.name}{path.name}"
 
     def _find_path(self, client: Client, filter_id: str) -> Path:

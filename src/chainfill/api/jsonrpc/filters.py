@@ -15,7 +15,7 @@ from chainfill.api.jsonrpc.criteria import Criteria, load_criteria
 from chainfill.api.jsonrpc.delivery import Delivery
 from chainfill.api.jsonrpc.errors import FilterNotFoundError
 from chainfill.api.jsonrpc.filter_store import FilterFile
-from chainfill.api.jsonrpc.log_watch import LogWatch, create_watch_state, start_watch
+from chainfill.api.jsonrpc.log_watch import LogWatch, create_watch, start_watch
 from chainfill.api.jsonrpc.objects import FilterObject
 from chainfill.query.errors import QueryError, ReorgError, UnavailableError
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS
@@ -84,14 +84,14 @@ class FilterCalls:
         chain_key, data = self._chain.reader.replica.chain_key, msgspec.json.encode(fields)
         criteria = load_criteria(chain_key, data)
         try:
-            state = await start_watch(self._chain, criteria)
+            watch = await start_watch(self._context, self._chain, criteria)
         except MissingTopicsError:
             if not await _has_indexed_event(self._chain, fields):
                 raise
             # After a refusal, viem's `watchContractEvent` would poll the ABI's events by block number, and
             # miss reorgs without an error. So this filter is created, and each of its polls is refused.
-            state = await create_watch_state(self._chain, criteria)
-        return self._context.filters.create_filter(self._client, chain_key, data, state)
+            watch = await create_watch(self._context, self._chain, criteria)
+        return self._context.filters.create_filter(self._client, chain_key, data, *watch)
 
     async def open_filter(self, filter_id: str) -> OpenFilter:
         if filter_id == UNKNOWN_FILTER_ID:
@@ -147,9 +147,15 @@ class FilterCalls:
         item.call_indexes.append(index)
         return msgspec.Raw(b"[%b]" % b",".join(logs))
 
-    def list_outdated_results(self) -> dict[int, QueryError]:
+    def list_outdated_results(self, deadline: float) -> dict[int, QueryError]:
         """Return the calls whose results may no longer be sent. Their filters stay as they were."""
-        return self._apply_to_filters(OpenFilter.check_results)
+
+        def check_results(item: OpenFilter) -> None:
+            if item.has_logs and time.monotonic() > deadline:
+                raise UnavailableError("The call may have timed out, so it consumed no logs. Poll again.")
+            item.check_results()
+
+        return self._apply_to_filters(check_results)
 
     def discard_result(self, index: int, error: QueryError) -> dict[int, QueryError]:
         """Leave the filter that call `index` has changed as it was. Return all calls that changed it."""

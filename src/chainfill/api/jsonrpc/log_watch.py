@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from chainfill.api.context import Chain, Context
-from chainfill.api.follower import Follower, Renderer, create_cursor
+from chainfill.api.follower import MAX_MESSAGE_DATA_BYTES, Follower, Renderer, create_cursor
 from chainfill.api.jsonrpc.coverage import (
     LateChildError,
     UncoveredFilterError,
@@ -30,11 +30,14 @@ from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
-from chainfill.query.positions import ScanRange, count_rows_through, get_block_end
+from chainfill.query.positions import ScanRange, count_rows_through, get_block_end, get_position
+from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, ChainReader, PinnedRange, RangeRequest
 
-CREATION_TIMEOUT_SECONDS = 8.0
-"""viem gives up after 10 seconds."""
+CREATION_TIMEOUT_SECONDS = 7.0
+"""viem gives up after 10 seconds, and `_read_earlier_logs` may take 2."""
+MAX_EARLIER_LOG_COUNT = 1000
+MAX_EARLIER_BLOCK_COUNT = 1024
 UNKNOWN_CHILD_SECONDS = 60.0
 """The new branch of a reorg may create a child again. A watch waits this long for that."""
 
@@ -71,15 +74,70 @@ def _can_become_covered(reader: ChainReader, criteria: Criteria, error: Uncovere
     )
 
 
-async def create_watch_state(chain: Chain, criteria: Criteria) -> WatchState:
-    """Return the state before `fromBlock`, or without a number before the next block."""
+class NewWatch(NamedTuple):
+    state: WatchState
+    earlier_logs: LogChunk
+    """All logs above `dropped_block` and below the start. They count as sent."""
+    dropped_block: int
+
+
+async def _wait_for_head_block(reader: ChainReader, criteria: Criteria, deadline: float) -> int:
+    """Return the current head. On a live chain, wait briefly until it is indexed."""
+    selection, tag = criteria.create_selection(), criteria.fields.to_block
+    head_block = await reader.wait_until_accepted(
+        lambda: _find_head_block(reader, reader.select_snapshot(selection, None), tag), deadline
+    )
+    if not _is_indexing(reader):
+        request = RangeRequest(to_block=head_block)
+        with contextlib.suppress(QueryError):
+            await reader.wait_until_accepted(
+                lambda: reader.resolve_to_block(reader.select_snapshot(selection, None), request),
+                min(deadline, request.deadline),
+            )
+    return head_block
+
+
+async def _read_earlier_logs(
+    context: Context, chain: Chain, criteria: Criteria, snapshot: Snapshot, head_block: int
+) -> tuple[LogChunk, int]:
+    """Return the newest unfinalized logs through `head_block`, and the block above which none is missing."""
+    dropped_block = max(snapshot.finalized_block or 0, head_block - MAX_EARLIER_BLOCK_COUNT)
+    if dropped_block < head_block <= (snapshot.watermark or 0):
+        event_filter = criteria.create_selection().get_filter(snapshot.definition)
+        scan_range = ScanRange(dropped_block + 1, head_block, descending=True)
+        with contextlib.suppress(QueryError, TimeoutError):
+            async with (
+                asyncio.timeout(DEFAULT_TIMEOUT_SECONDS),
+                context.admission.admit_lookup() as slot,
+                chain.reader.guard_reads(),
+            ):
+                logs, resume = await context.scanner.read_page(
+                    snapshot, event_filter, scan_range, MAX_EARLIER_LOG_COUNT, admit_large_page=slot.acquire
+                )
+                kept = next(split_by_data_size(logs, MAX_MESSAGE_DATA_BYTES, descending=True))
+                if len(kept) < len(logs):
+                    resume = get_position(logs, len(kept))
+                chunk = LogChunk(encode_logs(kept)[::-1])
+                return chunk, dropped_block if resume is None else resume.block_number
+    return LogChunk(()), head_block
+
+
+async def create_watch(context: Context, chain: Chain, criteria: Criteria) -> NewWatch:
+    """Return a watch before `fromBlock`, or without a number before the next block.
+
+    A reorg can move the latter below its start, whose logs the client may have from `eth_getLogs`.
+    So they are removed before their replacements, as geth does, or the watch ends.
+    """
     reader, fields, selection = chain.reader, criteria.fields, criteria.create_selection()
     if fields.block_hash is not None:
         raise InvalidRequestError("blockHash works only with eth_getLogs.")
+    deadline = time.monotonic() + CREATION_TIMEOUT_SECONDS
+    has_first_block = fields.from_block == "finalized" or parse_block_number(fields.from_block) is not None
+    max_head_block = MAX_BLOCK if has_first_block else await _wait_for_head_block(reader, criteria, deadline)
 
-    def create_state() -> WatchState:
+    def create_state() -> tuple[WatchState, Snapshot]:
         snapshot = reader.select_snapshot(selection, None)
-        head_block = _find_head_block(reader, snapshot, fields.to_block)
+        head_block = min(max_head_block, _find_head_block(reader, snapshot, fields.to_block))
         first_block = parse_block_number(fields.from_block)
         if fields.from_block == "finalized":
             first_block = _find_head_block(reader, snapshot, "finalized")
@@ -87,21 +145,26 @@ async def create_watch_state(chain: Chain, criteria: Criteria) -> WatchState:
         if (to_block := parse_block_number(fields.to_block)) is not None and start_block > to_block:
             raise InvalidRequestError(f"fromBlock ({start_block}) is above toBlock ({to_block}).")
         cursor = create_cursor(snapshot, selection, 0, first_block or 0, start_block)
-        return WatchState(cursor, reader.replica.state.sequence, start_block, head_block)
+        return WatchState(cursor, reader.replica.state.sequence, start_block, head_block), snapshot
 
-    return await reader.wait_until_accepted(create_state, time.monotonic() + CREATION_TIMEOUT_SECONDS)
+    state, snapshot = await reader.wait_until_accepted(create_state, deadline)
+    if has_first_block:
+        return NewWatch(state, LogChunk(()), -1)
+    return NewWatch(
+        state, *await _read_earlier_logs(context, chain, criteria, snapshot, state.start_block - 1)
+    )
 
 
-async def start_watch(chain: Chain, criteria: Criteria) -> WatchState:
+async def start_watch(context: Context, chain: Chain, criteria: Criteria) -> NewWatch:
     """Refuse criteria that are not covered, unless a backfill may still cover them."""
     check_topics(criteria.log_filter)
     reader, selection, start_time = chain.reader, criteria.create_selection(), time.monotonic()
-    state = await create_watch_state(chain, criteria)
+    watch = await create_watch(context, chain, criteria)
     while True:
         try:
             async with reader.guard_reads():
                 snapshot = reader.select_snapshot(selection, None)
-                await criteria.check_coverage(chain, snapshot, state.cursor.first_covered_block)
+                await criteria.check_coverage(chain, snapshot, watch.state.cursor.first_covered_block)
         except UncoveredFilterError as error:
             if not _can_become_covered(reader, criteria, error):
                 raise
@@ -113,7 +176,7 @@ async def start_watch(chain: Chain, criteria: Criteria) -> WatchState:
                 continue
         except UnavailableError:
             pass  # Each read checks the coverage again.
-        return state
+        return watch
 
 
 class LogChanges(NamedTuple):

@@ -30,6 +30,8 @@ PING_INTERVAL_SECONDS = 20.0
 CRITERIA_BYTES_PER_STREAM = 64 << 10
 """As much as the URL of a stream can hold. A larger filter object counts as several streams."""
 MAX_CLOSE_REASON_BYTES = 123
+POLL_TIMEOUT_SECONDS = 8.0
+"""After 10 seconds viem repeats a call on the same connection, and silently discards the first response."""
 
 routes = web.RouteTableDef()
 
@@ -133,11 +135,14 @@ class _Connection:
                     request = await stack.enter_async_context(context.access.open_request(client, True))
                 for _ in range(len(data) // CRITERIA_BYTES_PER_STREAM):
                     stack.enter_context(context.access.count_stream(client))
-                criteria, sent_logs = load_criteria(self._chain.reader.replica.chain_key, data), SentLogs()
-                state = await start_watch(self._chain, criteria)
+                criteria = load_criteria(self._chain.reader.replica.chain_key, data)
+                state, earlier_logs, dropped_block = await start_watch(context, self._chain, criteria)
             except QueryError as error:
                 accepted.set_exception(error)
                 return
+            sent_logs = SentLogs(dropped_block)
+            sent_logs.append_chunk(earlier_logs)
+            del earlier_logs
             stack.enter_context(context.subscription_memory.count_subscription(client.name))
             accepted.set_result(None)
             await sent.wait()
@@ -148,11 +153,11 @@ class _Connection:
         admission = self._context.admission
         await admission.scheduler.run(LedgerAccount(admission.ledger, self._client), coroutine, False)
 
-    async def _answer_calls(self, data: bytes, request: OpenRequest) -> None:
+    async def _answer_calls(self, data: bytes, request: OpenRequest, deadline: float) -> None:
         subscriber = _Subscriber(self)
         with Batch(self._context, self._chain, request, subscriber) as batch:
             try:
-                body = await batch.run(data, lambda: is_client_connected(self._request))
+                body = await batch.run(data, lambda: is_client_connected(self._request), deadline)
             except QueryError:
                 for subscription_id in subscriber.created_ids:
                     await self.unsubscribe(subscription_id)
@@ -164,14 +169,14 @@ class _Connection:
                 await self._drain_buffer()
                 batch.filters.confirm_delivery(self._transport)
 
-    async def _handle_message(self, data: bytes) -> None:
+    async def _handle_message(self, data: bytes, deadline: float) -> None:
         """Each has the quotas of an HTTP request. It waits under overload: no client retries a subscribe."""
         access, admission, client = self._context.access, self._context.admission, self._client
         admission.ledger.count_request(client.slot)
         try:
             access.charge(client)
             async with access.open_request(client, False) as request:
-                await self._run_on_account(self._answer_calls(data, request))
+                await self._run_on_account(self._answer_calls(data, request, deadline))
         except (QueryError, OverloadedError) as error:
             if self._open_request.error is not None:
                 raise
@@ -215,7 +220,8 @@ class _Connection:
                 if message.type not in (WSMsgType.TEXT, WSMsgType.BINARY):
                     raise ConnectionResetError("the client has closed the connection")
                 data = message.data.encode() if isinstance(message.data, str) else bytes(message.data)
-                self._tasks.create_task(self._handle_message(data))
+                deadline = self._context.arrival_clock.get_earliest_time() + POLL_TIMEOUT_SECONDS
+                self._tasks.create_task(self._handle_message(data, deadline))
 
 
 class _Subscriber:
