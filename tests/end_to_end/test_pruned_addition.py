@@ -1,26 +1,25 @@
-"""The history probe considers the contracts of the pending definition, whichever task runs it."""
+"""Admission examines the blocks that a pending definition needs, whichever task runs its first probe."""
 
 from tests.harness.scripted_chain import build_address, build_log
 
-OLD_CONTRACT, NEW_CONTRACT, SENDER = map(build_address, range(3))
+OLD_CONTRACT, NEW_CONTRACT = map(build_address, range(2))
 DEPLOYMENT_BLOCKS = {OLD_CONTRACT: 1_500, NEW_CONTRACT: 3_000}
 PRUNED_BEFORE = 2_500
 
 
-def format_config(chain, addresses):
-    source = f'[sources.Token]\nevents = ["Ping()"]\nchains.main = {{ addresses = {addresses} }}\n'
+def format_config(chain, addresses, start_block=0):
+    table = f"{{ addresses = {addresses}, start_block = {start_block} }}"
+    source = f'[sources.Token]\nevents = ["Ping()"]\nchains.main = {table}\n'
     return chain.format_config("main") + source
 
 
-def prune_logs_and_keep_state(chain):
+def prune_logs(chain):
     get_logs, get_receipts = chain._eth_getlogs, chain._eth_getblockreceipts
     get_block = chain._eth_getblockbynumber
 
-    def get_block_with_bloom(reference, has_full_transactions=False):
+    def get_block_with_bloom(reference, _full_transactions=False):
         if (block := get_block(reference)) and block["transactions"]:
             block["logsBloom"] = "0x" + "ff" * 255 + "fe"
-            if has_full_transactions:
-                block["transactions"] = [{"from": SENDER, "nonce": "0x1"}]
         return block
 
     def drop_pruned(items):
@@ -29,8 +28,6 @@ def prune_logs_and_keep_state(chain):
     chain._eth_getblockbynumber = get_block_with_bloom
     chain._eth_getlogs = lambda log_filter: drop_pruned(get_logs(log_filter))
     chain._eth_getblockreceipts = lambda reference: drop_pruned(get_receipts(reference))
-    chain._eth_getbalance = chain._eth_gettransactioncount = lambda *_: "0x1"
-    chain._eth_getcode = lambda address, block: "0x" + "60" * (int(block, 16) >= DEPLOYMENT_BLOCKS[address])
 
 
 def test_added_contract_with_pruned_logs_stalls_the_new_config(testbed):
@@ -39,8 +36,8 @@ def test_added_contract_with_pruned_logs_stalls_the_new_config(testbed):
         address = OLD_CONTRACT if block_number < PRUNED_BEFORE else NEW_CONTRACT
         if block_number >= DEPLOYMENT_BLOCKS[address]:
             chain.add_log(block_number, build_log(address, "Ping()"))
-    prune_logs_and_keep_state(chain)
-    indexer = testbed.start_indexer(testbed.write_config(format_config(chain, [NEW_CONTRACT])))
+    prune_logs(chain)
+    indexer = testbed.start_indexer(testbed.write_config(format_config(chain, [NEW_CONTRACT], PRUNED_BEFORE)))
     version = indexer.wait_for_head()["config_version"]
     indexer.wait_for_status(lambda status: status["state"] == "live", "a confirmed head")
     assert indexer.stop() == 0

@@ -13,7 +13,7 @@ def test_catch_up_awaits_a_log_below_many_empty_blocks(testbed, late_routes):
     testbed.call_on_exit((chain := OmittingChain()).close)
     indexer = testbed.start_indexer(write_config(testbed, chain, rate=0))
     indexer.wait_for_watermark(HEAD_BLOCK)
-    chain.head_block += 1  # The audit's findings are saved before this block is published.
+    chain.head_block += 1  # The endpoint's admission is saved before this block is published.
     indexer.wait_for_watermark(chain.head_block)
     indexer.stop()
     chain.omits = lambda number, route: number >= LATE_BLOCK and route in late_routes

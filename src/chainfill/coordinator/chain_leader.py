@@ -175,6 +175,7 @@ class ChainLeader:
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = self._stall_log_time = float("-inf")
         self.progress = ProgressReporter(self.state, self.scheduler, children, self._client, permits)
+        self.progress.get_assurance_warning = self._head.get_assurance_warning
         self.stall_detector = StallDetector()
 
     async def run(self) -> None:

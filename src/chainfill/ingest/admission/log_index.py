@@ -73,7 +73,7 @@ async def _find_last_log_block(reader: WitnessReader, blocks: range) -> int:
 def choose_depths(blocks: range, follows_log: bool, limits: EndpointLimits) -> tuple[int, int]:
     """An index ends near the head, or where the logs stop. Most tasks of a quiet chain have neither."""
     last_admitted = limits.admission.admitted_through
-    is_at_start = follows_log or last_admitted + 1 in blocks
+    is_at_start = follows_log or last_admitted + 1 in blocks or 0 < limits.admission.resumed_from in blocks
     is_at_end = (
         min(abs(blocks[-1] - last_admitted), (limits.lowest_head - blocks[-1]) // 4) < RECENT_BLOCK_COUNT
     )

@@ -108,9 +108,17 @@ def choose_compared_blocks(number: int, limits: EndpointLimits) -> tuple[range, 
 
 
 async def find_missing_history(
-    reader: WitnessReader, reading: Reading, defects: Defect, blocks: range, control_blocks: range
+    reader: WitnessReader,
+    reading: Reading,
+    defects: Defect,
+    blocks: range,
+    control_blocks: range,
+    is_contradicted: bool = False,
 ) -> Finding | None:
-    """Compare the neighbours of `reading` among `blocks` with the first of `control_blocks`."""
+    """Compare the neighbours of `reading` among `blocks` with the first of `control_blocks`.
+
+    With `is_contradicted`, verification has judged the block, so it suffices that no control has its defect.
+    """
     header, number = reading.block.header, reading.number
     if number >= get_vouched_block(reader.client):
         return None
@@ -141,6 +149,7 @@ async def find_missing_history(
                         is_oldest or len(controls.readings) >= SURVEY_SIZES[1]
                     )
                     is_lacking |= is_oldest + is_repeated + may_match >= 2 and defect is not Defect.NO_LOGS
+            is_lacking |= is_contradicted and not control_count and (is_exhausted or size > SURVEY_SIZES[0])
             # An outage during the survey must not pass for a difference.
             if is_lacking and await confirm_defects(reader, header, defect, REPEAT_COUNT // 2):
                 return await _find_history_start(reader, defect, [reading, *neighbours.readings])

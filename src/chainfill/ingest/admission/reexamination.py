@@ -30,7 +30,7 @@ async def examine_contradiction(reader: WitnessReader, contradiction: Contradict
         [reading] = await reader.read_blocks([header])
         defects = reading.defects & ~reader.usual_defects
         if missing := await find_missing_history(
-            reader, reading, defects, *choose_compared_blocks(number, limits)
+            reader, reading, defects, *choose_compared_blocks(number, limits), is_contradicted=True
         ):
             return replace(missing, is_last_resort=True)
         if (log := await _find_altered_log(reader, reading)) is None:

@@ -161,6 +161,7 @@ class AdmissionState(Struct, omit_defaults=True):
         return report.finding is not None and self._record_finding(report.finding, report.doubtful_blocks)
 
     def _record_history(self, history: HistoryReport) -> None:
+        self.current = replace(self.current, resumed_from=history.admitted_from)
         if history.admitted_through is not None:
             self.current = replace(
                 self.current,

@@ -126,6 +126,8 @@ class Admission(Struct, frozen=True, omit_defaults=True):
     admitted_from: int | None = None
     admitted_through: int = 0
     """The first and the last block of the history that has passed."""
+    resumed_from: int = 0
+    """The lowest block that a task has needed at the last probe, such as the first of a catch-up."""
     shapes: tuple[FilterShape, ...] = ()
     findings: tuple[Finding, ...] = ()
     workaround: Workaround = Workaround()
