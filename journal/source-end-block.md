@@ -28,3 +28,6 @@ same contracts with more blocks. The same would work for a removed address, but 
 The simulation of consumers, whose provider drops a tenth of the logs from each fetch, failed for 8 of 40 seeds with moved block ranges. A late part discovers its children from the
 factory's start, and consumers were told of differences only from the part's own start. After the fix 100 seeds passed.
 That simulation also had no step for the repair of a source that returns after a prune, which one new history reached. It now clears those marks.
+
+An independent tester (a model) found that `verify` missed the events of children that were created after an upgrade. The fetch plan listed the addresses of two sources with equal factory rules only once,
+which an end makes wrong. A rule now stands for its children through a block.

@@ -2,9 +2,15 @@
 
 import json
 import subprocess
+from pathlib import Path
 
+import numpy as np
 import pytest
 
+from chainfill.ingest.source_filters import build_source_filters
+from chainfill.ingest.sources.get_logs.plans import _list_contracts_once
+from chainfill.model.config import parse_config
+from chainfill.model.matching import ChildSet, Matcher
 from chainfill.testbed.http import open_response, request_json
 from chainfill.testbed.postgres import PostgresServer
 from chainfill.testbed.processes import CHAINFILL_COMMAND
@@ -107,6 +113,21 @@ def test_every_reader_decodes_an_upgraded_proxy(testbed, is_child, first_head_bl
             tables = copy.read_snapshot("main")[1]
         rows = [(name, row) for name in ranges for row in tables[f"{name.lower()}_deposit"][1]]
         assert [(name, row["block_number"], row["user"], row["token"]) for name, row in rows] == expected
+
+
+def test_filter_has_the_children_that_only_the_later_of_two_sources_has():
+    sources = format_source("Factory", "Created(address indexed child)", f'addresses = "{FACTORY}"')
+    sources += format_source("V1", V1, "end_block = 200", "Factory")
+    sources += format_source("V2", V2, "start_block = 201", "Factory")
+    config = parse_config('[chains.main]\nchain_id = 1\nrpc_urls = "http://a.invalid"\n' + sources, Path())
+    definition = config.chains["main"].definition
+    child_sets = {source.fingerprint: ChildSet() for source in definition.sources[1:]}
+    for count, child_set in enumerate(child_sets.values(), 1):
+        child_set.add(np.arange(20 * count, dtype=np.uint8).reshape(-1, 20), np.array([10, 300][:count]))
+
+    source_filters = build_source_filters(Matcher(definition, child_sets), 0b110, 0, HEAD_BLOCK, False)
+
+    assert _list_contracts_once(source_filters)[1].address_count == 2
 
 
 def test_block_of_the_upgrade_is_in_both_tables(testbed):

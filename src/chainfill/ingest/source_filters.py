@@ -11,6 +11,9 @@ from chainfill.model.config.model import FactoryRule
 from chainfill.model.matching import Matcher
 from chainfill.rpc.log_filter import collect_topics, pack_addresses
 
+Contracts = bytes | tuple[FactoryRule, int]
+"""An address, or the children that a rule announces through a block."""
+
 
 @dataclass(frozen=True, eq=False)
 class SourceFilter:
@@ -22,7 +25,7 @@ class SourceFilter:
     events: tuple[Event, ...]
     address_count: int | None
     """None if the addresses are unknown or unlimited."""
-    contracts: frozenset[bytes | FactoryRule]
+    contracts: frozenset[Contracts]
     has_stored_part: bool
     """The task leaves out another part of the same source, whose logs are stored."""
     has_stored_events: bool = False
@@ -64,7 +67,8 @@ def build_source_filters(
             address_count = len(source.addresses) + child_count
         if events and address_count != 0:
             key = source.fingerprint + "c" * creation_only
-            contracts = frozenset[bytes | FactoryRule]((*source.addresses, *source.factories))
+            rules = ((rule, min(source.end_block, last_block)) for rule in source.factories)
+            contracts = frozenset[Contracts]((*source.addresses, *rules))
             stored_parts = [part for part in omitted if part.name == source.name]
             has_stored_events = any(
                 event in part.events
