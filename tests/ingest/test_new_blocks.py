@@ -17,7 +17,7 @@ from tests.harness.head_reader import read_head_blocks
 from tests.ingest.faulty_node import open_nodes
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys
 from tests.scenarios.chain import OWN, TOPIC, Chain, ChainData
-from tests.scenarios.faults import INTERNAL_ERROR, NO_RECEIPTS, Alter, Omit, Reply, Route, When
+from tests.scenarios.faults import INTERNAL_ERROR, NO_RECEIPTS, Alter, EditHeaders, Omit, Reply, Route, When
 from tests.scenarios.provider import Provider, Timeline
 
 LOG_FILTER = LogFilter((bytes.fromhex(TOPIC[2:]),), pack_addresses([bytes.fromhex(OWN[2:])]))
@@ -28,10 +28,10 @@ pytestmark = pytest.mark.usefixtures("disable_hedging")
 
 
 @asynccontextmanager
-async def open_chain(chain, *faults, has_root=True):
+async def open_chain(chain, *faults, has_root=True, **chain_options):
     """Yield the provider, and a function that reads a range of blocks as one step."""
     provider = Provider(ChainData(chain, has_root, 1, time.time()), Timeline(chain.last_block), faults, 1)
-    definition = msgspec.structs.replace(DEFINITION, chain_id=chain.chain_id)
+    definition = msgspec.structs.replace(DEFINITION, chain_id=chain.chain_id, **chain_options)
     async with open_nodes(provider, definition=definition) as (client, _):
 
         async def read_blocks(first_block, block_count=1, **options):
@@ -85,6 +85,19 @@ async def test_block_without_a_proof_is_served_only_if_none_is_required(faults, 
         assert (len(read.logs), read.level, read.needs_recheck) == (2, AssuranceLevel.FETCHED, True)
         with pytest.raises(RpcError, match="required_assurance"):
             await read_blocks(390, required_level=AssuranceLevel.PROVEN)
+
+
+async def test_chain_whose_roots_have_changed_goes_on_with_the_setting_that_its_stall_names():
+    change_roots = EditHeaders({"receiptsRoot": f"0x{'12' * 32}"}, lambda call: call.block >= 399)
+    async with open_chain(CHAIN, change_roots) as (provider, read_blocks):
+        await read_blocks(398)
+        with pytest.raises(RpcError, match="set receipts_root = false"):
+            await read_blocks(400)
+        profile = provider.client.get_head_client(0).limits.profile
+    async with open_chain(CHAIN, change_roots, receipts_root=False) as (provider, read_blocks):
+        provider.client.report(profile=profile)
+        read = await read_blocks(398, 3)
+    assert (len(read.logs), read.level) == (4, AssuranceLevel.FETCHED)
 
 
 async def test_slow_receipts_lower_the_level_unless_a_proof_is_required(monkeypatch):

@@ -38,7 +38,7 @@ class _LogKey(NamedTuple):
 class BlockLogs(NamedTuple):
     logs: LogBatch
     scopes: list[InvalidLogScope]
-    reads: list[HeadLogs]
+    reads: Sequence[HeadLogs] = ()
     """They may also have neighboring blocks."""
 
 
@@ -124,7 +124,7 @@ class HeadPrefetcher:
     ) -> BlockLogs:
         """Return the logs of consecutive blocks. Raises `RpcError`."""
         tasks = self._request_logs(definition, headers, endpoint_index)
-        batches, scopes, reads = [], [], []
+        batches, scopes, reads = [], [], list[HeadLogs]()
         for task, pairs in groupby(zip(tasks, headers, strict=True), key=lambda pair: pair[0]):
             numbers = [header.number for _, header in pairs]
             fetched = await task

@@ -44,6 +44,7 @@ from chainfill.verification.blocks import can_exclude
 from chainfill.verification.profiles import is_known_chain
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven
 
+ROOT_ADVICE = ". If the chain itself has changed its roots, set receipts_root = false"
 PROGRESS_CHECK_SECONDS = 0.1
 OPTIONAL_QUERY_SECONDS = 1.5
 """For how long, beyond two round trips, proven blocks wait for `eth_getLogs`."""
@@ -238,10 +239,11 @@ class BlockReader:
         while len(self._mismatches) > MAX_TRACKED_BLOCKS:
             self._mismatches.popitem()
         label = self._client.endpoint.label
+        advice = ADVICE + ROOT_ADVICE * (read.profile.receipt_encoding is not None)
         for header in read.request.headers:
             if reason := self._mismatches.get(header.hash):
                 raise RejectedLogsError(
-                    f"{label}: block {header.number} is not served, since {reason}. {ADVICE}"
+                    f"{label}: block {header.number} is not served, since {reason}. {advice}"
                 )
         if read.request.required_level is AssuranceLevel.PROVEN and (reason := _explain_unproven(read)):
             raise RejectedLogsError(f'{label}: required_assurance is "proven", but {reason}. {ADVICE}')

@@ -55,6 +55,7 @@ def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[
         "timestamp_rules",
         "required_assurance",
         "recheck",
+        "receipts_root",
     ):
         if getattr(old_chain.definition, key) != getattr(new_chain.definition, key):
             yield f"{key} changed"

@@ -54,6 +54,7 @@ def build_definition(
         if table.required_assurance == "fetched"
         else table.required_assurance,
         recheck=msgspec.UNSET if table.recheck else False,
+        receipts_root=msgspec.UNSET if table.receipts_root else False,
     )
     return add_version(definition)
 

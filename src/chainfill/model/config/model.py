@@ -79,6 +79,8 @@ class ChainDefinition(Struct, frozen=True):
     required_assurance: AssuranceName | UnsetType = UNSET
     recheck: bool | UnsetType = UNSET
     """Both are unset at their defaults, "fetched" and true, for the same reason."""
+    receipts_root: bool | UnsetType = UNSET
+    """False if the chain's headers no longer commit to its receipts, which damage would look like."""
 
     @property
     def required_level(self) -> AssuranceLevel:

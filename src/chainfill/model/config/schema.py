@@ -30,6 +30,7 @@ class ChainTable(Struct):
     timestamp_rules: bool = False
     required_assurance: AssuranceName = "fetched"
     recheck: bool = True
+    receipts_root: bool = True
 
 
 class EndpointTable(Struct):

@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from weakref import WeakKeyDictionary
 
+from msgspec import structs
+
 from chainfill.model.chain_profile import ChainProfile, merge_profiles
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
@@ -140,7 +142,11 @@ class _Reader:
     @property
     def profile(self) -> ChainProfile:
         own_profile = self._state.profile or get_known_profile(self._client.definition.chain_id)
-        return merge_profiles(self._client.limits.profile, own_profile)
+        return self._apply_config(merge_profiles(self._client.limits.profile, own_profile))
+
+    def _apply_config(self, profile: ChainProfile) -> ChainProfile:
+        is_root_ignored = self._client.definition.receipts_root is False
+        return structs.replace(profile, receipt_encoding=None) if is_root_ignored else profile
 
     async def read_sample(self, is_for_profile: bool) -> None:
         """Read recent blocks, which neither pruning nor a lagging index affects."""
@@ -326,7 +332,7 @@ class _Reader:
         header, profile = read.block.header, self.profile
         block = build_verified_block(header, receipts, profile)
         extended = extend_profile(profile, self._client.definition.chain_id, header, receipts, block.verdict)
-        if extended != profile:
+        if (extended := self._apply_config(extended)) != profile:
             self._record_profile(extended)
             if not isinstance(block.verdict, Proven):
                 block = build_verified_block(header, receipts, extended)
