@@ -16,7 +16,7 @@ from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from tests.harness.head_reader import read_head_blocks
 from tests.ingest.faulty_node import open_nodes
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys
-from tests.scenarios.chain import OWN, TOPIC, Chain, ChainData
+from tests.scenarios.chain import OWN, TOPIC, Chain, ChainData, format_hash
 from tests.scenarios.faults import INTERNAL_ERROR, NO_RECEIPTS, Alter, EditHeaders, Omit, Reply, Route, When
 from tests.scenarios.provider import Provider, Timeline
 
@@ -63,6 +63,16 @@ async def test_numbering_of_queries_prevails_for_good_once_receipts_have_another
     async with open_chain(ETHEREUM, renumber) as (_, read_blocks):
         for number in range(200, 400, 2):
             assert min((await read_blocks(number)).logs.log_index) >= 7
+
+
+@pytest.mark.parametrize("route", [Route.LOGS, Route.RECEIPTS, Route.DATA])
+async def test_proven_logs_have_the_transaction_hashes_of_their_header(route):
+    fault = Alter(lambda *_: True, lambda log: {"transactionHash": format_hash(5, log.row)}, route)
+    async with open_chain(CHAIN, fault) as (provider, read_blocks):
+        read = await read_blocks(400)
+    expected = [log.transaction_hash for log in provider._data.logs[-3:] if log.address == OWN]
+    assert [f"0x{bytes(value).hex()}" for value in read.logs.transaction_hash] == expected
+    assert read.level is AssuranceLevel.PROVEN
 
 
 async def test_proven_block_is_served_and_rechecked_while_queries_fail():

@@ -81,6 +81,20 @@ def build_verified_block(header: BlockHeader, receipts: Receipts, profile: Chain
     return VerifiedBlock(header, verdict, logs)
 
 
+def restore_transaction_hashes(header: BlockHeader, receipts: Receipts) -> Receipts:
+    """Give each log the hash of its receipt, if the header lists that. No root commits to either."""
+    hashes = receipts.transaction_hashes
+    if not (
+        header.transaction_checksums
+        and structure.find_defects(header, receipts) & structure.OTHER_TRANSACTION
+        and hashes.any(axis=1).all()
+        and structure.has_listed_order(header, receipts)
+    ):
+        return receipts
+    column = np.ascontiguousarray(hashes[receipts.receipt_rows]).view(np.uint8)
+    return receipts._replace(logs=replace(receipts.logs, transaction_hash=column))
+
+
 def _reject_block(header: BlockHeader, reason: str) -> VerifiedBlock:
     return VerifiedBlock(header, Mismatch(reason), LogBatch.empty())
 

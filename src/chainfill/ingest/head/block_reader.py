@@ -37,7 +37,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RejectedLogsError, RpcError
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_comparison import find_renumbered, match_any_hash, merge_responses
+from chainfill.rpc.log_comparison import find_renumbered, match_any_hash, match_logs, merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.runtime.tasks import discard_task
 from chainfill.verification.blocks import can_exclude
@@ -318,10 +318,12 @@ class BlockReader:
     def _drop_disproved_logs(self, read: _Read, queried: LogBatch, receipt_logs: LogBatch) -> LogBatch:
         """A root has all logs of its transactions. Any other log of its block shows logs outside the root."""
         is_kept = np.ones(len(queried), np.bool_)
-        for row in np.flatnonzero(match_any_hash(queried, receipt_logs) < 0).tolist():
+        has_content = match_any_hash(queried, receipt_logs) >= 0
+        for row in np.flatnonzero(match_logs(queried, receipt_logs) < 0).tolist():
             block = read.blocks.get(queried.block_number.item(row))
             if block is not None and isinstance(block.verdict, Proven):
-                is_kept[row] = get_transaction_keys(queried)[row] not in block.transaction_keys
+                is_covered = has_content[row] or get_transaction_keys(queried)[row] in block.transaction_keys
+                is_kept[row] = not is_covered
                 if is_kept[row] and not read.profile.has_logs_outside_root:
                     read.profile = structs.replace(read.profile, has_logs_outside_root=True)
                     self._client.has_system_logs = True

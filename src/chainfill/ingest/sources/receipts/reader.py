@@ -20,7 +20,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.parser.receipts import Receipts, convert_receipts
-from chainfill.verification.blocks import build_verified_block, is_empty_block
+from chainfill.verification.blocks import build_verified_block, is_empty_block, restore_transaction_hashes
 from chainfill.verification.profiles import (
     extend_profile,
     get_known_profile,
@@ -330,6 +330,7 @@ class _Reader:
     ) -> None:
         """Without `is_exact_answer`, the request did not name the block's hash."""
         header, profile = read.block.header, self.profile
+        receipts = restore_transaction_hashes(header, receipts)
         block = build_verified_block(header, receipts, profile)
         extended = extend_profile(profile, self._client.definition.chain_id, header, receipts, block.verdict)
         if (extended := self._apply_config(extended)) != profile:
