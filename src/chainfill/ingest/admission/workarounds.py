@@ -61,7 +61,10 @@ async def check_shape(
         if (logs := (await reader.send_query(query)).logs) is None:
             continue
         if missing := reader.find_missing_logs(witnesses, logs):
-            if finding := await find_workaround(reader, query, witnesses, missing, may_wait=may_wait):
+            is_examined = not logs and empty_count > 0
+            if not is_examined and (
+                finding := await find_workaround(reader, query, witnesses, missing, may_wait=may_wait)
+            ):
                 return finding
             if logs or (empty_count := empty_count + 1) == QUICK_TRIAL_COUNT:
                 return False
@@ -226,13 +229,28 @@ class _Search:
             or not self._reader.find_missing_logs(self._expected, other)
         )
 
-    async def _run_trials(self, trials: list[_Trial], count: int) -> list[Counter[bool | None]]:
+    async def _run_trials(
+        self,
+        trials: list[_Trial],
+        count: int,
+        is_decided: Callable[[list[Counter[bool | None]]], bool] = lambda _: False,
+    ) -> list[Counter[bool | None]]:
         results: list[Counter[bool | None]] = [Counter() for _ in trials]
         for _ in range(count):
             # In a fixed order, a round-robin balancer could send each query to its own backend.
             for index in random.sample(range(len(trials)), len(trials)):
                 results[index][await trials[index]()] += 1
+            if is_decided(results):
+                break
         return results
+
+    def _is_noise(self, results: list[Counter[bool | None]]) -> bool:
+        """Tell whether the query passes at times, and a control fails about as often."""
+        own, *controls = results
+        noise = max((item[False] for item in controls if item[True]), default=0)
+        return (
+            not self._has_inner_omission and own[True] > 1 and noise >= max(MIN_FAILURE_COUNT, own[False] / 2)
+        )
 
     async def _is_reproducible(self) -> bool:
         """Random omissions that the range proof's checks share are left to that proof."""
@@ -244,7 +262,9 @@ class _Search:
             return False
         logs = {self._log, limits.lowest_reference_log, limits.highest_reference_log}
         controls: list[_Trial] = [partial(request_known_log, self._reader, log) for log in logs if log]
-        results, *control_results = await self._run_trials([send_query, *controls], RATE_TRIAL_COUNT)
+        results, *control_results = await self._run_trials(
+            [send_query, *controls], RATE_TRIAL_COUNT, self._is_noise
+        )
         # A control that always fails has a persistent fault of its own.
         noise = max((item[False] for item in control_results if item[True]), default=0)
         self._is_intermittent = results[False] < RATE_TRIAL_COUNT

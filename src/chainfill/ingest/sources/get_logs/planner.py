@@ -24,6 +24,7 @@ from chainfill.ingest.sources.get_logs.merge_memory import (
 from chainfill.ingest.sources.get_logs.plans import Group, Plan, build_plan, divide_group, sum_shares
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
+from chainfill.rpc.endpoints.findings import Admission
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import LogFilter
@@ -109,6 +110,7 @@ class Planner:
                 max_topics=limits.max_topics,
                 requires_address=limits.requires_address,
                 has_rate_limit=limits.has_rate_limit,
+                admission=Admission(log_density=limits.admission.log_density),
             ),
         )
 

@@ -20,6 +20,7 @@ TIER_BOUNDS = ((0.09,), (0.04, 0.15))
 """Ways to divide topics into *tiers*. An event is in the next tier once the rarer ones have this share."""
 MIN_PARTITION_SHARE = 0.03
 MIN_PARTITION_ADDRESS_COUNT = 40
+MIN_DROPPED_TOPIC_SETS = 3
 MAX_REQUIRED_LIST_COUNT = 16
 """Bounds the factor by which avoiding a scan may multiply the calls."""
 
@@ -40,6 +41,7 @@ class Group(NamedTuple):
     """Empty if every filter has all topics."""
     has_tiers: bool = False
     """Each topic set stays ahead of the later ones, whose ranges are sized from its logs."""
+    drops_topics: bool = False
 
     @property
     def filter_count(self) -> int:
@@ -52,6 +54,8 @@ class Group(NamedTuple):
 
     @property
     def topics(self) -> tuple[bytes, ...] | None:
+        if self.drops_topics:
+            return None
         return collect_topics(
             event for source_filter in self.source_filters for event in source_filter.events
         )
@@ -139,6 +143,11 @@ def _apply_topic_limit(group: Group, limits: EndpointLimits) -> Group:
     topic_sets = partition_topics(group.topics or (), limits)
     if len(topic_sets) <= 1:
         return group
+    # Under a range cap each topic set costs all ranges again, and its empty ones need confirmations.
+    fits_response = 0 < limits.admission.log_density * (limits.max_range or 0) <= limits.max_results / 4
+    has_stored_part = any(source_filter.has_stored_part for source_filter in group.source_filters)
+    if fits_response and not has_stored_part and len(topic_sets) >= MIN_DROPPED_TOPIC_SETS:
+        return group._replace(drops_topics=True)
     return group._replace(topic_sets=tuple(TopicSet(topics, 1 / len(topic_sets)) for topics in topic_sets))
 
 
