@@ -151,6 +151,8 @@ class _Search:
         """Only some backends have the fault, so a query has to pass nearly every time."""
         self._allowed_failure_count = 0
         """Of `RATE_TRIAL_COUNT` responses, as many as any query loses at random."""
+        self._log_counts: dict[range, int] = {}
+        """By range, of the nonempty responses that lacked the log."""
         self._has_inner_omission = self._has_later_log = False
         """Both are of the responses that lacked the log. No range proof notices the first."""
 
@@ -202,6 +204,7 @@ class _Search:
         if len(logs) >= MIN_HIDDEN_CAP and await self._may_be_capped(query, logs):
             return None
         if logs:
+            self._log_counts[query.blocks] = len(logs)
             first_block, last_block = _find_span(query, logs)
             self._has_inner_omission |= first_block < number < last_block
             self._has_later_log |= bool(logs.block_number[-1] > number)
@@ -302,7 +305,12 @@ class _Search:
     async def _change_query(self) -> Workaround | None:
         log_filter, shape, blocks = self._query.log_filter, self._query.shape, self._narrow_blocks
         if blocks != self._query.blocks and await self._is_confirmed(Query(log_filter, blocks)):
-            return await self._narrow_range()
+            workaround = await self._narrow_range()
+            log_count, range_count = (
+                Counter(self._log_counts.values()).most_common(1)[0] if self._log_counts else (0, 0)
+            )
+            is_cap = log_count >= MIN_HIDDEN_CAP and range_count == len(self._log_counts) >= MIN_FAILURE_COUNT
+            return Workaround(hidden_cap=log_count) if is_cap and self._has_inner_omission else workaround
         for name, limit_name in ("address_count", "max_addresses"), ("topic_count", "max_topics"):
 
             async def accepts_count(count: int, name: str = name) -> bool:

@@ -55,6 +55,8 @@ class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=Tru
     """No range may hold one of these blocks and the block before it."""
     reads_blocks: bool = False
     """No range query works, so each block is read from its receipts or by its hash."""
+    hidden_cap: int | None = None
+    """A response with this many logs may lack any others."""
 
     def clip_range(self, blocks: range, kept_block: int) -> range:
         """Return the part of `blocks` around `kept_block` that one query may have."""
@@ -75,6 +77,7 @@ class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=Tru
             max(self.first_block, other.first_block),
             tuple(sorted({*self.boundaries, *other.boundaries})),
             self.reads_blocks or other.reads_blocks,
+            get_lowest_limit(self.hidden_cap, other.hidden_cap),
         )
 
 

@@ -162,7 +162,7 @@ class EndpointState:
         workaround = self.admission.workaround
         return EndpointLimits(
             max_range=get_lowest_limit(max_range, workaround.max_range),
-            max_results=max_results,
+            max_results=min(max_results, workaround.hidden_cap or max_results),
             uncapped_range=values.uncapped_range,
             max_addresses=min(values.max_addresses, workaround.max_addresses or values.max_addresses),
             max_topics=min(values.max_topics, workaround.max_topics or values.max_topics),
@@ -180,7 +180,7 @@ class EndpointState:
             highest_reference_log=trust.highest_reference_log,
             max_log_count=values.max_log_count,
             is_new=trust.is_new,
-            truncation_count=trust.get_truncation_count(values.max_log_count),
+            truncation_count=workaround.hidden_cap or trust.get_truncation_count(values.max_log_count),
             history_start=self.history_start,
             lowest_log_block=trust.lowest_log_block,
             lowest_head=trust.lowest_head,
