@@ -46,7 +46,10 @@ It must also give up on a range, which that reader never does. Calls of `eth_get
 - **Wrong guess: a response with new logs vouches for its other blocks.** A test with a cap that drops the middle showed responses that had every stored log and some new
   ones, and still lacked others.
 - **The run that never ended** had two plans that each looked dearer than the other once it was running, so tasks replaced each other without progress.
-- **Refusals of a saved range** made the endpoint unhealthy for good, since only a range query clears that and nothing else sent one. They no longer count.
+- **Refusals of a saved range** made the endpoint unhealthy for good, since only a range query clears that and nothing else sent one. They no longer count,
+  and an unhealthy endpoint still gets a task after each backoff.
+- **Not solved: `many-children` costs 1.38.** With 180,000 children, the last partial response of each address list in each task costs more than the 28% of other logs in a scan.
+  Tasks of up to 3M rows gave 1.31 for 70 MiB more, and were not kept. A task for a few lists over many blocks would avoid both.
 
 A task holds 24 bytes for each stored log, a hash and its block, and no rows. The filters of a plan therefore need no merging.
 

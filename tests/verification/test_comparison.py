@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from chainfill.verification.comparison import find_differing_blocks
+from chainfill.verification.comparison import BlockTimestamps, find_differing_blocks
 from tests.model.logs.builders import Log, build_batch, generate_log
 
 LOG = Log(7, 1, 2, b"a" * 20, (b"t" * 32, b"u" * 32), b"d" * 37, b"b" * 32, b"h" * 32)
@@ -18,6 +18,19 @@ def compare_logs(stored, fetched):
 
 def list_byte_flips(value):
     return [value[:index] + bytes([value[index] ^ 0x80]) + value[index + 1 :] for index in range(len(value))]
+
+
+def test_only_two_known_timestamps_of_a_block_can_differ():
+    def build_logs(pairs):
+        return build_batch(
+            [replace(LOG, block_number=number, block_timestamp=time) for number, time in pairs]
+        )
+
+    stored = BlockTimestamps()
+    stored.add_logs(build_logs([(1, 10), (2, 0), (3, 30), (4, 40), (4, 41), (5, 50), (6, 60), (9, 90)]))
+    fetched = build_logs([(1, 10), (2, 20), (3, 0), (4, 40), (5, 50), (5, 51), (7, 70)])
+    assert stored.find_differing_blocks(fetched) == [4, 5]
+    assert stored.find_differing_blocks(build_logs([])) == []
 
 
 def test_every_byte_of_the_content_counts():

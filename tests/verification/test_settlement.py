@@ -20,6 +20,8 @@ FALSE = replace(SYSTEM, transaction_index=500)
 CHECKSUMS = compute_checksums(build_batch([A, B]).transaction_hash.view(np.int64)).tobytes()
 HEADER = BlockHeader(5, bytes(32), bytes(32), 0, transaction_count=2, transaction_checksums=CHECKSUMS)
 QUERY, PROVEN, CONSISTENT, MISMATCH = None, Proven(), Consistent(False), Mismatch("root")
+COPY = replace(A, log_index=1)
+AGREED_RECEIPTS = (0, CONSISTENT, [A]), (1, CONSISTENT, [A]), (1, QUERY, [A])
 
 CASES = {
     "root_adds_a_log": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A]), (1, PROVEN, [A, B])], [A, B]),
@@ -44,6 +46,10 @@ CASES = {
     "refuted_witness_confirms_nothing": ([A], [(0, QUERY, [A]), (0, MISMATCH, [A])], None),
     "other_witness_confirms": ([A], [(0, MISMATCH, [A]), (1, QUERY, [A])], [A]),
     "shown_log_is_added": ([A], [(0, QUERY, [A]), (0, CONSISTENT, [A]), (1, QUERY, [A, B])], [A, B]),
+    "receipts_of_both_endpoints_remove_a_log": ([A, B], [(0, QUERY, [A, B]), *AGREED_RECEIPTS], [A]),
+    "receipts_of_both_endpoints_remove_a_copy": ([A, COPY], [(0, QUERY, [A, COPY]), *AGREED_RECEIPTS], [A]),
+    "receipts_keep_a_system_log": ([A], [(0, QUERY, [A, SYSTEM]), *AGREED_RECEIPTS], [A, SYSTEM]),
+    "receipts_keep_a_log_that_all_have_pruned": ([A, B], [(0, QUERY, [A]), *AGREED_RECEIPTS], [A, B]),
     "omission_removes_nothing": ([A, B], [(0, QUERY, []), (0, CONSISTENT, [])], [A, B]),
     "two_omissions_are_united": ([A], [(0, QUERY, [B])], [A, B]),
     "mismatch_adds_nothing": ([A], [(0, MISMATCH, [A, B]), (1, QUERY, [A])], [A]),

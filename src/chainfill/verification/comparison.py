@@ -1,6 +1,7 @@
 """Compares two reads of the same blocks, as multisets of transaction hash and content.
 
-Positions and timestamps are left out, since honest routes differ in them. On some chains block hashes do too.
+Positions are left out, since honest routes differ in them. On some chains block hashes do too. Timestamps
+are compared separately, since a route may lack them.
 """
 
 from collections.abc import Sequence
@@ -49,6 +50,37 @@ class LogHashes(NamedTuple):
     def slice_blocks(self, first_block: int, last_block: int) -> "LogHashes":
         """The rows must be in block order."""
         return self.take(slice(*self.block_number.searchsorted((first_block, last_block + 1))))
+
+
+class BlockTimestamps:
+    """The known timestamps of stored logs. It holds 16 bytes for each block that has one."""
+
+    def __init__(self) -> None:
+        self._parts: list[NDArray[np.int64]] = []
+
+    def add_logs(self, logs: LogBatch) -> None:
+        self._parts.append(_list_timestamps(logs))
+
+    def find_differing_blocks(self, logs: LogBatch) -> list[int]:
+        """Return the blocks in which one of the sorted `logs` has another known timestamp."""
+        if len(self._parts) != 1:
+            self._parts = [np.concatenate([np.empty((2, 0), np.int64), *self._parts], axis=1)]
+        blocks, timestamps = _list_timestamps(logs)
+        if not len(blocks):
+            return []
+        [stored] = self._parts
+        stored = stored[:, (stored[0] >= blocks[0]) & (stored[0] <= blocks[-1])]
+        differs = np.zeros(stored.shape[1], np.bool_)
+        for rows in blocks.searchsorted(stored[0]), blocks.searchsorted(stored[0], "right") - 1:
+            differs |= (blocks[rows] == stored[0]) & (timestamps[rows] != stored[1])
+        numbers: list[int] = np.unique(stored[0, differs]).tolist()
+        return numbers
+
+
+def _list_timestamps(logs: LogBatch) -> NDArray[np.int64]:
+    """Return a row of block numbers and one of timestamps, without unknown and repeated ones."""
+    pairs = np.stack([logs.block_number, logs.block_timestamp])
+    return pairs[:, (pairs[1] != 0) & np.diff(pairs, prepend=-1).any(axis=0)]
 
 
 class BlockDifferences(NamedTuple):
@@ -115,6 +147,11 @@ def compare_hashes(stored: LogHashes, fetched: LogHashes) -> BlockDifferences:
 
 def find_differing_blocks(stored: LogBatch, fetched: LogBatch) -> BlockDifferences:
     return compare_hashes(hash_logs(stored), hash_logs(fetched))
+
+
+def has_other_timestamp(logs: LogBatch, timestamp: int) -> bool:
+    """0 stands for an unknown one."""
+    return bool(timestamp and ((logs.block_timestamp != 0) & (logs.block_timestamp != timestamp)).any())
 
 
 def have_same_logs(first: LogBatch, second: LogBatch) -> bool:

@@ -2,7 +2,8 @@
 
 1. Receipts that reproduce the root decide, whichever endpoint has served them. They refute no log of a
    transaction that the header does not list.
-2. Without such receipts, a shown log beats an omission.
+2. Without such receipts, a shown log beats an omission. A log is false, though, if the receipts of the
+   endpoint that shows it lack it, and so does every route of another endpoint.
 3. Of two versions of one transaction's logs, one wins only if every endpoint that answers has served it.
    Otherwise the block is undecided.
 """
@@ -57,10 +58,11 @@ def settle_block(
     proven = next((reading.logs for reading in readings if isinstance(reading.verdict, Proven)), None)
     endpoint_count = len({reading.endpoint_index for reading in readings})
     try:
-        if proven is None or header is None:
+        receipt_logs = _find_agreed_receipt_logs(stored, readings) if proven is None else proven
+        if receipt_logs is None or header is None:
             logs = _settle_without_root(stored, readings)
         else:
-            logs = _add_logs_outside_root(proven, stored, queried, header, has_logs_outside_root)
+            logs = _add_logs_outside_root(receipt_logs, stored, queried, header, has_logs_outside_root)
     except InvalidResponseError as error:
         return Undecided(str(error), endpoint_count)
     if logs is None:
@@ -78,6 +80,23 @@ def settle_block(
 def subtract_shown_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
     """Return the rows of `logs` that `other` lacks, even under another transaction hash."""
     return logs.take(match_any_hash(logs, other) < 0)
+
+
+def _find_agreed_receipt_logs(stored: LogBatch, readings: Sequence[Reading]) -> LogBatch | None:
+    """Return the logs of all endpoints' receipts, if only the queries of some endpoint show further ones."""
+    receipts = {item.endpoint_index: item.logs for item in readings if isinstance(item.verdict, Consistent)}
+    queried = [item for item in readings if item.verdict is None]
+    if len(receipts) < 2 or any(item.endpoint_index not in receipts for item in queried):
+        return None
+    logs = next(iter(receipts.values()))
+    differing = {item.endpoint_index for item in readings if not have_same_logs(item.logs, logs)}
+    is_agreed = (
+        all(have_same_logs(other, logs) for other in receipts.values())
+        and any(item.endpoint_index not in differing for item in queried)
+        # A stored log that nothing shows any more may have been pruned everywhere.
+        and any(not subtract_shown_logs(stored, item.logs) for item in queried)
+    )
+    return logs if is_agreed else None
 
 
 def _add_logs_outside_root(

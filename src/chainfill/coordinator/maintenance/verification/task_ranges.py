@@ -7,10 +7,8 @@ from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import ChainDefinition
 
-BASE_ROW_COUNT, MAX_ROW_COUNT = 1 << 20, 3 << 20
+MAX_ROW_COUNT = 1 << 20
 """A recheck holds 24 bytes for each."""
-ROWS_PER_CHILD = 16
-"""Each address list ends a task with a partial response, so many lists need a long task."""
 MAX_RECORD_COUNT = 1024
 MAX_INLINE_BYTES = 4 << 20
 
@@ -24,14 +22,12 @@ def select_records(
     fingerprints = {source.fingerprint for source in definition.sources}
     records: list[ManifestEntry] = []
     row_count = byte_count = 0
-    child_count = sum(record.row_count for record in state.get_records(RecordKind.CHILDREN, 0, first_block))
-    max_row_count = min(max(BASE_ROW_COUNT, ROWS_PER_CHILD * child_count), MAX_ROW_COUNT)
     streams = (state.get_records(kind, first_block, last_block) for kind in RecordKind)
     for record in merge(*streams, key=_get_first_block):
         if fingerprints.isdisjoint(record.sources):
             continue
         is_full = (
-            row_count >= max_row_count or len(records) >= MAX_RECORD_COUNT or byte_count >= MAX_INLINE_BYTES
+            row_count >= MAX_ROW_COUNT or len(records) >= MAX_RECORD_COUNT or byte_count >= MAX_INLINE_BYTES
         )
         if is_full and record.first_block > max(first_block, records[-1].first_block):
             return record.first_block - 1, tuple(records)

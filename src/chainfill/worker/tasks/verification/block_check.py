@@ -117,20 +117,23 @@ class BlockCheck:
         if not (headers := await self._read_headers(numbers)):
             return []
         profile, blocks = await get_profile(client), {}
+        filters = self._findings.settler.build_filters(client, numbers[-1])
+        can_query = not (client.limits.requires_address and any(item.addresses is None for item in filters))
         for header in headers:
             if header.is_skipped or can_exclude(header, self._bloom_filter, profile):
                 is_rooted = profile.receipt_encoding is not None
                 verdict = Proven() if is_rooted else Consistent(False)
                 blocks[header.number] = _CheckedBlock(header, verdict, LogBatch.empty())
-            elif profile.receipt_encoding is None and not self._may_match(header):
+            elif profile.receipt_encoding is None and can_query and not self._may_match(header):
                 blocks[header.number] = _CheckedBlock(header, _BLOOM_EXCLUDES, LogBatch.empty())
         for item in await fetch_verified_blocks(
             client, [item for item in headers if item.number not in blocks]
         ):
             blocks[item.header.number] = _CheckedBlock(item.header, item.verdict, item.logs)
         has_logs_outside_root = (await get_profile(client)).has_logs_outside_root
-        queried = [header for header in headers if not header.is_skipped]
-        filters = self._findings.settler.build_filters(client, numbers[-1])
+        queried = [
+            header for header in headers if not header.is_skipped and (can_query or has_logs_outside_root)
+        ]
         for header, result in zip(queried, await query_by_hash(client, filters, queried), strict=True):
             block = blocks[header.number]
             if result is None and (has_logs_outside_root or not isinstance(block.verdict, Proven)):

@@ -20,7 +20,7 @@ from chainfill.rpc.errors import InvalidResponseError, PositionConflictError
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.validation import drop_unrequested_logs, sort_logs
-from chainfill.verification.comparison import LogHashes, hash_logs
+from chainfill.verification.comparison import BlockTimestamps, LogHashes, hash_logs
 from chainfill.verification.settlement import Reading, Undecided
 from chainfill.worker.tasks.runner import TaskError
 from chainfill.worker.tasks.verification.findings import Findings
@@ -70,6 +70,7 @@ class Recheck:
         self._models: dict[str, ExcessModel] = {}
         self._log_count = sum(record.row_count for item in stored.partitions for record in item.records)
         self._streams: list[_Stream] = []
+        self._timestamps = BlockTimestamps()
         self._unconfirmed_count = self._overload_count = 0
         self._last_block = task.last_block
         """It falls if the next task should have other filters."""
@@ -107,7 +108,9 @@ class Recheck:
         ]
         hashes: list[list[LogHashes]] = [[] for _ in filters]
         blocks, self._log_count = [[no_blocks] for _ in filters], 0
+        self._timestamps = BlockTimestamps()
         async for index, rows in self._stored.iterate_rows(task.first_block, task.last_block):
+            self._timestamps.add_logs(rows)
             row_hashes = hash_logs(rows, index, self._includes_block_hash)
             # A creation log is among the events too.
             is_counted = self._stored.partitions[index].kind is RecordKind.EVENTS or not task.event_mask
@@ -194,7 +197,9 @@ class Recheck:
             return cursor.record_failure(query), LogBatch.empty(), str(error)
         fetched = hash_partitions(self._stored.select_expected_rows(logs), self._includes_block_hash)
         judgement = cursor.record_response(query, fetched, result.raw_log_count, limits)
-        is_confirmed = cursor.is_finished(query)
+        if is_confirmed := cursor.is_finished(query):
+            numbers = {*judgement.extra_blocks, *self._timestamps.find_differing_blocks(logs)}
+            judgement = judgement._replace(extra_blocks=sorted(numbers))
         return (
             judgement,
             logs,

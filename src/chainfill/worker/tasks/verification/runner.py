@@ -16,7 +16,7 @@ from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.request_context import RequestContext
 from chainfill.storage.record_comparison import compare_records
 from chainfill.storage.record_content import read_block_rows
-from chainfill.verification.comparison import have_same_logs
+from chainfill.verification.comparison import has_other_timestamp, have_same_logs
 from chainfill.verification.settlement import Reading, Undecided
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.tasks.runner import TaskError, WorkerResources
@@ -178,6 +178,7 @@ class VerificationRunner:
                 not have_same_logs(rows, expected)
                 or (rows.log_index != expected.log_index).any()
                 or (rows.block_hash != expected.block_hash).any()
+                or has_other_timestamp(rows, expected.block_timestamp.max(initial=0))
             ):
                 break
         else:

@@ -25,7 +25,7 @@ from chainfill.rpc.endpoints.permits import Contradiction
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
-from chainfill.verification.comparison import compare_hashes, have_same_logs
+from chainfill.verification.comparison import compare_hashes, has_other_timestamp, have_same_logs
 from chainfill.verification.settlement import (
     Reading,
     Settled,
@@ -99,7 +99,8 @@ class BlockSettler:
             return Undecided("the endpoint that has another version of it does not answer")
         logs, wrong_block = settled.logs, None
         expected = self._stored.select_expected_rows(logs)
-        if has_fork_rows or any(compare_hashes(hash_partitions(partitions), hash_partitions(expected))):
+        is_changed = any(compare_hashes(hash_partitions(partitions), hash_partitions(expected)))
+        if is_changed or has_fork_rows or _has_wrong_timestamp(partitions, header, readings):
             if (is_branch_new or has_fork_rows) and header is not None:
                 await self._confirm_header(header, [index for index, item in routes.items() if item.header])
             wrong_block = _build_wrong_block(number, header, logs)
@@ -198,6 +199,17 @@ def _unite_partitions(partitions: Sequence[LogBatch]) -> LogBatch:
 
 def _add_missing_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
     return LogBatch.concatenate([logs, subtract_shown_logs(other, logs)])
+
+
+def _has_wrong_timestamp(
+    partitions: Sequence[LogBatch], header: BlockHeader | None, readings: Sequence[Reading]
+) -> bool:
+    """Only a query whose logs have the header's timestamp shows that the chain's logs should."""
+    return (
+        header is not None
+        and any(has_other_timestamp(rows, header.timestamp) for rows in partitions)
+        and any(header.timestamp in item.logs.block_timestamp for item in readings if item.verdict is None)
+    )
 
 
 def _is_equivalent(logs: LogBatch, other: LogBatch) -> bool:
