@@ -23,9 +23,14 @@ A rollback now waits for a head with a stored hash. Such a node still gets those
 
 **Cost.** Two headers from another endpoint for each comparison, at intervals that grow to 60 s while an endpoint stays below the stored hashes.
 
-**Open.** If every endpoint moves at once and timestamps follow from the block numbers, none of that evidence exists. Nor does it after a restart without a row above the base. `latest` is refused, but the replaced finalized blocks stay readable until the head reaches a stored hash.
-With such timestamps, a late endpoint that does not serve the old header in time still confirms its blocks.
+## Without another endpoint or a later timestamp
 
-The block hashes of stored rows would show most of these reorgs. Reading them was not tried.
+If every endpoint moved at once and timestamps followed from the block numbers, none of that evidence existed. The replaced finalized blocks stayed readable until the head reached a stored hash.
 
-**Tests.** `test_heads_below_finality.py`, `test_head_among_the_backfilled_blocks_disputes_them_only_if_it_is_on_another_branch`.
+**Fix.** If no other endpoint answers, the head's own is asked for the highest block at or below it whose hash the store knows, from a row, a record or a checkpoint (`head/row_hashes.py`).
+A row counts only on a chain whose logs have the hash of their header. A new leader used to need a later timestamp as well, since it had not seen the endpoint leave the stored branch. It now needs none if all endpoints have left it.
+
+**What remains** is [case 5 of the undecidable branches](undecidable-branches.md).
+
+**Tests.** `test_heads_below_finality.py`, `test_head_among_the_backfilled_blocks_disputes_them_only_if_it_is_on_another_branch`,
+`test_stored_row_tells_a_reorg_to_a_backfilled_block_from_a_node_that_syncs_again`.

@@ -10,6 +10,19 @@ By reading, that counted as growth of the stored branch, which ends a dispute.
 **Cost.** A second request for each round of such a search. 10 of those 12 chains were still refused after 80 s. A rollback below finality needs 1.5 s of polls without the stopped backend.
 Only confirming the found ancestor was as safe, and left all 12 refused.
 
-**Limit.** A gateway that splits batches can still mislead the search. Linking the new branch to its ancestor by parent hashes was not tried.
+## Behind a gateway that splits batches
 
-**Test.** `test_search_that_reaches_a_stopped_backend_causes_no_rollback_to_a_disputed_block`.
+There an anchor ties nothing to a branch. With the old headers routed to the stopped backend, the search found block 105 instead of 95, and blocks 96 to 105 stayed readable.
+With all reads by number routed there, it found no change at all, and every replaced finalized block stayed readable.
+
+**Fix.** Another hash proves that a block is replaced, but an equal one proves nothing. So the ancestor counts only if the other branch's next block has it as its parent. If that parent hash names
+another header, by number or by hash, the search goes on below it. One honest node needs no further call, since the search has read that block.
+An equal hash at the height of the conflict is overruled only once the other branch has grown, because nodes serve orphans by hash.
+Before a rollback to a disputed block, the whole branch is linked from the conflict down.
+
+**Rejected.** Linking the whole branch in every search costs a header for each replaced block before the dispute is committed, and the blocks are readable meanwhile: by calculation, 40 s for 1,000 blocks at 25 calls a second.
+
+**Limits.** A parent hash whose header 16 rounds do not find refutes nothing, since the parent hashes of some chains do not link. The first search can still find too high an ancestor if the backend has stopped on a third branch,
+or if the ancestor is a single stored hash below the linked run. The blocks between the real fork and that ancestor then stay readable until a search reaches the other backend. That is an open bug: linking would decide it, at the cost above.
+
+**Tests.** `test_overruled_forks.py`, `test_stopped_backend_hides_no_replaced_block_from_the_search`.

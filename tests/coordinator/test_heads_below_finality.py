@@ -108,9 +108,6 @@ def test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip
             assert poller.state.first_disputed_block == expected_block
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Both endpoints look like nodes that sync again"
-)
 def test_blocks_are_disputed_if_all_endpoints_move_to_an_older_head_without_a_stored_hash(poller):
     head_block = poller.list_blocks_without_hash()[-1]
     new = poller.served_blocks[1] = poller.fork(poller.world.chain.blocks[: head_block + 1], 2, 2)

@@ -1,10 +1,12 @@
 """A reorg below finality at an endpoint whose earlier fork was overruled."""
 
 import pytest
+from msgspec.structs import replace
 
-from chainfill.coordinator.head.commands import FetchBranchHashes
+from chainfill.coordinator.head.commands import FetchBranchHashes, FetchHeaders, FetchHeadersByHash
 from chainfill.coordinator.head.reorg_planner import SEARCH_INTERVAL_SECONDS
 from chainfill.model.config.model import MAX_BLOCK
+from tests.coordinator.model import Block
 from tests.coordinator.test_follower import Poller, add_backends
 
 
@@ -95,3 +97,62 @@ def test_search_that_reaches_a_stopped_backend_causes_no_rollback_to_a_disputed_
     poller.world.execute = execute_on_either_backend
     poller.poll(0, [*old[:-2], *new[len(old) - 2 :]], seconds=SEARCH_INTERVAL_SECONDS + 1)
     assert poller.state.rollbacks[-1].ancestor_block < len(old) - 30 and not poller.is_on(old)
+
+
+def serve_from_stopped_backend(poller, stopped, max_block):
+    """Behind split batches, `stopped` answers the reads by number through `max_block`, despite an anchor."""
+    execute = poller.world.execute
+
+    def execute_on_either_backend(command):
+        result = execute(command)
+        if isinstance(command, FetchHeaders):
+            pairs = zip(command.blocks, result, strict=True)
+            return [stopped[number].header if number <= max_block else header for number, header in pairs]
+        if isinstance(command, FetchBranchHashes):
+            return result | {number: stopped[number].header.hash for number in result if number <= max_block}
+        return result
+
+    poller.world.execute = execute_on_either_backend
+
+
+@pytest.mark.parametrize("routed_count", [1, 2, 15, 25, 29])
+def test_parent_hashes_correct_a_search_that_a_stopped_backend_has_answered(routed_count):
+    poller = Poller()
+    old = poller.world.chain.blocks
+    for _ in range(40):
+        poller.poll(0, old := poller.fork(old, 0, 1))
+    first_block = len(old) - 30
+    serve_from_stopped_backend(poller, old, first_block + routed_count - 1)
+    poller.poll(0, poller.fork(old, 30, 31))
+    assert poller.state.first_disputed_block == first_block
+
+
+def test_search_that_reaches_a_third_branch_causes_no_rollback_to_a_disputed_block():
+    poller = Poller()
+    old = poller.world.chain.blocks
+    for _ in range(40):
+        poller.poll(0, old := poller.fork(old, 0, 1))
+    new, rollback_count = poller.fork(old, 30, 32), len(poller.state.rollbacks)
+    poller.poll(0, new[:-1])
+    serve_from_stopped_backend(poller, poller.fork(old, 4, 3), len(old) - 2)
+    poller.poll(0, new, seconds=SEARCH_INTERVAL_SECONDS + 1)
+    assert len(poller.state.rollbacks) == rollback_count
+    assert poller.state.first_disputed_block == len(old) - 30
+
+
+@pytest.mark.parametrize("has_links", [True, False])
+def test_search_on_one_node_needs_no_header_by_hash(has_links):
+    poller = Poller()
+    old, commands, execute = poller.world.chain.blocks, [], poller.world.execute
+    for _ in range(40):
+        poller.poll(0, old := poller.fork(old, 0, 1))
+    new = [
+        Block(replace(block.header, parent_hash=block.header.hash[::-1]), block.logs)
+        if not has_links
+        else block
+        for block in poller.fork(old, 30, 30)
+    ]
+    poller.world.execute = lambda command: commands.append(command) or execute(command)
+    poller.poll(0, new)
+    assert poller.state.first_disputed_block == len(old) - 30
+    assert not [command for command in commands if isinstance(command, FetchHeadersByHash)]

@@ -9,12 +9,12 @@ from chainfill.metastore.manifest import RecordKind
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import BlobStore, ObjectStore
 from chainfill.storage.record_builder import RecordBuilder
-from chainfill.storage.record_content import read_first_rows
+from chainfill.storage.record_content import read_first_rows, read_last_rows
 from tests.model.logs.builders import Log, build_batch
 
 
 @pytest.mark.parametrize("last_block", [9, 30_000])
-async def test_first_rows_are_those_of_the_requested_blocks(tmp_path, last_block):
+async def test_first_and_last_rows_are_those_of_the_requested_blocks(tmp_path, last_block):
     generator = random.Random(1)
     blobs = BlobStore(ObjectStore.open(DirectoryLocation(tmp_path / "objects")), tmp_path / "cache", 1 << 20)
     hashes = {number: generator.randbytes(32) for number in range(3, last_block, 3)}
@@ -39,3 +39,7 @@ async def test_first_rows_are_those_of_the_requested_blocks(tmp_path, last_block
 
     found = [(rows.block_number.tolist(), rows.block_hash.tobytes()) for rows in batches]
     assert found == [([number], hashes[number]) for number in numbers if number in hashes]
+    for number in {*numbers[:3], *numbers[::20], 300, 301, last_block + 5}:
+        rows = await read_last_rows(blobs, record, range(number + 1))
+        assert rows.block_number[-1:].tolist() == [block for block in hashes if block <= number][-1:]
+        assert not await read_last_rows(blobs, record, range(3 * number + 1, 3 * number + 3))

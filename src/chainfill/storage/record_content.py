@@ -89,6 +89,17 @@ async def read_block_rows(blobs: BlobStore, record: ManifestEntry, blocks: range
     return LogBatch.concatenate(batches)
 
 
+async def read_last_rows(blobs: BlobStore, record: ManifestEntry, blocks: range) -> LogBatch:
+    """Return a suffix of the stored rows of `blocks`, which is empty only if they have none."""
+    if isinstance(blob := record.logs, ObjectBlob) and blob.footer_size:
+        footer = Footer(blob.key, await blobs.read_part(blob, get_footer_part(blob)))
+        last_block = min(record.last_block, blocks[-1])
+        starts = (footer.get_row_group(index).first_block for index in range(footer.row_group_count))
+        first_block = max((number for number in starts if number <= last_block), default=last_block)
+        blocks = range(max(first_block, blocks.start), blocks.stop)
+    return await read_block_rows(blobs, record, blocks)
+
+
 async def _read_row_groups(
     blobs: BlobStore, blob: ObjectBlob, footer: Footer, groups: Collection[RowGroup]
 ) -> dict[RowGroup, SegmentBytes]:

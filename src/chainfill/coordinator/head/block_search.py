@@ -1,17 +1,20 @@
 """Searches through an endpoint's headers, as steps of the head follower."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterable, Sequence
 
 from chainfill.coordinator.head.commands import (
     FetchBranchHashes,
     FetchHeaders,
+    FetchHeadersByHash,
     InconsistentEndpointError,
     Steps,
 )
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
 from chainfill.model.config.model import MAX_BLOCK
-from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import ZERO_HASH, BlockHeader
 
 SEARCH_FANOUT = 8
 MAX_RELINK_ROUNDS = 16
@@ -22,26 +25,64 @@ class BlockUnchangedError(InconsistentEndpointError):
     """The endpoint has the stored block at the height of a supposed conflict."""
 
 
-def find_ancestor(state: ChainState, head: BlockHeader, conflict_block: int) -> Steps[BlockId | None]:
-    """Return the highest stored block that the endpoint has. It has another hash at `conflict_block`."""
-    if head.number == conflict_block and state.get_block_hash(head.number - 1) == head.parent_hash:
+def find_ancestor(
+    state: ChainState, head: BlockHeader, conflict: BlockId, has_grown: bool
+) -> Steps[BlockId | None]:
+    """Return the highest stored block that the endpoint has. It has shown `conflict` at a stored height.
+
+    Any read by number may reach a backend that has stopped on the stored branch, so the parent hashes of the
+    other branch overrule it. Nodes serve orphans by hash too, so at the height of `conflict` that needs
+    `has_grown`: polls have shown a new block of that branch.
+    """
+    if head.number == conflict.number and state.get_block_hash(head.number - 1) == head.parent_hash:
         return BlockId(head.number - 1, head.parent_hash)
-    # A backend that has stopped on disputed blocks would make one of them the ancestor.
-    is_anchored = state.first_disputed_block < MAX_BLOCK
-    candidates = [block for block in state.blocks if block.number <= conflict_block]
-    ancestor = yield from _search_blocks(candidates, is_anchored)
-    if ancestor is not None and ancestor.number == conflict_block:
-        raise BlockUnchangedError(f"block {conflict_block} changed during the poll")
-    if ancestor is not None:
-        return ancestor
+    headers = {head.hash: head}
+    ancestor = yield from _search_stored_blocks(state, conflict.number, headers)
+    if ancestor is not None and ancestor.number == conflict.number:
+        if not (has_grown and (yield from is_ancestor_refuted(state, ancestor, conflict, headers))):
+            raise BlockUnchangedError(f"block {conflict.number} changed during the poll")
+        ancestor = yield from _search_stored_blocks(state, ancestor.number - 1, headers)
+    while ancestor is not None and (child := _find_other_child(state, ancestor, headers)):
+        if not (yield from is_ancestor_refuted(state, ancestor, child, headers)):
+            break
+        ancestor = yield from _search_stored_blocks(state, ancestor.number - 1, headers)
+    return ancestor
+
+
+def is_ancestor_refuted(
+    state: ChainState, ancestor: BlockId, block: BlockId, headers: dict[bytes, BlockHeader]
+) -> Steps[bool]:
+    """Tell whether the parent hashes from `block` lead to another header at the height of `ancestor`.
+
+    `headers` are by hash, and receive those that are fetched. The parent hashes of some chains do not link,
+    so a hash refutes nothing unless a backend serves its header.
+    """
+    stored, miss_count = headers.get(ancestor.hash), 0
+    if stored and state.get_block_hash(stored.number - 1) not in (None, stored.parent_hash):
+        return False
+    while block.hash not in (ancestor.hash, ZERO_HASH) and miss_count < MAX_RELINK_ROUNDS:
+        if (header := headers.get(block.hash)) is None or header.number > block.number:
+            miss_count += 1
+            numbers = range(ancestor.number, block.number + 1)[-MAX_RELINKED_EXTRA_BLOCKS:]
+            _add_headers(headers, (yield FetchHeaders(numbers)))
+            if block.hash not in headers:
+                with contextlib.suppress(RpcError):
+                    _add_headers(headers, (yield FetchHeadersByHash([block.hash])))
+        elif header.number > ancestor.number:
+            block, miss_count = BlockId(header.number - 1, header.parent_hash), 0
+        else:
+            return True
+    return False
+
+
+def list_sparse_blocks(state: ChainState) -> list[BlockId]:
+    """Return, in ascending order, the blocks below the hash-linked run whose hashes are stored."""
     hashes = {block.number: block.hash for block in state.header_chain.checkpoints} | {
         record.last_block: record.last_block_hash
         for record in state.records.values()
         if record.last_block_hash and record.id not in state.unverified_records
     }
-    limit = min(conflict_block, state.blocks[0].number)
-    candidates = [BlockId(*entry) for entry in sorted(hashes.items()) if entry[0] < limit]
-    return (yield from _search_blocks(candidates, is_anchored))
+    return [BlockId(*entry) for entry in sorted(hashes.items()) if entry[0] < state.blocks[0].number]
 
 
 def find_first_header(missing_block: int, head: BlockHeader) -> Steps[BlockHeader]:
@@ -113,10 +154,37 @@ def relink_headers(
     return headers
 
 
-def _search_blocks(candidates: list[BlockId], is_anchored: bool) -> Steps[BlockId | None]:
+def _add_headers(headers: dict[bytes, BlockHeader], found: Iterable[BlockHeader | None]) -> None:
+    headers.update((header.hash, header) for header in found if header and not header.is_skipped)
+
+
+def _find_other_child(state: ChainState, block: BlockId, headers: dict[bytes, BlockHeader]) -> BlockId | None:
+    """Return a block of `headers` directly above `block` that is not stored, and has another parent hash."""
+    number = block.number + 1
+    stored_hash = state.get_block_hash(number)
+    others = (item for item in headers.values() if item.number == number and item.hash != stored_hash)
+    return next((BlockId(number, item.hash) for item in others if item.parent_hash != block.hash), None)
+
+
+def _search_stored_blocks(
+    state: ChainState, max_block: int, headers: dict[bytes, BlockHeader]
+) -> Steps[BlockId | None]:
+    # A backend that has stopped on disputed blocks would make one of them the ancestor.
+    is_anchored = state.first_disputed_block < MAX_BLOCK
+    candidates = [block for block in state.blocks if block.number <= max_block]
+    if ancestor := (yield from _search_blocks(candidates, is_anchored, headers)):
+        return ancestor
+    candidates = [block for block in list_sparse_blocks(state) if block.number <= max_block]
+    return (yield from _search_blocks(candidates, is_anchored, headers))
+
+
+def _search_blocks(
+    candidates: list[BlockId], is_anchored: bool, known: dict[bytes, BlockHeader]
+) -> Steps[BlockId | None]:
     """Return the highest of the ascending `candidates` that the endpoint still has by number.
 
-    With `is_anchored`, the hashes of a backend with the observed head take precedence.
+    With `is_anchored`, the hashes of a backend with the observed head take precedence. `known` receives the
+    fetched headers.
     """
     low, high = -1, len(candidates)
     # Most reorgs are shallow, so the first round also yields all headers of the new branch.
@@ -126,6 +194,7 @@ def _search_blocks(candidates: list[BlockId], is_anchored: bool) -> Steps[BlockI
     while probes:
         numbers = [candidates[index].number for index in probes]
         headers: list[BlockHeader | None] = yield FetchHeaders(numbers)
+        _add_headers(known, headers)
         hashes = (yield from fetch_branch_hashes(numbers)) if is_anchored else {}
         for index, header in zip(probes, headers, strict=True):
             if header is None and not is_low_missing:

@@ -10,6 +10,7 @@ from chainfill.metastore.manifest import BlockId, ManifestEntry
 from chainfill.metastore.operations import Operation
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 
@@ -89,6 +90,21 @@ class ReadAcceptedHash:
 
 
 @dataclass(frozen=True)
+class ReadLastRow:
+    """Result: a log of the highest of `blocks` that has a stored event, or None."""
+
+    blocks: range
+
+
+@dataclass(frozen=True)
+class MatchRow:
+    """Result: whether `row` may belong to the header with `header_hash`, although it has another hash."""
+
+    row: ReferenceLog
+    header_hash: bytes
+
+
+@dataclass(frozen=True)
 class IndexBlocks:
     """Result: `IndexedBlocks`."""
 
@@ -120,6 +136,8 @@ Command = (
     | StartChainIdCheck
     | CheckChainId
     | ReadAcceptedHash
+    | ReadLastRow
+    | MatchRow
     | IndexBlocks
     | Commit
 )

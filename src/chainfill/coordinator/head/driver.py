@@ -20,9 +20,11 @@ from chainfill.coordinator.head.commands import (
     FetchHeadersByHash,
     IndexBlocks,
     IndexedBlocks,
+    MatchRow,
     Observation,
     ProbeBlock,
     ReadAcceptedHash,
+    ReadLastRow,
     StartChainIdCheck,
     require_headers,
 )
@@ -42,6 +44,7 @@ from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.head.rechecker import HeadRechecker
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
+from chainfill.coordinator.head.row_hashes import is_row_of_header, read_last_row
 from chainfill.coordinator.head.stored_blocks import StoredBlockReader
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.ingest.head.reader import HeadReader
@@ -664,6 +667,10 @@ class HeadDriver:
                 return await self._chain_id_check
             case ReadAcceptedHash():
                 return await self._replica.read_accepted_hash()
+            case ReadLastRow(blocks):
+                return await read_last_row(self._state, self._blobs, blocks)
+            case MatchRow(row, header_hash):
+                return await is_row_of_header(self._client.get_head_client(endpoint_index), row, header_hash)
             case FetchAncestors(blocks):
                 headers = {header.number: header for header in branch}
                 if all(number in headers for number in blocks):

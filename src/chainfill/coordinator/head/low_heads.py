@@ -7,10 +7,20 @@ See journal/bug-head-below-base-disputes-nothing.md.
 import contextlib
 import math
 
+from chainfill.coordinator.head.block_search import list_sparse_blocks
 from chainfill.coordinator.head.branch_disputes import BranchDisputes
-from chainfill.coordinator.head.commands import FetchHeaders, Observation, Steps, require_headers
+from chainfill.coordinator.head.commands import (
+    FetchHeaders,
+    MatchRow,
+    Observation,
+    ReadLastRow,
+    Steps,
+    require_headers,
+)
 from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import BlockId
+from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 
@@ -37,30 +47,52 @@ class LowHeads:
         if (
             self._forks.get(index) in ((epoch, head.hash), (epoch, head.parent_hash))
             or self._disputes.is_newer_than_higher_block(head)
-            or (yield from self._compare_with_other_endpoint(index, head, observation.monotonic_time))
+            or (yield from self._compare_hashes(index, head, observation.monotonic_time))
         ):
             self._forks[index] = epoch, head.hash
             return True
         return False
 
-    def _compare_with_other_endpoint(self, endpoint_index: int, head: BlockHeader, now: float) -> Steps[bool]:
-        """Tell whether an endpoint with the stored blocks has another hash at the height of `head`."""
+    def _compare_hashes(self, endpoint_index: int, head: BlockHeader, now: float) -> Steps[bool]:
         if self._disputes.histories[endpoint_index].is_gateway(now):
             return False  # Only a later timestamp lets one of several backends dispute finalized blocks.
-        view, anchor = self._views[endpoint_index], self._state.blocks[0]
+        view = self._views[endpoint_index]
         lag_seconds = now - max(view.agreement_time, view.first_head_time)
         backoff_seconds = min(BACKOFF_SHARE * lag_seconds, MAX_BACKOFF_SECONDS)
         if now < self._comparison_times[endpoint_index] + backoff_seconds:
             return False
+        self._comparison_times[endpoint_index] = now
+        is_different = yield from self._compare_with_other_endpoint(head, now)
+        if is_different is None:
+            with contextlib.suppress(RpcError):
+                return (yield from self._compare_with_store(endpoint_index, head))
+        return bool(is_different)
+
+    def _compare_with_store(self, endpoint_index: int, head: BlockHeader) -> Steps[bool]:
+        """Tell whether the endpoint has replaced the highest block through `head` whose hash is stored."""
+        lower_blocks = [block for block in list_sparse_blocks(self._state) if block.number < head.number]
+        block = lower_blocks[-1] if lower_blocks else None
+        row: ReferenceLog | None = yield ReadLastRow(range(block.number + 1 if block else 0, head.number + 1))
+        if (block := BlockId(row.block_number, row.block_hash) if row else block) is None:
+            return False
+        numbers = [block.number]
+        [header] = require_headers(numbers, (yield FetchHeaders(numbers, endpoint_index, TIMEOUT_SECONDS)))
+        return header.hash != block.hash and not (row and (yield MatchRow(row, header.hash)))
+
+    def _compare_with_other_endpoint(self, head: BlockHeader, now: float) -> Steps[bool | None]:
+        """Tell whether an endpoint with the stored blocks has another hash at the height of `head`.
+
+        Return None if none has answered.
+        """
+        anchor = self._state.blocks[0]
         indexes = [
             index
             for index, other in enumerate(self._views)
             if other.has_stored_blocks(now) and other.head is not None and other.head.number >= anchor.number
         ]
         if not indexes:
-            return False
+            return None
         other_index = min(indexes, key=self._failure_times.__getitem__)
-        self._comparison_times[endpoint_index] = now
         with contextlib.suppress(RpcError):
             numbers = [head.number, anchor.number]
             header, served = require_headers(
@@ -69,4 +101,4 @@ class LowHeads:
             if served.hash == anchor.hash:
                 return header.hash != head.hash
         self._failure_times[other_index] = now
-        return False
+        return None

@@ -27,6 +27,7 @@ from chainfill.coordinator.head.block_search import (
     fetch_block_hash,
     fetch_branch_hashes,
     find_ancestor,
+    is_ancestor_refuted,
 )
 from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS, BranchDisputes
 from chainfill.coordinator.head.commands import (
@@ -186,7 +187,7 @@ class ReorgPlanner:
                 self.deep_conflicts.renew_conflict(observation.endpoint_index, now)
             return False
         yield StartChainIdCheck()
-        ancestor = yield from self._find_ancestor(observation, conflict)
+        ancestor = yield from self._find_ancestor(observation, conflict, entry.has_grown)
         if ancestor is None or is_deep_reorg(state, ancestor.number):
             entry.is_deep = True
             view.rejection_reason = view.rejection_reason or "it is on another branch"
@@ -202,6 +203,12 @@ class ReorgPlanner:
         ):
             view.rejection_reason = objection if entry.is_deep else None
             return False
+        # If replaced blocks were appended again above a wrong ancestor, that growth would end their dispute.
+        if reorg.ancestor.number >= state.first_disputed_block and (
+            yield from is_ancestor_refuted(state, reorg.ancestor, conflict, {head.hash: head})
+        ):
+            self._rejected_searches.pop(observation.endpoint_index, None)
+            raise InconsistentEndpointError(f"block {reorg.ancestor.number} is not the same on every backend")
         abandoned_hashes = {block.hash for block in state.blocks if block.number > reorg.ancestor.number}
         yield Commit([reorg])
         self._reversible_hashes, self._reversible_through = abandoned_hashes, head.number
@@ -222,12 +229,14 @@ class ReorgPlanner:
             other.conflict_time = None
         return True
 
-    def _find_ancestor(self, observation: Observation, conflict: BlockId) -> Steps[BlockId | None]:
+    def _find_ancestor(
+        self, observation: Observation, conflict: BlockId, has_grown: bool
+    ) -> Steps[BlockId | None]:
         state, head, now = self._state, observation.head, observation.monotonic_time
         assert head is not None
         search = self._rejected_searches.pop(observation.endpoint_index, None)
         if search is None or search.conflict != conflict or now - search.time > SEARCH_INTERVAL_SECONDS:
-            search = _Search(conflict, (yield from find_ancestor(state, head, conflict.number)), now)
+            search = _Search(conflict, (yield from find_ancestor(state, head, conflict, has_grown)), now)
         if search.ancestor is None or is_deep_reorg(state, search.ancestor.number):
             self._rejected_searches[observation.endpoint_index] = search
         last, first_time = self._fork_points.get(observation.endpoint_index), now
@@ -270,7 +279,12 @@ class ReorgPlanner:
     def _has_left_branch(self, observation: Observation) -> bool:
         view, now = self._views[observation.endpoint_index], observation.monotonic_time
         assert view.conflict_time is not None
-        return view.has_agreed and now - view.conflict_time >= CONFLICT_SECONDS
+        # An earlier leader saw some endpoint on the stored branch, so at least one has left it.
+        has_left = view.has_agreed or self._is_conflict_unanimous()
+        return has_left and now - view.conflict_time >= CONFLICT_SECONDS
+
+    def _is_conflict_unanimous(self) -> bool:
+        return all(view.conflict_time is not None for view in self._views)
 
     def _is_unwitnessed_reorg(self, observation: Observation) -> bool:
         """Where polls cannot show that a node left the stored branch, a later timestamp suggests it."""
@@ -312,7 +326,7 @@ class ReorgPlanner:
             is_unfinalized or self._has_left_branch(observation) or self._is_unwitnessed_reorg(observation)
         ):
             self._stale_checks[index] = head.hash, now + SEARCH_INTERVAL_SECONDS
-            ancestor = yield from self._find_ancestor(observation, conflict)
+            ancestor = yield from self._find_ancestor(observation, conflict, has_grown=False)
             if ancestor is None or is_deep_reorg(state, ancestor.number):
                 yield StartChainIdCheck()
                 yield from self._record_deep_conflict(observation, ancestor, has_grown=False)
@@ -370,10 +384,9 @@ class ReorgPlanner:
     ) -> Steps[str | None]:
         """Return why the head of `entry` may be that of a node that has stopped on an abandoned branch."""
         view, head, tip = self._views[observation.endpoint_index], entry.head, self._state.blocks[-1]
-        is_unanimous = all(other.conflict_time is not None for other in self._views)
         needs_growth = entry.is_deep and head.number < tip.number
         is_moving = view.has_advanced or (tip.hash in view.seen_hashes and not entry.is_deep)
-        if not (is_moving or is_unanimous) or (needs_growth and not entry.has_grown):
+        if not (is_moving or self._is_conflict_unanimous()) or (needs_growth and not entry.has_grown):
             return f"it is on another branch, which has shown no block after {head.number}"
         for other in () if tip.hash in view.seen_hashes else self._views:
             if other.conflict_time is None and other.head is not None and other.head.number >= tip.number:
