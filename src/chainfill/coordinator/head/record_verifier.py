@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.network_state import RETRY_SECONDS
 from chainfill.coordinator.head.stopped_forks import StoppedForks
+from chainfill.ingest.blocks.linked_branch import find_linked_hash
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
@@ -191,14 +192,21 @@ class RecordVerifier:
         if header_hash == block.block_hash:
             return True
         if not block.address:
-            return None if header_hash is None else False
+            return None if header_hash is None else await self._is_linked(block)
         if header_hash is not None:
             is_same_block = await is_log_of_block(client, block, header_hash)
             client.has_other_log_hashes |= is_same_block
-            return is_same_block
+            return is_same_block or await self._is_linked(block)
         # Some nodes serve old logs but not their headers.
         limits = self._client.limits.get(endpoint_index, client.limits)
         log_filter = build_reference_filter(block).apply_workaround(limits.admission.workaround)
         call = log_filter.build_range_call(block.block_number, block.block_number)
         results = await self._client.call_anchored([call], anchor, endpoint_index, 0) or []
         return any(result.logs and has_reference_log(result.logs, block) for result in results) or None
+
+    async def _is_linked(self, block: ReferenceLog) -> bool:
+        """Tell whether another endpoint has `block`, and the blocks that all of them share link to it."""
+        clients = [
+            item for index, item in enumerate(self._clients) if self._guard.is_endpoint_verified(index)
+        ]
+        return len(clients) > 1 and await find_linked_hash(clients, block.block_number) == block.block_hash

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from chainfill.ingest.blocks.linked_branch import find_linked_hash
 from chainfill.ingest.recheck.block_readings import (
     BlockRoutes,
     QueriedLogs,
@@ -71,7 +72,7 @@ class BlockSettler:
         routes = {index: item for index, item in results if item.header or item.by_range}
         if not routes:
             raise TaskError(f"no endpoint serves block {number}")
-        header = _choose_header(number, stored, [item.header for item in routes.values() if item.header])
+        header = await self._choose_header(number, stored, routes)
         routes = {
             key: item for key, item in routes.items() if not item.header or _is_same(item.header, header)
         }
@@ -131,6 +132,21 @@ class BlockSettler:
         except TimeoutError:
             self._clients.pop(index, None)
             return index, BlockRoutes(None, None)
+
+    async def _choose_header(
+        self, number: int, stored: LogBatch, routes: Mapping[int, BlockRoutes]
+    ) -> BlockHeader | None:
+        """If the endpoints differ, parent hashes decide, or else the hash of the `stored` rows."""
+        headers = {item.header.hash: item.header for item in routes.values() if item.header}
+        if len(headers) < 2:
+            return next(iter(headers.values()), None)
+        clients = [
+            client for index, client in self._clients.items() if index in routes and routes[index].header
+        ]
+        block_hash = await find_linked_hash(clients, number) or _get_block_hash(stored)
+        if block_hash not in headers:
+            raise TaskError(f"the endpoints have different hashes for block {number}")
+        return headers[block_hash]
 
     def _select_logs(self, logs: LogBatch) -> LogBatch:
         matcher = self._stored.matcher
@@ -223,13 +239,6 @@ def _is_same(header: BlockHeader, other: BlockHeader | None) -> bool:
 
 def _get_block_hash(logs: LogBatch) -> bytes | None:
     return logs.block_hash[0].tobytes() if logs else None
-
-
-def _choose_header(number: int, stored: LogBatch, headers: Sequence[BlockHeader]) -> BlockHeader | None:
-    headers = [header for header in headers if header.hash == _get_block_hash(stored)] or headers
-    if len({header.hash for header in headers}) > 1:
-        raise TaskError(f"the endpoints have different hashes for block {number}")
-    return next(iter(headers), None)
 
 
 def _choose_log_hash(

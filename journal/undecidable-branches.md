@@ -1,0 +1,96 @@
+# Which of two branches is right
+
+**Problem.** A JSON-RPC response carries no weight, unlike an attestation. A node that lags, has stopped or mines alone answers like a healthy one. Five known wrong answers came from that.
+This entry separates what evidence decides from what it cannot. A *pair* is an honest provider and a faulty one that give the same responses but demand different results.
+
+## What evidence decides
+
+| Case | Evidence | Cost for one honest node |
+|---|---|---|
+| [A stopped backend answers the search for the ancestor](bug-stopped-backend-ends-deep-dispute.md) | The parent hash of the other branch's next block | No call |
+| [A reorg to a head among the backfilled blocks](bug-head-below-base-disputes-nothing.md) | The block hash of the highest stored row or record at or below that head | One row group and one header for each comparison, while it is below the stored hashes |
+| A backfill has saved a stopped backend's fork | The recheck compares block hashes. Between endpoints that differ, the parent hash of the first shared block decides (`ingest/blocks/linked_branch.py`) | No call. For each differing block, about 2 log2 of the fork's length in headers from each endpoint |
+
+The recheck at first repaired one of four forms of the last case. It ignored the block hash of a log, so a transaction that both branches had at one height passed. Without a root, it kept the fork's logs
+where the right block had none. And of two headers it preferred the stored one, so an honest second endpoint repaired nothing (`test_saved_fork_repair.py`).
+
+## 1. Every call reaches a backend on the abandoned branch
+
+- Honest: one node. Its chain follows branch A, or is idle at its tip.
+- Faulty: a gateway. The chain has reorganized to B, but until time T it sends every call to a backend that lags along A, or has stopped there.
+
+Before T, each call has the same response from both, so no number of calls helps. If calls reach B at random with probability p, then k polls all miss it with probability (1 - p)^k.
+
+**chainfill** serves A, since it could otherwise never serve an honest node. Any response to `latest` that shows B, a worker's too, ends the confirmations. The last one expires within 4 s, which is inside the 5 s of P4.
+**Remedy:** give each node its own URL, so that each is polled.
+
+## 2. One URL serves an old fork to every read
+
+- Honest: one node, whose blocks f to s are those of branch A.
+- Faulty: a gateway. It sends each call for a block through s to a backend that stopped at s on A. All other calls, `latest` included, go to a node whose blocks f to s are B's.
+
+Logs, receipts and roots fit the headers in both. Hashes are opaque, so the only difference is whether the parent hash of block s + 1 is the hash of block s. Any of the N backfilled blocks can be s.
+**Lower bound:** finding it with probability q takes qN headers, which is 40 million calls on a chain whose logs take 200,000.
+
+**chainfill** sends 16 calls for `latest`, which show s if one reaches that backend, and reads every range a second time. If each call reaches the backend independently with probability p, a fork is saved and survives the recheck with
+probability about p²(1 - p)^16. That is calculated, and at most 0.2%, at p = 1/9. Until the recheck reaches them, the fork's events are readable.
+**Remedy:** add a second endpoint. If one of the two is honest, the recheck repairs the fork.
+
+**Open bug.** The block check does read every header, but compares no parent hash. So with this one URL, the fork's blocks pass as `proven`.
+
+## 3. A lagging node grows along an abandoned branch
+
+Node X stays at head x. Node Y grows along another branch for a time T.
+
+- Y is honest: X has stopped, and the chain has reorganized from x to Y's branch.
+- X is honest: the chain is idle at x. Y lags by more than T, and replays a branch that was abandoned for x.
+
+Timestamps are equal in both where they follow from the block numbers. The first history demands Y's blocks at some time, and the second forbids them for any T. So each rule that ever serves them
+is wrong for some lag, and a rule that never does lets one stopped node end all reads.
+
+**chainfill** refuses them until Y shows a block 30 s after the conflict. It does not wait if x is at or below the finalized block, has no later timestamp than a higher stored block, and no poll of this leader saw X leave the stored branch,
+as behind one URL or after a failover. That is the same pair: X looks like a node that stopped on a fork long ago. Waiting there is possible, and would be right for a lag below 30 s.
+But it would refuse finalized blocks in every term beside each such node, to cover a reorg that breaks finality and also shortens the chain by the whole finality depth.
+**Remedy:** remove a node that lags or has stopped. The status shows each endpoint's head.
+
+## 4. A fork below finality wins after it has lost
+
+The stored branch S and a fork F below finality have both grown for over 30 s. Now F shows at most one further block, and S none.
+
+- S's node is honest: it is between two blocks, and F is a minority fork that has just mined one.
+- F's node is honest: the chain has moved to F, and S's node has stopped.
+
+The responses differ only once S's next block is overdue. The first history recurs at every block of F, so a refusal there is one [for as long as a URL is forked](bug-slow-fork-refuses-finalized-blocks.md).
+A second block of F is no proof either: F may only mine faster.
+
+**chainfill** serves S until F has shown two blocks while S got none, and then refuses the blocks above the fork. If F wins without new blocks, or S's node lags and keeps growing, S stays served: that is case 3.
+**Remedy:** remove an endpoint that has forked.
+
+## 5. A reorg to a backfilled block, above the last stored hash
+
+Every endpoint falls to a head h below the base. Let r be the highest block through h with a stored row or hash.
+
+- Honest, and the stored blocks are right: the node synchronizes again, and has reached h.
+- Honest too, and they are abandoned: a reorg with an ancestor from r on has left the head at h. Its blocks above r have no matching log, and no later timestamp than the stored ones above h.
+
+If the ancestor is h itself, the responses are equal for all calls. Otherwise only the headers above r differ, and the old ones are no longer served, so they had to be fetched before the reorg.
+**Lower bound:** one header for each block without a row, through the greatest depth to be recognized.
+
+**chainfill** refuses `latest`, and keeps finalized ranges readable, as a node that synchronizes again requires. It refuses the replaced blocks once the head has reached a stored hash,
+or after the next comparison once it has passed a row. Comparisons are at most 60 s apart. Behind a URL with several backends, the lower head also needs a later timestamp, as in case 3.
+**Remedy:** none is needed once the chain grows.
+
+**Open bug.** If the new blocks above r do have a matching log, one `eth_getLogs` would show that they are not the stored ones. It is not sent.
+
+## A first poll that hangs
+
+This one is a stall. A new leader has a prompt endpoint at the stored tip, and one that has not answered yet.
+
+- The prompt one is honest, and the other hangs.
+- The other is honest but slow, and will show a reorg. The prompt one has stopped on the abandoned tip.
+
+They are equal until the call ends, so chainfill waits for its timeouts, 21 s. [A wait of 5 s served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md).
+If the endpoint already hung under the last leader, the new one could inherit that and be no less safe than its predecessor. That is not built: the saved endpoint state lacks it.
+**Remedy:** remove the endpoint.
+
+**Tests.** `test_deep_reorg_evidence.py`, `test_saved_fork_repair.py`. The pairs are expected failures in `test_stopped_backend_limits.py`, `test_follower.py`, `test_overruled_forks.py` and `test_head_delays.py`.
