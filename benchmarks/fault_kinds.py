@@ -161,7 +161,9 @@ def draw_blooms(generator):
 def draw_irregularities(generator):
     names = generator.sample(get_args(Irregularity), generator.choice([1, 3, 6]))
     provider = {"irregularities": names, "malformed_unrelated_share": generator.choice([0, 0, 0.001, 0.1])}
-    return Fault(provider, changes_indexes="wide_log_index" in names)
+    # A malformed log also fails the root, which rightly stalls the head: see `draw_committed_omission`.
+    chain = {"receipts_root": "synthetic"} if provider["malformed_unrelated_share"] else {}
+    return Fault(provider, chain, changes_indexes="wide_log_index" in names)
 
 
 def draw_topic_limit(generator):
