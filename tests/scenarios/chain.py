@@ -123,6 +123,8 @@ class ChainData:
         for number, contents in sorted(self._draw_contents().items()):
             for index, (address, topics, is_system) in enumerate(contents):
                 transaction_index = int(is_system) if chain.has_shared_transactions else index
+                if is_system:  # It follows the listed transactions, and has a hash of its own.
+                    transaction_index += (number in self._logless) + (number in self._failed)
                 log = Log(number, len(self.logs), index, transaction_index, address, topics, is_system)
                 self.logs.append(log)
                 self._logs_by_block[number].append(log)

@@ -22,7 +22,7 @@ from tests.scenarios.virtual_time import Clock, run_in_background
 
 POLL_SECONDS = 0.5
 REMEDY_PATTERN = re.compile(
-    r"start_block|rpc_urls|required_assurance|\b(add|use) (an?|another)\b.* endpoint", re.I
+    r"start_block|rpc_urls|receipts_root|required_assurance|\b(add|use) (an?|another)\b.* endpoint", re.I
 )
 COMPLETE_OUTCOMES = Outcome.EXACT, Outcome.REPAIRED
 COMPLETE_HOLD_SECONDS, STALL_HOLD_SECONDS, LONG_HOLD_SECONDS = 2, 15, 70
@@ -217,9 +217,12 @@ class ScenarioRun:
             await self._poll_outcome()
             self._max_lag_blocks = max(self._max_lag_blocks, timeline.head_block - self._observer.watermark)
 
+    def _is_recheck_pending(self):
+        return self._scenario.is_recheck_possible and self._observer.is_recheck_pending()
+
     def _get_hold_seconds(self, outcome):
         if outcome in COMPLETE_OUTCOMES:
-            return RECHECK_TIMEOUT_SECONDS if self._observer.is_recheck_pending() else COMPLETE_HOLD_SECONDS
+            return RECHECK_TIMEOUT_SECONDS if self._is_recheck_pending() else COMPLETE_HOLD_SECONDS
         return STALL_HOLD_SECONDS if self._timeline.stage == Stage.BACKFILL else LONG_HOLD_SECONDS
 
     async def _wait_for_outcome(self):
@@ -277,7 +280,8 @@ class ScenarioRun:
             outcome = Outcome.CRASHED
         if observer.first_wrong_read and outcome != Outcome.WRONG:
             details.append(f"first wrong read: {observer.first_wrong_read}")
-        if outcome in COMPLETE_OUTCOMES and observer.is_recheck_pending():
+        if outcome in COMPLETE_OUTCOMES and self._is_recheck_pending():
+            outcome = Outcome.UNCHECKED
             details.append(f"rechecked_block is {observer.status['rechecked_block']}")
         details += filter(None, [observer.status.get("stall_reason"), observer.status.get("last_error")])
         had_wrong_read = bool(observer.first_wrong_read)

@@ -2,8 +2,11 @@
 
 import enum
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from tests.scenarios.chain import Chain
+
+JOURNAL_DIRECTORY = Path(__file__).parents[2] / "journal"
 
 
 class Outcome(enum.StrEnum):
@@ -23,6 +26,8 @@ class Outcome(enum.StrEnum):
     """The last read is wrong."""
     OVERSTATED = "overstated"
     """A read was wrong at or below `proven_block`."""
+    UNCHECKED = "unchecked"
+    """As `EXACT` or `REPAIRED`, but `rechecked_block` does not reach `finalized_block`."""
     RUNAWAY = "runaway"
     """The calls have exceeded the row's bound."""
     CRASHED = "crashed"
@@ -74,10 +79,16 @@ class Scenario:
     """After that catch-up has begun, or else the backfill, the indexer is restarted after each of these."""
     max_lag_blocks: int | None = None
     """A watermark that trails those by more counts as a stall."""
+    is_recheck_possible: bool = True
+    """False if no endpoint has all saved blocks any longer."""
     timeout_seconds: float = 300
     """Of virtual time, for each stage."""
     max_call_count: int = 60_000
     """While the watermark is below the head."""
+
+    def __post_init__(self):
+        is_undecidable = UNDECIDABLE in (self.expected, self.expected_without_root)
+        assert not is_undecidable or (JOURNAL_DIRECTORY / self.journal).is_file(), self.name
 
     def get_expected(self, variant):
         return (variant == "no_root" and self.expected_without_root) or self.expected

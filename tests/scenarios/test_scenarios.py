@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import zlib
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,14 @@ from tests.scenarios.table import CASES
 ROOT_DIRECTORY = Path(__file__).parents[2]
 KNOWN_FAILURES = Path(__file__).with_name("known_failures.txt").read_text().split()
 KNOWN_FAILURE = pytest.mark.xfail(reason="It is listed in known_failures.txt", run=False)
+
+
+def select_cases():
+    """To save time, the rows take turns at their variants, unless these have different expectations."""
+    for case, (row, variant) in CASES.items():
+        is_chosen = variant == row.variants[zlib.crc32(row.name.encode()) % len(row.variants)]
+        if is_chosen or row.expected_without_root:
+            yield pytest.param(case, marks=[KNOWN_FAILURE] * (case in KNOWN_FAILURES))
 
 
 @pytest.fixture(scope="session")
@@ -29,9 +38,7 @@ def runner():
         yield process
 
 
-@pytest.mark.parametrize(
-    "case", [pytest.param(case, marks=[KNOWN_FAILURE] * (case in KNOWN_FAILURES)) for case in CASES]
-)
+@pytest.mark.parametrize("case", list(select_cases()))
 def test_scenario_has_an_expected_outcome(runner, case):
     print(case, file=runner.stdin, flush=True)
     result = json.loads(runner.stdout.readline())

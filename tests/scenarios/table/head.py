@@ -24,7 +24,6 @@ from tests.scenarios.faults import (
     cap_silently,
     lose_logs,
 )
-
 from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import HEAD_CHAIN, LATE_BLOCK, format_foreign_hash, omit_blocks, until_block
 
@@ -335,5 +334,12 @@ ROWS = [
         [until_block(350, lose_logs(is_late))],
         replace(LONG_CHAIN, failed=[302], failed_bloom=()),
         variants=WITHOUT_ROOT,
+    ),
+    follow(
+        "roots_become_unusable_with_the_setting",
+        EXACT,
+        [EditHeaders({"receiptsRoot": format_hash(3, 0)}, lambda call: call.block >= LATE_BLOCK)],
+        variants=WITH_ROOT,
+        chain_options={"receipts_root": False},
     ),
 ]

@@ -34,7 +34,6 @@ from tests.scenarios.faults import (
     refuse_below,
     replace_blooms,
 )
-
 from tests.scenarios.scenario import EXACT, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import BOUNDARY, SHORT_CHAIN, lack_headers_below, set_parent_hash
 
@@ -135,6 +134,7 @@ ROWS = [
         [Since(Stage.RESTART, prune_silently(900))],
         SHORT_CHAIN,
         restart_block=1_190,
+        is_recheck_possible=False,
     ),
     Scenario(
         "receipts_have_other_transaction_hashes",
@@ -435,5 +435,6 @@ ROWS = [
             has_other_topics=False,
         ),
         restart_block=1_490,
+        is_recheck_possible=False,
     ),
 ]

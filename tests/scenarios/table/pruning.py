@@ -76,6 +76,7 @@ ROWS = [
         DETECTED,
         [Omit(lambda log, _: log.block < BOUNDARY, Route.DATA), FULL_BLOOMS],
         expected_without_root=UNDECIDABLE,
+        journal="scenario-table.md",
     ),
     Scenario("receipts_are_null", STALLED, [PRUNED, refuse_below(BOUNDARY, None, Route.RECEIPTS)]),
     Scenario("without_receipt_methods", STALLED, [PRUNED, NO_RECEIPTS]),
@@ -230,7 +231,7 @@ ROWS = [
     ),
     Scenario(
         "contract_well_below_the_first_header",
-        UNDECIDABLE,
+        STALLED,
         [prune_silently(1_800, OWN), NO_OLD_HEADERS],
         Chain(own=range(2, 6_000, 2), second=range(777, 6_000), other=()),
         start_block=1_200,

@@ -131,6 +131,7 @@ ROWS = [
             f"the history expiry of {name}",
             restart_block=5_400,
             new_block_count=5,
+            is_recheck_possible=False,
         )
         for name, error in PRUNING_ERRORS.items()
     ),
