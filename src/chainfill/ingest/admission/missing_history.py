@@ -148,7 +148,11 @@ async def find_missing_history(
                     is_repeated = count >= MIN_DEFECT_COUNT - is_oldest and (
                         is_oldest or len(controls.readings) >= SURVEY_SIZES[1]
                     )
-                    is_lacking |= is_oldest + is_repeated + may_match >= 2 and defect is not Defect.NO_LOGS
+                    # One block with some receipts may only have the bloom of a reverted transaction.
+                    is_explained = not count and Defect.MISSING_RECEIPTS in reading.defects
+                    is_lacking |= is_oldest + is_repeated + may_match >= 2 and not (
+                        is_explained or defect is Defect.NO_LOGS
+                    )
             is_lacking |= is_contradicted and not control_count and (is_exhausted or size > SURVEY_SIZES[0])
             # An outage during the survey must not pass for a difference.
             if is_lacking and await confirm_defects(reader, header, defect, REPEAT_COUNT // 2):

@@ -130,7 +130,7 @@ class WitnessReader:
         return (await self._request_logs(query, log_filter.build_block_call(header.hash))).logs
 
     async def _request_logs(self, query: Query, call: Call) -> CallResult:
-        [result] = await self.client.call([call], is_conclusive)
+        [result] = await self.client.call([call], _is_final)
         if result.logs is None:
             return result
         self.max_log_count = max(self.max_log_count, len(result.logs))
