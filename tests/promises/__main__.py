@@ -19,6 +19,7 @@ app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 SettingsOption = Annotated[str, typer.Option(help='JSON, such as {"provider.latency_ms": 600}.')]
 EndpointOptions = Annotated[list[str] | None, typer.Option(help="As for `chainfill simulate`.")]
 NodeOptions = Annotated[list[str] | None, typer.Option(help="Added to `chainfill node`. Repeatable.")]
+RateOption = Annotated[float | None, typer.Option(help="Start the block check at once, at this call rate.")]
 NodeCountOption = Annotated[int, typer.Option(min=3, help="All store segments; the first three run etcd.")]
 
 
@@ -32,6 +33,8 @@ def run_locally(
     settings: SettingsOption = "{}",
     node_option: NodeOptions = None,
     node_count: NodeCountOption = 5,
+    required_assurance: str | None = None,
+    block_check_rate: RateOption = None,
 ):
     """Start a simulator and the nodes, inject faults, record and check.
 
@@ -49,6 +52,8 @@ def run_locally(
             endpoints=endpoint or (),
             node_options=node_option or (),
             node_count=node_count,
+            required_assurance=required_assurance,
+            block_check_rate=block_check_rate,
         )
     )
     check_directory(directory)
@@ -64,6 +69,8 @@ def run_operations(
     settings: SettingsOption = "{}",
     node_option: NodeOptions = None,
     node_count: NodeCountOption = 5,
+    required_assurance: str | None = None,
+    block_check_rate: RateOption = None,
 ):
     """Like `run`, with repairs, restores, config changes, a rerouted provider and disk replacements."""
     from tests.promises.operations import run_random_operations
@@ -78,6 +85,8 @@ def run_operations(
             endpoints=endpoint or (),
             node_options=node_option or (),
             node_count=node_count,
+            required_assurance=required_assurance,
+            block_check_rate=block_check_rate,
         )
     )
     check_directory(directory)

@@ -7,6 +7,7 @@ checks narrow the set: by the earlier pages of the session, by the finalized lab
 
 import itertools
 import math
+import operator
 import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
@@ -19,6 +20,7 @@ from tests.promises.history import (
     AGGREGATE_INTERFACES,
     COMMAND_TIMEOUT_FAILURE,
     ROW_FORMATS,
+    WATCH_INTERFACES,
     Audit,
     ChainAction,
     ConsumerCopy,
@@ -36,7 +38,7 @@ from tests.promises.history import (
 )
 from tests.promises.log_faults import AffectedRows
 from tests.promises.node import ROLES
-from tests.promises.phases import PHASES, count_faults
+from tests.promises.phases import PHASES, count_faults, count_recheck_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
 from tests.promises.sink_checks import SinkChecker
 from tests.promises.truth import REDUCED_CONFIG_CONDITION, TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
@@ -44,6 +46,7 @@ from tests.promises.truth import REDUCED_CONFIG_CONDITION, TRUTH_FILE_NAME, Bloc
 REFUSALS = {(409, "reorg"), (503, "incomplete_range"), (503, "stale_head"), (503, "unavailable")}
 ROLLBACK_REASONS = ("reorg", "repair", "config", "restore")
 RPC_UNAVAILABLE, RPC_TOO_MANY_RESULTS, RPC_UNCOVERED = -32002, -32005, -32602
+ASSURED_BLOCK_FIELDS = ("proven_block", "rechecked_block", "watermark")
 MAX_RPC_RESULTS = 10_000
 MAX_NULL_COUNT_SECONDS = 60
 """Counting rows after a config change may wait for several node faults, but not for good."""
@@ -67,6 +70,9 @@ class Report:
     """By kind of operation, the kills and pauses of single processes that began during one."""
     rollback_counts: Counter = field(default_factory=Counter)
     """By (kind of consumer, reason)."""
+    removed_log_count: int = 0
+    recheck_fault_count: int = 0
+    """The faults that began while a recheck of the history was under way."""
     copy_count: int = 0
     sink_snapshot_count: int = 0
     sink_copy_count: int = 0
@@ -97,6 +103,8 @@ class Report:
             f"operations: {self.operation_counts.total()} {dict(self.operation_counts)}",
             f"process faults during operations: {dict(self.operation_fault_counts)}",
             f"statuses without an event count: {self.null_count_total}",
+            f"faults during a recheck: {self.recheck_fault_count}",
+            f"logs that filters and subscriptions removed: {self.removed_log_count}",
             f"consumer copies: {self.copy_count}",
             f"sink snapshots: {self.sink_snapshot_count}; whole copies: {self.sink_copy_count}",
             f"consumer rollbacks: {dict(sorted(self.rollback_counts.items()))}",
@@ -129,6 +137,8 @@ class Session:
     """The last blocks of the chains that agree with all its rows. None before the first answer."""
     config_candidates: set = field(default_factory=lambda: {False, True})
     """Whether it reads under the reduced config. Both, until a response names or reveals its config."""
+    logs: list = field(default_factory=list)
+    """The rows that a filter or a subscription has sent and not removed."""
 
 
 class BrokenPromiseError(Exception):
@@ -207,6 +217,8 @@ class Checker:
                 self._check_status(exchange)
             elif exchange.interface == "stream":
                 self._check_message(exchange)
+            elif exchange.interface in WATCH_INTERFACES:
+                self._check_log_changes(exchange)
             else:
                 self._check_page(exchange)
         except BrokenPromiseError as error:
@@ -225,9 +237,10 @@ class Checker:
         conditions = parse_conditions(copy.request)
         if self._configs.is_reduced(copy.config_version):
             conditions.append(REDUCED_CONFIG_CONDITION)
-        expected_rows = {}
+        collection = "children" if copy.collection == "children" else "events"
+        start, expected_rows = (copy.request.get("from_block", 0),), {}
         for block in self._tree.list_blocks(copy.to_block):
-            items = self._tree.list_items(block, copy.collection, conditions, (0,), (copy.to_block + 1,))
+            items = self._tree.list_items(block, collection, conditions, start, (copy.to_block + 1,))
             expected_rows[block] = [item.rows[ROW_FORMATS[copy.collection]] for item in items]
         if copy.rows not in expected_rows.values():
             difference = self._describe_difference(copy.rows, expected_rows or {None: []})
@@ -267,7 +280,11 @@ class Checker:
         is_documented = (exchange.status, code) in REFUSALS or (
             exchange.interface == "rpc" and self._has_rpc_refusal_cause(exchange, code)
         )
-        if (exchange.status, code) == (400, "invalid_request"):
+        if exchange.interface in WATCH_INTERFACES and exchange.status == 200:
+            # A faulty provider may have omitted the creation of one of the watched children.
+            is_uncovered = code == RPC_UNCOVERED and self._list_log_faults(exchange)
+            is_documented = exchange.is_filter_lost or code == RPC_UNAVAILABLE or is_uncovered
+        elif (exchange.status, code) == (400, "invalid_request"):
             is_valid = self._is_valid_initially(exchange.request) or self._configs.is_after_switch(exchange)
             is_documented = not is_valid
         elif not exchange.status:
@@ -349,8 +366,24 @@ class Checker:
             )
             require(after >= before, Promise.MONOTONIC, f"({counter}, watermark) was {before} before")
 
+    def _check_assurance(self, exchange):
+        status, previous = exchange.response, self._progress_by_server.get(exchange.server, exchange)
+        blocks, previous_blocks = (
+            [-1 if item.get(name) is None else item[name] for name in ASSURED_BLOCK_FIELDS]
+            for item in (status, previous.response)
+        )
+        require(blocks == sorted(blocks), Promise.ASSURED, f"expected ascending {ASSURED_BLOCK_FIELDS}")
+        is_changed = self._has_operation(["restore"], previous.sent, exchange.received) or any(
+            status[name] != previous.response[name] for name in ("rollback_count", "config_version")
+        )
+        has_fallen = any(map(operator.lt, blocks[:2], previous_blocks))
+        if has_fallen and not is_changed:
+            self._progress_by_server[exchange.server] = exchange
+            raise BrokenPromiseError(Promise.ASSURED, f"{ASSURED_BLOCK_FIELDS} were {previous_blocks} before")
+
     def _check_status(self, exchange):
         status = exchange.response
+        self._check_assurance(exchange)
         self._check_monotonicity(exchange)
         self._check_finality(exchange)
         if status["watermark"] is None:
@@ -368,7 +401,9 @@ class Checker:
             require(blocks, Promise.COUNTS, "watermark_hash is not a hash of the block at the watermark")
         counts = [self._tree.count_events(block, self._configs.is_reduced(version)) for block in blocks]
         is_right = status["event_count"] in counts or any(
-            fault.affects_range(0, status["watermark"]) for fault in self._list_log_faults(exchange)
+            fault.affects_range(0, status["watermark"])
+            and not fault.is_excluded_by(status.get("proven_block"))
+            for fault in self._list_log_faults(exchange)
         )
         null_count_time = self._null_count_time_by_server.pop(exchange.server, exchange.received)
         if status["event_count"] is None:
@@ -482,6 +517,28 @@ class Checker:
             self._check_progress(exchange, session)
             if session.blocks and not message.get("stale"):
                 self._check_freshness(exchange, session.blocks)
+
+    def _check_log_changes(self, exchange):
+        """A response claims the positions through its last log. One without a log confirms the held ones."""
+        session, rows = self._get_session(exchange), exchange.rows
+        for row in exchange.removed_rows:
+            require(
+                session.logs[-1:] == [row], Promise.REMOVED, f"{row} is not the last of {session.logs[-3:]}"
+            )
+            session.logs.pop()
+            self._report.removed_log_count += 1
+        if exchange.removed_rows:
+            self._roll_back(session, session.logs[-1][0] if session.logs else -1)
+            session.position = (
+                get_position_after(session.logs[-1]) if session.logs else session.first_position
+            )
+        if rows:
+            start, session.position = session.position, get_position_after(rows[-1])
+            self._check_claim(exchange, session, rows, start, session.position)
+            session.logs += rows
+        # A subscription is silent while its logs are unconfirmed, which a client can't tell from a delay.
+        if exchange.interface == "log filter" and session.blocks:
+            self._check_freshness(exchange, session.blocks)
 
     def _check_progress(self, exchange, session):
         start, rows, to_block = session.position, exchange.rows, exchange.response.get("to_block")
@@ -616,6 +673,7 @@ def check_history(directory):
             if entry.simulator_time is not None:
                 clock_offsets.append(entry.simulator_time - (entry.sent + entry.received) / 2)
     report.fault_counts = count_faults(faults, statuses, samples)
+    report.recheck_fault_count = count_recheck_faults(faults, statuses)
     report.operation_fault_counts.update(
         operation.kind
         for operation, fault in itertools.product(operations, faults)

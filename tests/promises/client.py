@@ -54,6 +54,10 @@ def get_headers(api_key):
     return {"Authorization": f"Bearer {api_key}"} if api_key else {}
 
 
+def build_call(method, *parameters):
+    return {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
+
+
 def is_false_log(item):
     return item["log_index"] >= FIRST_FALSE_LOG_INDEX
 
@@ -234,18 +238,64 @@ class RecordingClient:
             )
             self._history.append(self.initial_config)
 
-    async def get_logs(self, server, request, source):
+    async def build_log_filter(self, server, request, source):
+        """Return None until the event's topic is known."""
         if (source, request["event"]) not in self._topics:
             await self.read_sources(server)
+            return None
+        return {"address": request["address"], "topics": [self._topics[source, request["event"]]]}
+
+    async def _call_rpc(self, exchange, method, parameter):
+        url = self._get_url(exchange.server, "/rpc")
+        return await self._send(exchange, "POST", url, json=build_call(method, parameter))
+
+    def _add_log_changes(self, exchange, logs):
+        """A removal after an addition ends up in `rows`, where it is a repeated row."""
+        removed = list(itertools.takewhile(lambda log: log["removed"], logs))
+        exchange.removed_rows = [create_row(convert_log(log), ROW_FIELDS["raw"]) for log in removed]
+        exchange.rows = [create_row(convert_log(log), ROW_FIELDS["raw"]) for log in logs[len(removed) :]]
+        exchange.response = {}
+
+    async def create_filter(self, server, request, session, log_filter):
+        """Return its id, or None."""
+        exchange = Exchange("log filter", "log filter", server, request, time.time(), session=session)
+        if await self._call_rpc(exchange, "eth_newFilter", log_filter):
+            return exchange.response["result"]
+        self._record(exchange)
+        return None
+
+    async def poll_filter(self, server, request, session, filter_id):
+        exchange = Exchange("log filter", "log filter", server, request, time.time(), session=session)
+        if await self._call_rpc(exchange, "eth_getFilterChanges", filter_id):
+            self._add_log_changes(exchange, exchange.response["result"])
+        return self._record(exchange)
+
+    async def read_subscription(self, server, request, session, log_filter, handle_message):
+        """Read until the connection ends or the subscription is refused."""
+        arguments = "log subscription", "log subscription", server, request
+        with contextlib.suppress(*TRANSPORT_ERRORS):
+            async with self._http.ws_connect(self._get_url(server, "/rpc")) as socket:
+                await socket.send_json(build_call("eth_subscribe", "logs", log_filter))
+                async for message in socket:
+                    if message.type is not aiohttp.WSMsgType.TEXT:
+                        return
+                    exchange = Exchange(*arguments, time.time(), 0, session, 200, message.json())
+                    if not exchange.is_answered:
+                        self._record(exchange)
+                        return
+                    if "params" in exchange.response:
+                        self._add_log_changes(exchange, [exchange.response["params"]["result"]])
+                        handle_message(self._record(exchange))
+
+    async def get_logs(self, server, request, source):
+        if not (log_filter := await self.build_log_filter(server, request, source)):
             return
-        log_filter = {"address": request["address"], "topics": [self._topics[source, request["event"]]]}
         if "block_hash" in request:
             log_filter["blockHash"] = request["block_hash"]
         else:
             log_filter |= {"fromBlock": hex(request["from_block"]), "toBlock": hex(request["to_block"])}
-        call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs", "params": [log_filter]}
         exchange = Exchange("rpc", "rpc", server, request, time.time())
-        if await self._send(exchange, "POST", self._get_url(server, "/rpc"), json=call):
+        if await self._call_rpc(exchange, "eth_getLogs", log_filter):
             self._add_rows(exchange, map(convert_log, exchange.response["result"]))
             exchange.response = {"to_block": request["to_block"]}
         self._record(exchange)

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -92,6 +93,8 @@ class Deployment:
         collection_interval=None,
         node_options=(),
         node_count=METADATA_NODE_COUNT,
+        required_assurance=None,
+        block_check_rate=None,
     ):
         """`settings` and `endpoints` are the simulator's.
 
@@ -104,8 +107,13 @@ class Deployment:
         self.simulator = cleanups.enter_context(
             Simulator(directory, "small,nested", settings, seed=seed, arguments=arguments)
         )
-        with self.simulator.config_path.open("a") as config_file:
-            config_file.write(f"\n[api]\npublic = {json.dumps(is_public)}\n")
+        config = self.simulator.config_path.read_text()
+        if required_assurance:
+            config = config.replace("chain_id =", f'required_assurance = "{required_assurance}"\nchain_id =')
+        if block_check_rate:
+            endpoint = rf"{{ url = \1, block_check_calls_per_second = {block_check_rate} }}"
+            config = re.sub(r'("http[^"]+")', endpoint, config)
+        self.simulator.config_path.write_text(f"{config}\n[api]\npublic = {json.dumps(is_public)}\n")
         ports = cleanups.enter_context(contextlib.ExitStack())
         port_range = PortRange()
         ports.callback(port_range.release)

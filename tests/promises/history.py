@@ -39,10 +39,16 @@ class Exchange(msgspec.Struct, tag=True, omit_defaults=True):
     rows: list[Row] = []
     last_finalized_label: int | None = None
     first_unfinalized_label: int | None = None
+    removed_rows: list[Row] = []
+    """The logs with `removed: true` that precede `rows`."""
 
     @property
     def is_answered(self):
         return self.status == 200 and "error" not in self.response
+
+    @property
+    def is_filter_lost(self):
+        return self.response.get("error", {}).get("message") == "filter not found"
 
 
 class ProviderSample(msgspec.Struct, tag=True):
@@ -203,6 +209,7 @@ def create_group_row(address, last_block, *aggregates):
 
 
 AGGREGATE_INTERFACES = ("sql aggregate", "sql groups")
+WATCH_INTERFACES = ("log filter", "log subscription")
 IDENTITY_FIELDS = ("block_hash", "transaction_hash", "address")
 ROW_FIELDS = {
     "decoded": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args"),
@@ -223,7 +230,7 @@ ROW_FIELDS = {
 ROW_FORMATS = {
     **dict.fromkeys(("events", "stream", "ndjson", "sql", "sql events"), "decoded"),
     **dict.fromkeys(("ndjson file", "parquet file", "csv file"), "decoded"),
-    **dict.fromkeys(("rpc", "raw arrow"), "raw"),
+    **dict.fromkeys(("rpc", "raw arrow", *WATCH_INTERFACES), "raw"),
     "arrow": "decoded and raw",
     "children": "child",
 }

@@ -27,6 +27,10 @@ class AffectedRows:
             first_block <= self._fault.last_block or bool(self._address_ids)
         )
 
+    def is_excluded_by(self, proven_block):
+        """Whether `proven_block` rules it out. A root says nothing of added transactions."""
+        return self._fault.action == "omit" and (proven_block or 0) >= self._fault.last_block
+
     def contains_block(self, number):
         return self._fault.first_block <= number <= self._fault.last_block
 

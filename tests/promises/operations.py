@@ -11,7 +11,7 @@ from tests.promises.configs import UNCHANGED_SOURCES
 from tests.promises.history import Fault, LogFault, Operation
 from tests.promises.node import FAULT_SECONDS, METADATA_NODE_COUNT, ROLES
 from tests.promises.promises import Promise
-from tests.promises.recorder import Workload
+from tests.promises.recorder import create_long_workload
 from tests.promises.scenarios import start_scenario
 
 OPERATION_SETTINGS = {"chain.event_count": 12_000}
@@ -448,7 +448,7 @@ async def run_random_operations(directory, seed, operation_count, name_pattern, 
     operations = [operation for operation in list_operations() if name_pattern in operation[0].__name__]
     rounds = (generator.sample(operations, len(operations)) for _ in itertools.count())
     async with start_operations(
-        directory, Workload(seed, has_sink=True), OPERATION_SETTINGS | settings, is_public=False, **options
+        directory, create_long_workload(seed), OPERATION_SETTINGS | settings, is_public=False, **options
     ) as operator:
         for run_operation, arguments, run_faults in itertools.islice(
             itertools.chain.from_iterable(rounds), operation_count

@@ -27,3 +27,16 @@ def count_faults(faults, statuses, samples):
         sample = samples[max(bisect.bisect(samples, fault.start, key=get_received_time) - 1, 0)]
         counts[fault.kind, get_phase(max(watermarks.values(), default=0), sample)] += 1
     return counts
+
+
+def count_recheck_faults(faults, statuses):
+    """Count the faults at whose start `rechecked_block` was set, and far below the watermark."""
+    times = [status.received for status in statuses]
+    responses = [
+        statuses[max(bisect.bisect(times, fault.start) - 1, 0)].response for fault in faults if times
+    ]
+    return sum(
+        status.get("rechecked_block") is not None
+        and status["watermark"] - status["rechecked_block"] > MAX_SWITCH_LAG_BLOCKS
+        for status in responses
+    )

@@ -26,6 +26,8 @@ class Promise(Enum):
         "P1, P4: each snapshot of the PostgreSQL copy has exactly one branch's events through its watermarks"
     )
     CONTINUES = "P1: a repair or a config change rolls back no consumer below the first changed block"
+    REMOVED = "P4: a log filter or subscription removes the logs that it has sent, newest first"
+    ASSURED = "P1: proven_block and rechecked_block fall only in a rollback, and the recheck ends"
     LABELED = "P4: only blocks that the provider has finalized are labeled finalized"
     FRESH = "P4: no unfinalized block is returned more than 5 seconds after a reorg abandoned it"
     ONE_BRANCH = "P4: a response, a cursor, a resumed stream and the ranges of an anchor each have one branch"

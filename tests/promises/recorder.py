@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import random
 import time
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from tests.promises.chain_driver import ChainDriver, SimulatorControl
 from tests.promises.client import RecordingClient, get_headers
 from tests.promises.consumers import create_consumers
 from tests.promises.history import Audit, HistoryWriter
+from tests.promises.log_watchers import create_log_watchers
 from tests.promises.promises import Promise
 from tests.promises.readers import Readers
 from tests.promises.sink import SinkConsumer
@@ -32,7 +34,14 @@ class Workload:
     """Replaces `recovery_timeout` in the audits of exports, for a run in which one is expected to fail."""
     has_final_audit: bool = True
     has_sink: bool = False
+    has_log_watchers: bool = False
+    awaits_recheck: bool = False
+    """Whether the final audit demands `rechecked_block`, which takes at least the recheck's start delay."""
     chain: str = "sim"
+
+
+def create_long_workload(seed):
+    return Workload(seed, has_sink=True, has_log_watchers=True, awaits_recheck=True)
 
 
 class Recorder:
@@ -46,6 +55,7 @@ class Recorder:
         self.recovery_timeout = workload.recovery_timeout
         self._export_timeout = workload.export_timeout or workload.recovery_timeout
         self.consumers = []
+        self.log_watchers = []
         self.sink = None
         self.has_failed_audit = False
         """Whether one has failed after which later audits may only time out."""
@@ -121,9 +131,37 @@ class Recorder:
             self.record_audit(Promise.CONFIG, f"config {version} after {operation}, with {is_reduced=}")
         for consumer in self.consumers:
             self.history.append(consumer.create_copy(operation, version))
+        if self.log_watchers:
+            await self._audit_log_watchers(operation, version)
         if self.sink:
             failure = await self.sink.audit_copy(operation, target_block, version, self.recovery_timeout)
             self.record_audit(Promise.RECOVERS, failure)
+
+    async def _audit_log_watchers(self, operation, version):
+        """A watcher is told no watermark, so it has caught up once it holds the chain's last matching log."""
+        request, target_block = self.log_watchers[0].request, math.inf
+        deadline = time.monotonic() + self.recovery_timeout
+        while time.monotonic() < deadline:
+            events = await self.chain.control.get("/events", from_block=self.chain.head_block - 500)
+            last_block = max(
+                event["block_number"]
+                for event in events["events"]
+                if event["address"] in request["address"] and event["event"] == request["event"]
+            )
+            # A reorg can remove that log.
+            target_block = min(target_block, last_block)
+            if not (lagging := [str(item) for item in self.log_watchers if item.last_block < target_block]):
+                for watcher in self.log_watchers:
+                    self.history.append(watcher.create_copy(operation, version))
+                return
+            await asyncio.sleep(0.5)
+        self.record_audit(Promise.RECOVERS, f"{lagging} did not reach block {target_block}")
+
+    async def audit_recheck(self):
+        block = max(status["finalized_block"] or 0 for status in self.client.statuses.values())
+        has_ended = await self.wait_for_status(lambda status: (status["rechecked_block"] or 0) >= block)
+        failure = f"expected rechecked_block {block}, but the statuses are {self.client.statuses}"
+        self.record_audit(Promise.ASSURED, None if has_ended else failure)
 
     def audit_rollbacks(self, operation, first_changed_block, unchanged_sources=()):
         """Check the rollbacks since the previous call."""
@@ -216,6 +254,9 @@ async def record_history(directory, api_urls, simulator_url, workload, api_key=N
                     for run_reader in readers.list_probes() + readers.list_clients():
                         generator = random.Random(f"{workload.seed} {server} {run_reader.__name__}")
                         tasks.append(group.create_task(run_reader(server, generator)))
+                if workload.has_log_watchers:
+                    recorder.log_watchers = await create_log_watchers(recorder.client, recorder.chain.control)
+                    tasks += [group.create_task(watcher.run()) for watcher in recorder.log_watchers]
                 interval = workload.action_interval
                 actions = interval and group.create_task(recorder.chain.run_actions(interval))
                 yield recorder
@@ -225,6 +266,8 @@ async def record_history(directory, api_urls, simulator_url, workload, api_key=N
                 await recorder.chain.control.post("/actions", action="pause")
                 if not recorder.has_failed_audit and head_block is not None:
                     await recorder.audit_copies("the run", added_block_count=0)
+                    if workload.awaits_recheck:
+                        await recorder.audit_recheck()
                 for task in tasks:
                     task.cancel()
             if head_block is not None:

@@ -17,7 +17,7 @@ from tests.promises.deployment import START_TIMEOUT_SECONDS, Deployment
 from tests.promises.history import Fault
 from tests.promises.node import FAULT_SECONDS, draw_nodes, list_node_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
-from tests.promises.recorder import Workload, record_history
+from tests.promises.recorder import create_long_workload, record_history
 
 CONFIG_INTERVAL_SECONDS = 15
 CHAIN_SETTINGS = {
@@ -297,7 +297,7 @@ async def run_random_faults(directory, seed, fault_count, settings, **options):
     """A rate limit stretches the backfill. It ends after a third of the faults."""
     settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": 30} | settings
     async with start_scenario(
-        directory, Workload(seed, has_sink=True), settings, changes_config=True, is_public=False, **options
+        directory, create_long_workload(seed), settings, changes_config=True, is_public=False, **options
     ) as scenario:
         faults, stop = [], asyncio.Event()
         config_changes = asyncio.create_task(

@@ -106,6 +106,11 @@ def create_status(epoch, watermark, block_hash, event_count, config_version="ful
     return Exchange("status", "status", 0, {}, 101, 101, 0, 200, status)
 
 
+def create_poll(time, rows, removed_rows=()):
+    poll = Exchange("log filter", "log filter", 0, {"from_block": 6}, time, time, 1, 200, {}, rows)
+    return replace(poll, removed_rows=list(removed_rows))
+
+
 def create_refusal(status, request=(), **error):
     return Exchange("pager", "events", 0, dict(request), 101, 101, 1, status, {"error": error})
 
@@ -193,6 +198,24 @@ CASES = {
             create_message(101, "rollback", reason="reorg", ancestor_block=7),
             create_message(101, "events", NEW[2:], to_block=11),
         ],
+        None,
+    ),
+    "removed logs": ([create_poll(99, OLD), create_poll(101, NEW[2:], OLD[:1:-1])], None),
+    "removed oldest first": ([create_poll(99, OLD), create_poll(101, NEW[2:], OLD[2:])], Promise.REMOVED),
+    "log is not removed": ([create_poll(99, OLD), create_poll(101, NEW[3:], OLD[:2:-1])], Promise.ONE_BRANCH),
+    "log between two polls": ([create_poll(98, OLD[:2]), create_poll(99, OLD[3:])], Promise.COMPLETE),
+    "log in two polls": ([create_poll(98, OLD[:2]), create_poll(99, OLD[1:])], Promise.COMPLETE),
+    "poll confirms abandoned logs": ([create_poll(99, OLD), create_poll(106, [])], Promise.FRESH),
+    "proven above rechecked": (
+        [create_status(0, 10, "old", 11, proven_block=6, rechecked_block=5)],
+        Promise.ASSURED,
+    ),
+    "rechecked_block falls": (
+        [create_status(0, 10, "old", 11, rechecked_block=block) for block in (6, 5)],
+        Promise.ASSURED,
+    ),
+    "rechecked_block falls in a rollback": (
+        [create_status(epoch, 10, "old", 11, rechecked_block=6 - epoch) for epoch in (0, 1)],
         None,
     ),
     "no rollback": ([OLD_MESSAGE, create_message(101, "events", NEW[-1:], to_block=11)], Promise.ONE_BRANCH),
@@ -456,6 +479,13 @@ def test_fault_counts_once_in_the_phase_of_its_start():
 def test_log_fault_excuses_only_an_aggregate_over_its_blocks(block, expected_promises):
     fault = LogFault("add", block, block, start=0, end=200)
     assert find_broken_promises([create_aggregate(5, 41)], log_faults=[fault]) == expected_promises
+
+
+@pytest.mark.parametrize(("proven_block", "expected_promises"), [(7, set()), (8, {Promise.COUNTS})])
+def test_omission_excuses_no_count_once_its_blocks_are_proven(proven_block, expected_promises):
+    status = create_status(0, 10, "old", 10, proven_block=proven_block, rechecked_block=10)
+    fault = LogFault("omit", 8, 8, start=0, end=200)
+    assert find_broken_promises([status], log_faults=[fault]) == expected_promises
 
 
 OLD_CHAIN, NEW_CHAIN = create_rows(0, 10), create_rows(0, 7) + create_rows(8, 10, branch=1)
