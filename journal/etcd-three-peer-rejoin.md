@@ -18,13 +18,17 @@ on a loaded machine:
 | As a learner | 39 ms | 30 to 54 ms |
 | Under its id | 42 ms | 27 to 50 ms |
 
-The second was that only a removal fences an old machine. So a member keeps its id only if its disk names that id and the kernel's current boot id. The lock of the data directory and the ports then
-show that the earlier process has ended.
+The second was that only a removal fences an old machine. So a member keeps its id only if its disk names that id, the kernel's current boot id, and the device and inode of the node's directory. The lock of that directory then
+shows that the earlier process has ended.
+
+Wrong guess: that the boot id and the ports are enough. Containers share the first and not the second. An independent tester (a model) paused a node, started a copy of its directory in another
+network namespace with its address, and resumed the original beside one peer. Both sides confirmed commits in 2 of 2 runs, and the members diverged. At 311ec84, and with an empty disk, one side did.
+A clone of a virtual machine's memory still has all three values, as it has the running etcd.
 
 A throwaway soak on real members killed B 0 to 0.3 s after A's rejoin began, with an old disk on A in about 40% of the rounds. Commits went on in 38 of 38 rounds, and none of 15,452 was lost.
 
 A reproduction that waits for the log line "joins as a learner" after an ordinary restart of one of three nodes no longer gets it. `test_quorum_survives_the_loss_of_a_machine_during_the_restart_of_another`
-takes its place, and is stricter: the commits must go on with no restart and no flag.
+takes its place, and is stricter: the commits must go on with no restart and no flag. It does not cover a reboot.
 
 ## What has to remain
 

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import subprocess
 
 import psutil
 import pytest
@@ -117,3 +118,17 @@ async def test_majority_recovers_if_a_machine_was_lost_during_the_replacement_of
     for node in (rejoining, running):
         node.start("--allow-missing-peers")
     await asyncio.to_thread(wait_until, lambda: "is a voting member" in running.read_log(), "a quorum", 15)
+
+
+async def test_copy_of_a_data_directory_gets_another_member_id(testbed):
+    """Containers share a boot id, and the lock of a copy does not show that the original has stopped."""
+    cluster = NodeCluster(testbed).start()
+    node, running, _ = cluster.peers
+    async with run_writer(running):
+        member_id = (await node.call_etcd("maintenance/status"))["header"]["member_id"]
+        node.kill()
+        original = node.directory.rename(testbed.directory / "original")
+        await asyncio.to_thread(subprocess.run, ["cp", "-a", original, node.directory], check=True)
+        await asyncio.to_thread(node.start().wait_for_voter)
+        members = (await node.call_etcd("cluster/member/list"))["members"]
+        assert member_id not in [member["ID"] for member in members]

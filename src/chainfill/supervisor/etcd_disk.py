@@ -17,12 +17,19 @@ class DiskOwner(msgspec.Struct, frozen=True):
     member_id: int
     boot_id: str
     """Empty outside Linux."""
+    directory_id: tuple[int, int]
+    """The device and the inode of the node's directory. Containers on one machine share `boot_id`."""
     cluster_version: Version
 
-    @property
-    def has_stopped(self) -> bool:
-        """After a reboot, the disk may be a copy, whose original still runs on another machine."""
-        return bool(self.boot_id) and self.boot_id == read_boot_id()
+    def has_stopped(self, node_directory: Path) -> bool:
+        """Tell whether it held the lock that this process holds. A copy's original may still run."""
+        is_same_kernel = bool(self.boot_id) and self.boot_id == read_boot_id()
+        return is_same_kernel and self.directory_id == read_directory_id(node_directory)
+
+
+def read_directory_id(directory: Path) -> tuple[int, int]:
+    status = directory.stat()
+    return status.st_dev, status.st_ino
 
 
 def read_boot_id() -> str:

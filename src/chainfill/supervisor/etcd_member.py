@@ -50,6 +50,7 @@ from chainfill.supervisor.etcd_disk import (
     DiskOwner,
     EtcdDisk,
     read_boot_id,
+    read_directory_id,
     read_disk_owner,
     write_disk_owner,
 )
@@ -351,7 +352,7 @@ class EtcdMember:
         """Tell whether the voter with this node's name has last run here, so that it runs nowhere else."""
         owner = read_disk_owner(self._directory)
         voter_ids = [member.member_id for member in members if not member.is_learner]
-        return owner is not None and owner.has_stopped and owner.member_id in voter_ids
+        return owner is not None and owner.has_stopped(self._plan.directory) and owner.member_id in voter_ids
 
     async def _plan_leader_transfer(self) -> _LeaderTransfer | None:
         result = await self._verify_members(map(_get_client_url, self._others))
@@ -660,7 +661,8 @@ class EtcdMember:
         status = await self._client.call(self._local_url, StatusRequest(), CALL_TIMEOUT_SECONDS)
         version = await self._fetch_cluster_version(self._plan.peer)
         if version is not None:
-            owner = DiskOwner(status.header.member_id, read_boot_id(), version)
+            directory_id = read_directory_id(self._plan.directory)
+            owner = DiskOwner(status.header.member_id, read_boot_id(), directory_id, version)
             await asyncio.to_thread(write_disk_owner, self._directory, owner)
 
     async def _ensure_founding_id(self) -> None:
