@@ -8,16 +8,34 @@ import msgspec
 import pytest
 
 from chainfill.ingest.blocks.block_query import fetch_transaction_logs
-from chainfill.ingest.head.query_sampling import MIN_COMPARISON_COUNT
 from chainfill.ingest.head.receipt_pace import ReceiptPace
+from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from tests.harness.head_reader import read_head_blocks
 from tests.ingest.faulty_node import open_nodes
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys
-from tests.scenarios.chain import OWN, TOPIC, Chain, ChainData, format_hash
-from tests.scenarios.faults import INTERNAL_ERROR, NO_RECEIPTS, Alter, EditHeaders, Omit, Reply, Route, When
+from tests.scenarios.chain import (
+    OWN,
+    TOPIC,
+    ZERO_HASH,
+    Chain,
+    ChainData,
+    format_hash,
+    format_transaction_hash,
+)
+from tests.scenarios.faults import (
+    INTERNAL_ERROR,
+    NO_RECEIPTS,
+    Alter,
+    EditHeaders,
+    Omit,
+    Reply,
+    Route,
+    When,
+    replace_blooms,
+)
 from tests.scenarios.provider import Provider, Timeline
 
 LOG_FILTER = LogFilter((bytes.fromhex(TOPIC[2:]),), pack_addresses([bytes.fromhex(OWN[2:])]))
@@ -42,26 +60,33 @@ async def open_chain(chain, *faults, has_root=True, **chain_options):
         yield provider, read_blocks
 
 
-@pytest.mark.parametrize(("chain", "query_count"), [(ETHEREUM, 0), (CHAIN, 10)], ids=["known", "unknown"])
-async def test_block_costs_receipts_if_its_bloom_matches_and_a_query_only_on_unknown_chains(
-    chain, query_count
-):
-    async with open_chain(chain) as (provider, read_blocks):
-        for index in range(MIN_COMPARISON_COUNT):
-            await read_blocks(300 + 2 * index)
+async def test_block_costs_one_query_and_its_receipts_if_its_bloom_matches():
+    async with open_chain(CHAIN) as (provider, read_blocks):
+        await read_blocks(300)
         provider.call_counts.clear()
         reads = [await read_blocks(number) for number in range(380, 390)]
     assert [len(read.logs) for read in reads] == [2, 0] * 5
     assert {(read.level, read.needs_recheck) for read in reads} == {(AssuranceLevel.PROVEN, False)}
-    assert +provider.call_counts == {"eth_getBlockByNumber": 10, "eth_getBlockReceipts": 5} | (
-        {"eth_getLogs": query_count} if query_count else {}
-    )
+    assert provider.call_counts == {"eth_getBlockByNumber": 10, "eth_getBlockReceipts": 5, "eth_getLogs": 10}
 
 
-async def test_numbering_of_queries_prevails_for_good_once_receipts_have_another():
+async def test_stale_bloom_hides_no_log_on_a_known_chain():
+    async with open_chain(ETHEREUM, replace_blooms(1, lambda call: call.block == 398)) as (_, read_blocks):
+        assert [len((await read_blocks(number)).logs) for number in range(300, 400, 2)] == [2] * 50
+
+
+async def test_query_adds_no_log_to_a_transaction_whose_proven_receipt_has_none():
+    false_fields = {"transactionHash": format_transaction_hash(400, 3), "transactionIndex": "0x3"}
+    fault = Alter(lambda log, _: log.block == 400, false_fields | {"data": ZERO_HASH})
+    async with open_chain(replace(CHAIN, logless=[400]), fault) as (provider, read_blocks):
+        assert len((await read_blocks(400)).logs) == 2
+        assert not (await get_profile(provider.client.get_head_client(0))).has_logs_outside_root
+
+
+async def test_proven_block_has_the_numbering_of_queries():
     renumber = Alter(lambda *_: True, lambda log: {"logIndex": hex(log.index + 7)})
     async with open_chain(ETHEREUM, renumber) as (_, read_blocks):
-        for number in range(200, 400, 2):
+        for number in range(390, 400, 2):
             assert min((await read_blocks(number)).logs.log_index) >= 7
 
 

@@ -44,6 +44,8 @@ class VerifiedBlock(Struct, frozen=True):
     verdict: Verdict
     logs: LogBatch
     """The receipts' logs of this block, sorted and with timestamps."""
+    transaction_hashes: bytes = b""
+    """Of the receipts, concatenated."""
 
     @property
     def is_complete(self) -> bool:

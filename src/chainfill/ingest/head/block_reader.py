@@ -3,8 +3,8 @@
 Rules:
 
 - The receipts of each block whose bloom may match are verified. A `Mismatch` is never served.
-- The logs of a proven block are those of its receipts. `eth_getLogs` can only add logs of other transactions,
-  which lie outside the root, and decide the numbering, so that it is the backfill's.
+- The logs of a proven block are those of its receipts. One `eth_getLogs` call for all blocks can only add
+  logs of other transactions, show a stale bloom, and decide the numbering, so that it is the backfill's.
 - Where receipts are absent, incomplete or too slow, `eth_getLogs` has to prove the blocks by itself.
 
 See journal/proving-new-blocks.md.
@@ -26,7 +26,6 @@ from chainfill.ingest.blocks.range_evidence import may_have_logs
 from chainfill.ingest.head.evidence import UNREAD, BlockEvidence, EvidenceReader, get_transaction_keys
 from chainfill.ingest.head.log_queries import CheckedQueries, QueriedLogs
 from chainfill.ingest.head.plain_queries import query_blocks
-from chainfill.ingest.head.query_sampling import QuerySampling
 from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.head.unproven_blocks import ADVICE, UnprovenBlocks
 from chainfill.ingest.head.waiting_rules import MAX_TRACKED_BLOCKS, Defect, WaitingRules
@@ -102,7 +101,9 @@ class BlockReader:
         self._unproven = UnprovenBlocks(client, self._evidence, self.rules)
         self._queries = CheckedQueries(client)
         self._pace = ReceiptPace()
-        self._sampling = QuerySampling(is_known_chain(client.definition.chain_id))
+        self._has_compared_numbering = False
+        self._has_other_numbering = False
+        """The receipts and `eth_getLogs` have numbered a block differently."""
         self._mismatches: dict[bytes, str] = {}
         """By block hash. Only verified receipts replace those that have contradicted a header."""
         self._has_receipts = True
@@ -187,12 +188,10 @@ class BlockReader:
         """Send `eth_getLogs` where the receipts may lack logs. Raises `RpcError`."""
         client, request, profile = self._client, read.request, read.profile
         needs_checks = client.has_system_logs or profile.has_logs_outside_root or not self._has_receipts
-        is_optional = profile.receipt_encoding is not None and not self._sampling.has_other_numbering
+        is_optional = profile.receipt_encoding is not None and not self._has_other_numbering
         if needs_checks or client.limits.admission.workaround.reads_blocks:
             return await self._query_with_checks(read)
         if request.log_filter.addresses is None and not is_filter_allowed(client, UNFILTERED):
-            return None
-        if is_optional and not self._sampling.take_sample():
             return None
         query = asyncio.create_task(self._query_without_checks(request))
         try:
@@ -300,16 +299,17 @@ class BlockReader:
         blocks, client = read.blocks.values(), self._client
         logs = LogBatch.concatenate([block.logs for block in blocks])
         reason = _explain_unproven(read)
-        may_gain_logs = read.has_failed_query and not self._sampling.is_known_chain
+        may_gain_logs = read.has_failed_query and not is_known_chain(client.definition.chain_id)
         if read.queried is not None:
             queried = self._drop_disproved_logs(read, read.queried.logs, logs)
             matches = match_any_hash(logs, queried)
             is_partial = bool((matches < 0).any())
             if logs and not is_partial:
-                self._sampling.record_comparison(not len(find_renumbered(logs, queried, matches)))
-            may_gain_logs |= is_partial and not self._sampling.is_known_chain
+                self._has_compared_numbering = True
+                self._has_other_numbering |= bool(len(find_renumbered(logs, queried, matches)))
+            may_gain_logs |= is_partial
             logs = merge_responses(queried, logs)
-            if is_partial and (reason or not self._sampling.has_same_numbering):
+            if is_partial and (reason or self._has_other_numbering or not self._has_compared_numbering):
                 logs = await self._renumber_added_logs(read.request, queried, logs)
         may_gain_logs |= client.has_system_logs or read.profile.has_logs_outside_root
         defective = [block.header.number for block in blocks if self._unproven.is_rare(block.defect)]
@@ -322,7 +322,9 @@ class BlockReader:
         for row in np.flatnonzero(match_logs(queried, receipt_logs) < 0).tolist():
             block = read.blocks.get(queried.block_number.item(row))
             if block is not None and isinstance(block.verdict, Proven):
-                is_covered = has_content[row] or get_transaction_keys(queried)[row] in block.transaction_keys
+                # The receipt of a system transaction may lack its logs, and no root shows that.
+                keys = block.transaction_keys if read.profile.has_logs_outside_root else block.receipt_keys
+                is_covered = has_content[row] or get_transaction_keys(queried)[row] in keys
                 is_kept[row] = not is_covered
                 if is_kept[row] and not read.profile.has_logs_outside_root:
                     read.profile = structs.replace(read.profile, has_logs_outside_root=True)

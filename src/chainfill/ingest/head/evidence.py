@@ -42,6 +42,8 @@ class BlockEvidence:
     """Of any contract."""
     transaction_keys: NDArray[np.void] = field(default_factory=lambda: get_transaction_keys(LogBatch.empty()))
     """Of the transactions whose receipts have logs."""
+    receipt_keys: NDArray[np.void] = field(default_factory=lambda: get_transaction_keys(LogBatch.empty()))
+    """Of all transactions with a receipt."""
     defect: Defect | None = None
     """What the header shows to be missing. None also if there are no receipts at all."""
     is_index_visible: bool = False
@@ -86,6 +88,7 @@ class EvidenceReader:
                 self._client.has_served_receipts |= block.is_complete and block.header.has_transactions
                 block.logs = result.logs.take(log_filter.match(result.logs))
                 block.transaction_keys = np.unique(get_transaction_keys(result.logs))
+                block.receipt_keys = np.frombuffer(result.transaction_hashes, "V32")
                 is_partial = isinstance(result.verdict, Unavailable) and result.verdict.is_partial
                 block.defect = Defect.PARTIAL if is_partial else None
 
