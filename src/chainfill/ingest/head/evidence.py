@@ -14,7 +14,7 @@ from chainfill.ingest.head.waiting_rules import Defect
 from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoint_client import MAX_ATTEMPTS, EndpointClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses
@@ -92,8 +92,14 @@ class EvidenceReader:
                 is_partial = isinstance(result.verdict, Unavailable) and result.verdict.is_partial
                 block.defect = Defect.PARTIAL if is_partial else None
 
-        starts = range(0, len(blocks), BLOCKS_PER_READ)
-        await asyncio.gather(*(read_group(blocks[start : start + BLOCKS_PER_READ]) for start in starts))
+        pending = blocks
+        for _ in range(MAX_ATTEMPTS):
+            starts = range(0, len(pending), BLOCKS_PER_READ)
+            await asyncio.gather(*(read_group(pending[start : start + BLOCKS_PER_READ]) for start in starts))
+            # Beside blocks with receipts, the others may only have reached a backend that lags.
+            if not any(block.has_receipts for block in blocks if block.header.has_transactions):
+                return
+            pending = [block for block in blocks if not block.has_receipts]
 
     async def read_log_index(self, block: BlockEvidence, log_filter: LogFilter) -> None:
         """Add the unfiltered logs to a block without complete receipts. Raises `InvalidResponseError`."""
