@@ -1,0 +1,55 @@
+# Proving new blocks before they are served
+
+**Problem.** The head read `eth_getLogs`, added what the receipts had, and counted the unverified blocks again later. Receipts that lacked or
+altered the same log passed: an independent tester (a model) got 10 of 179 new blocks served wrong. Receipts with `logs: []` passed where no bloom could
+object. A block whose query only failed went to the workers at finality, who saved it as empty. The pending recount was one range in the
+endpoint's saved state, so every failover fetched it again.
+
+**Design.** The rows of a new block come from receipts that reproduce its root (`ingest/head/block_reader.py`). The level is committed with the
+records. Everything else is `fetched` and *due* in the commit log, and the leader compares due blocks with the stored rows, so a failover needs no memory.
+A block whose logs the follower has failed to verify stays with the follower, whatever the error was.
+
+## What was tried
+
+| Question | Options | Choice |
+|---|---|---|
+| `eth_getLogs` beside a proof | Never; on unknown chain ids, and a sample on known ones; always | Always, one call for each poll. The second was built first (b5b458cd) and saved that call. A tester then lost 4 events behind two stale blooms on chain id 56, and 3 system logs on chain id 97. The previous release had them all |
+| A log that only the query has | Keep it unless its transaction has logs in the receipts; unless its transaction has a receipt | The second. The first served a false log of a reverted transaction as proven. On a chain that is known to have logs outside the root the first still applies, since no root covers a system transaction's receipt |
+| Who rechecks | The workers; the leader from digests in memory; the leader from the stored rows | The last. Workers fetch by number, which identifies no unfinalized block, and digests are lost in a failover |
+| How | All calls again; one range query on each endpoint | The range query. Receipts are read only for the blocks that differ |
+| Roots that stop matching for good | Fall back after N mismatches; a setting | `receipts_root = false`. An endpoint that damages every block answers in the same way |
+| Receipts that one backend lacks | Fail the step; retry them within it | Retry. With 40% of the calls on a lagging backend, a catch-up took over 60,000 calls without finishing, and then 2,600 to 14,100 (three seeds) |
+
+## What the root does not replace
+
+I expected to delete the timers of the earlier design. They only moved (`waiting_rules.py`, `unproven_blocks.py`, `receipt_pace.py`), since chains without a root and
+endpoints without receipts still need them, and no scenario that was exact may become wrong. These pairs of providers answer alike:
+
+| Honest | Faulty | What is done |
+|---|---|---|
+| No root, no bloom, and the transactions have no logs | The receipts get their logs seconds later | A second read after 2.5 s, which keeps a poll within the 4 s of freshness. A longer delay is repaired by the recheck |
+| No receipts, and the last transaction has no log | The index ends inside the block | Wait for a later log, up to 60 s. After three waits that added nothing, only the second read. The first wait of a term remains |
+| No root, and a failed transaction never gets a receipt | That transaction is indexed long after later blocks | Served after 60 s, and read again at doubling intervals |
+| No bloom, and a system transaction has neither logs nor a receipt | A backend on an abandoned branch answers `[]` and `null` | Served once it is finalized and has waited 30 s, and read again likewise |
+
+## Cost
+
+`python -m benchmarks.head_cost SCENARIO --seconds 30 --seed 7719`, one run each, side by side on a machine with a load of 30 to 40 on 32 cores:
+
+| Scenario | Calls a second at 311ec84 | Now | Median delay at 311ec84 | Now |
+|---|---|---|---|---|
+| `medium` | 3.13 | 3.07 | 0.37 s | 0.38 s |
+| `fast` | 13.60 | 13.60 | 0.35 s | 0.49 s |
+| `fast-quiet` | 8.97 | 8.67 | 0.45 s | 0.46 s |
+| `window`, in calls | 6,774 | 7,052 | | |
+
+Neither version kept up with `dense` under that load, so it is not measured. `benchmarks.head_freshness`, one run each with different seeds:
+
+| Latency, block time | Reads refused at 311ec84 | Now |
+|---|---|---|
+| 1 s, 2 s | 0% | 0% |
+| 2 s, 2 s | 31.8% | 1.5% |
+| 1 s, 0.25 s | 1.2% | 0% |
+
+Right after a start under a rate limit, 4 calls a second on 2 s blocks refused 142 of 142 reads before and 32 of 139 now. At 10 calls a second on 0.25 s blocks both refused all.
+With saturated blooms and a quiet filter the median delay there rose from 15 s to 20 s.
