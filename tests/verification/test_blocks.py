@@ -75,7 +75,6 @@ DAMAGE = {
     "log_transaction_hash": lambda block: block.logs[0].update(transactionHash=OTHER_HASH),
     "log_transaction_index": lambda block: block.logs[-1].update(transactionIndex="0x9"),
     "transaction_hash": lambda block: edit_transaction(block.receipts[2], transactionHash=OTHER_HASH),
-    "transaction_index": lambda block: edit_transaction(block.receipts[3], transactionIndex="0x9"),
     "swapped_transactions": lambda block: block.header["transactions"].reverse(),
     "receipts_of_the_parent": lambda block: [
         edit_transaction(receipt, blockHash=block.header["parentHash"]) for receipt in block.receipts[2:]
@@ -92,6 +91,7 @@ HARMLESS_FORMS = {
     "zero_header_bloom": lambda block: block.header.update(logsBloom=ZERO_BLOOM),
     "saturated_header_bloom": lambda block: block.header.update(logsBloom="0x" + "ff" * 256),
     "no_block_hashes": remove_key("blockHash"),
+    "gap_of_a_system_transaction": lambda block: edit_transaction(block.receipts[3], transactionIndex="0x9"),
     "no_transaction_indexes": remove_key("transactionIndex"),
     "no_transaction_list": lambda block: block.header.pop("transactions"),
     "root_beside_status": lambda block: [item.update(root=OTHER_HASH) for item in block.receipts],

@@ -18,9 +18,9 @@ from chainfill.runtime.memory import (
 )
 from chainfill.verification.receipts_root import is_well_formed, locate_value
 
-OTHER_BLOCK, OTHER_LOG_HASH, OTHER_TRANSACTION, UNORDERED, SKIPPED_INDEX = (1 << bit for bit in range(5))
+OTHER_BLOCK, OTHER_LOG_HASH, OTHER_TRANSACTION, UNORDERED = (1 << bit for bit in range(4))
 """A receipt's block or a log's number; a log's block hash; a log's transaction, compared with its receipt;
-positions that do not ascend; and a transaction index that is not that of the receipt."""
+and positions that do not ascend."""
 
 
 def find_defects(header: BlockHeader, receipts: Receipts) -> int:
@@ -86,8 +86,6 @@ def _find_defects(table: NDArray[np.int64], descriptor: bytes, number: int, bloc
             receipt + 8 * fields.BLOCK_HASH, get_address(block_hash)
         ):
             defects |= OTHER_BLOCK
-        if 0 <= receipt_index != index:
-            defects |= SKIPPED_INDEX
         if index and receipt_index < table[index - 1, fields.TRANSACTION_INDEX]:
             defects |= UNORDERED
         for _ in range(table[index, fields.LOG_COUNT]):
