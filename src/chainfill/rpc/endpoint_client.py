@@ -22,6 +22,7 @@ from chainfill.rpc.endpoints.permits import (
 )
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
 from chainfill.rpc.failures import Failure
+from chainfill.rpc.header_refusals import HeaderRefusals
 from chainfill.rpc.headers import (
     BlockHeader,
     BlockReference,
@@ -103,6 +104,7 @@ class EndpointClient:
         """By signature."""
         self._header_failure_signatures: set[int] = set()
         """Of the errors that were not about one block."""
+        self._header_refusals = HeaderRefusals()
         self._highest_head = -1, -math.inf
         """The number of the highest recent response to `latest`, and its time."""
         self.sources = chain.definition.sources
@@ -313,9 +315,11 @@ class EndpointClient:
                 else:
                     headers.append(self._parse_header(result, block))
             has_headers |= bool(headers)
+            self._header_refusals.record_headers(header.number for header in headers)
             return headers
 
         resolved = await resolve_headers(numbers, fetch_headers, self._get_recent_head_block())
+        errors = []
         for number, header in zip(numbers, resolved, strict=True):
             if (failure := failures.get(number)) is not None:
                 if header is not None and header.is_skipped:
@@ -323,9 +327,16 @@ class EndpointClient:
                     continue
                 if header is not None or not has_headers:
                     self._header_failure_signatures.add(failure.signature)
-                if header is None and (raises_if_pruned or failure.outcome is not Outcome.PRUNED):
-                    raise self.build_error(failure.message)
+                if header is None and (raises_if_pruned or not self._is_pruned(number, failure)):
+                    errors.append(failure.message)
+        if errors:
+            raise self.build_error(errors[0])
         return resolved
+
+    def _is_pruned(self, number: int, failure: Failure) -> bool:
+        return failure.outcome is Outcome.PRUNED or self._header_refusals.record_refusal(
+            number, failure.signature, *self._highest_head
+        )
 
     def _may_be_skipped(self, result: CallResult) -> bool:
         """Nodes word a skipped number in many ways. That must not count as a failure of the endpoint."""

@@ -199,7 +199,7 @@ class EndpointPool:
         chain, ticket = self._chains[request.chain], next(self._tickets)
         chain.requests[ticket] = (request, now)
         chain.backfill_count += request.priority != HEAD_PRIORITY and not request.is_background
-        self._push(chain, ticket, request)
+        self._push(chain, ticket, request, now)
         return ticket
 
     def cancel(self, chain_name: str, ticket: int) -> None:
@@ -431,9 +431,9 @@ class EndpointPool:
         chain.backfill_count -= request.priority != HEAD_PRIORITY and not request.is_background
         return request
 
-    def _push(self, chain: _Chain, ticket: int, request: PermitRequest) -> None:
+    def _push(self, chain: _Chain, ticket: int, request: PermitRequest, now: float) -> None:
         if request.endpoint_index is None:
-            mask = self._select_endpoints(chain, request)
+            mask = self._select_endpoints(chain, request, now)
         else:
             mask = 1 << request.endpoint_index
         key = _QueueKey(
@@ -455,27 +455,28 @@ class EndpointPool:
                 state.update_pause(now)
             chain.queues = {}
             for ticket, (request, _) in chain.requests.items():
-                self._push(chain, ticket, request)
+                self._push(chain, ticket, request, now)
         expired = itertools.takewhile(
             lambda key: now - self._leases[key].grant.time > PERMIT_LIFETIME, self._leases
         )
         for ticket in list(expired):
             self._leases.pop(ticket).state.in_flight_count -= 1
 
-    def _select_endpoints(self, chain: _Chain, request: PermitRequest) -> int:
+    def _select_endpoints(self, chain: _Chain, request: PermitRequest, now: float) -> int:
         eligible = healthy = unsuitable = 0
         for index, state in enumerate(chain.endpoints):
             is_allowed = not request.allowed_endpoints or request.allowed_endpoints >> index & 1
             if is_allowed and self._get_ineligibility(chain, state, request) is None:
                 eligible |= 1 << index
-                healthy |= state.is_healthy << index
+                is_overdue = request.is_log_query and state.is_admission_overdue(request.priority, now)
+                healthy |= (state.is_healthy and not is_overdue) << index
                 unsuitable |= (request.priority < state.history_start) << index
                 unsuitable |= (request.is_topic_scan and state.requires_address) << index
                 unsuitable |= (request.is_log_query and state.admission.is_last_resort) << index
         if not eligible and request.is_log_query and request.priority < request.last_block:
             # One endpoint may have only the first of the blocks, and another only the rest.
             return self._select_endpoints(
-                chain, msgspec.structs.replace(request, last_block=request.priority)
+                chain, msgspec.structs.replace(request, last_block=request.priority), now
             )
         for avoided in (unsuitable, request.avoided_endpoints):
             if eligible & healthy & ~avoided:
@@ -638,6 +639,7 @@ class EndpointPool:
                 continue
             if self._remove(chain, ticket).is_log_query and checks_history:
                 state.renew_findings(due_findings, now)
+                state.admission_start_time = min(state.admission_start_time, now)
             addresses = chain.list_addresses()
             has_wildcard = any(source.matches_any_address for source in chain.config.definition.sources)
             state.trust.admission.set_sources_checksum(

@@ -29,6 +29,8 @@ HEDGE_QUANTILE = 0.97
 MAX_AWAITED_PAUSE = 5.0
 """An endpoint that asks for a longer pause is unhealthy until it ends, if the chain has another."""
 HISTORY_PROBE_INTERVAL = 15.0
+MAX_AWAITED_ADMISSION_SECONDS = 10.0
+"""After this long, a request that prefers the endpoint goes to an admitted one instead."""
 FINDING_LIFETIME = 600.0
 """A finding is tested again after this long, or after `HISTORY_PROBE_INTERVAL` if it holds the chain up."""
 IDLE_SECONDS = 0.01
@@ -63,6 +65,8 @@ class EndpointState:
         """One has ended in this term."""
         self._finding_times: dict[Finding, float] = {}
         """When each was last found or tested in this term."""
+        self.admission_start_time = math.inf
+        """Of the first probe of the history since the last one that has ended."""
         self.is_paused = False
         self.probe_id = 0
         self.probe_time = -math.inf
@@ -107,6 +111,10 @@ class EndpointState:
         admitted_from = self.admission.admitted_from
         is_current = self.has_history_probe and self.admission.contradiction is None
         return is_current and admitted_from is not None and admitted_from <= first_block
+
+    def is_admission_overdue(self, first_block: int, now: float) -> bool:
+        is_slow = now - self.admission_start_time > MAX_AWAITED_ADMISSION_SECONDS
+        return is_slow and not self.is_admitted(first_block)
 
     def list_due_findings(self, is_needed: bool, now: float) -> tuple[Finding, ...]:
         """`is_needed` tells that a request waits for blocks that no endpoint can serve."""
@@ -222,6 +230,7 @@ class EndpointState:
                 self.renew_findings([admission.finding], now)
             if admission.history is not None:
                 self.has_history_probe, self.needs_history_probe = True, False
+                self.admission_start_time = math.inf
         if report.is_truncation_disruptive and not report.is_block_truncation:
             self.caps.limit_results(report.truncation_count, now)
         if report.requires_address:
