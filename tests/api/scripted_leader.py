@@ -279,7 +279,7 @@ class ScriptedLeader:
         ]
         verification = VerificationProgress(warning=verification_warning)
         chain = ChainProgress(
-            [(30, 44)], 1, 1234.0, 125.0, [msgspec.to_builtins(endpoint)], None, verification
+            [(30, 44)], 1, 1234.0, 125.0, [msgspec.to_builtins(endpoint)], verification=verification
         )
         progress = Progress("node0", 1, time.time(), {"node0": 2}, {"test": chain})
         await self.store.transact({}, {PROGRESS_KEY: msgspec.msgpack.encode(progress)})

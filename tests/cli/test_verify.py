@@ -17,9 +17,8 @@ def deployment(module_testbed):
         "small,nested", settings, arguments=["--endpoint", "default"] * 3
     )
     chain = simulator.chain
-    # With receipts, the audit would detect the omissions and the indexer would store every event.
-    for index, has_receipts in enumerate([False, True]):
-        provider = {"dropped_share": 0.02, "receipts": has_receipts}
+    # The first endpoint's headers hide its omissions too. Otherwise the indexer would store every event.
+    for index, provider in enumerate([{"log_faults": [{"share": 0.02}]}, {"dropped_share": 0.02}]):
         request_json(f"{chain.url}/control/sim/provider", {"endpoint": index}, provider)
     dropping_url, receipts_url, complete_url = chain.get_status()["rpc_urls"]
     text = re.sub(r"rpc_urls = \[[^]]*]", f'rpc_urls = ["{dropping_url}"]', simulator.config_path.read_text())

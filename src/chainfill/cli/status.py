@@ -69,7 +69,7 @@ def show_status(
         print(f"{status['chain']}: {format_state(status)}")
         if status["last_error"]:
             print(f"  last error: {status['last_error']}")
-        warnings = [status.get("finality_warning"), status.get("verification_warning")]
+        warnings = [status.get(f"{name}_warning") for name in ("finality", "assurance", "verification")]
         for warning in filter(None, [*warnings, *status.get("source_warnings", ())]):
             print(f"  warning: {warning}")
         for label, field in fields.items():
