@@ -155,9 +155,13 @@ def choose_epoch_block(blocks: range) -> int:
 
 
 def sample_positions(logs: LogBatch) -> dict[bytes, tuple[int, int]]:
-    """Return the first position of the oldest and the newest transactions, by the end of their hash."""
+    """Return the first position of each address in the oldest and the newest transactions.
+
+    The key has the address, since another endpoint's sample may come from a filter with addresses.
+    """
+    keys = np.concatenate((logs.transaction_hash[:, -8:], logs.address[:, -4:]), axis=1)
     columns = logs.block_number.tolist(), logs.transaction_index.tolist(), logs.log_index.tolist()
-    rows = sorted(zip(*columns, map(bytes, logs.transaction_hash[:, -8:]), strict=True))
+    rows = sorted(zip(*columns, map(bytes, keys), strict=True))
     positions = list({key: (transaction, log) for _, transaction, log, key in reversed(rows)}.items())
     return dict(positions[:POSITION_SAMPLE_COUNT] + positions[-POSITION_SAMPLE_COUNT:])
 

@@ -350,6 +350,8 @@ class FilterStream:
                 self._cursor.record_blocks(first_block - 1, LogBatch.empty())
                 return
             endpoint_index, needs_receipts = context.permit.endpoint_index, self._needs_receipts(limits)
+            if self._has_mixed_numbering and self._cursor.proof.needs_other_endpoint:
+                self._cursor.close_window()  # New logs from the other endpoint would restart the plan.
             if not needs_receipts:
                 self._query_bounds.indexed_log = self._indexed_logs.get(endpoint_index)
                 batch = self._cursor.plan_batch(limits, context.permit.call_count)
