@@ -5,7 +5,9 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from chainfill.coordinator.maintenance.verification.levels import list_evidence
 from chainfill.coordinator.maintenance.verification.planner import (
     START_DELAY_SECONDS,
     VerificationLoad,
@@ -13,7 +15,8 @@ from chainfill.coordinator.maintenance.verification.planner import (
 )
 from chainfill.coordinator.maintenance.verification.warnings import build_warning, explain_stall
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import BlockId, ProposeDefinition, SetBase
+from chainfill.metastore.manifest import BlockId, ProposeDefinition, SetAssurance, SetBase
+from chainfill.metastore.operations import Assure
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config import parse_config
 from chainfill.protocol import VerificationMethod, VerificationReport, WrongBlock
@@ -51,7 +54,7 @@ class World:
             self.state, self.chain.endpoints, self.list_endpoints, ids.__next__
         )
 
-    def list_endpoints(self, first_block, _last_block, **_options):
+    def list_endpoints(self, first_block, _last_block):
         return [index for index, start in enumerate(self.history_starts) if start <= first_block]
 
     @property
@@ -208,3 +211,21 @@ def test_block_that_is_wrong_again_and_again_stays_refused():
     task_count = len(world.tasks)
     world.run_for(300)
     assert len(world.tasks) == task_count
+
+
+def test_block_whose_receipts_contradict_the_root_is_not_rechecked_until_it_is_proven():
+    world = World([FAST])
+    world.run_for(START_DELAY_SECONDS + 30)
+    assert world.rechecked_block == LAST_BLOCK
+    fingerprints = tuple(source.fingerprint for source in world.chain.definition.sources)
+    task = replace(world.tasks[0], method=VerificationMethod.BLOCK_CHECK)
+    report = VerificationReport("", task.id, undecided_blocks={500: "root"})
+    for evidence in list_evidence(world.chain.definition, task, report, "check", "recheck"):
+        assert commit(world.state, Assure(evidence, world.state.sequence)) is None
+    world.fail_over()
+    world.run_for(60)
+    assert world.rechecked_block == 499
+    assert "contradict" in build_warning(world.state, world.planner, world.chain.endpoints)
+    proof = SetAssurance(fingerprints, 500, 500, AssuranceLevel.PROVEN)
+    assert commit(world.state, Assure(proof, world.state.sequence)) is None
+    assert world.rechecked_block == LAST_BLOCK

@@ -31,8 +31,10 @@ DUE_MARK = "due"
 """The head follower has saved the blocks without evidence, and has to read them again."""
 WRONG_MARK = "wrong"
 """The saved rows are known to be wrong. The watermark stays below them."""
+UNDECIDED_MARK = "undecided"
+"""All receipts that were served contradict the root. Only a proof raises the level of the blocks."""
 LEVEL_MARKS = {AssuranceLevel.RECHECKED: RECHECKED_MARK, AssuranceLevel.PROVEN: PROVEN_MARK}
-_FIXED_MARKS = (RECHECKED_MARK, PROVEN_MARK, DUE_MARK, WRONG_MARK)
+_FIXED_MARKS = (RECHECKED_MARK, PROVEN_MARK, DUE_MARK, WRONG_MARK, UNDECIDED_MARK)
 """Any other mark is the name of a verification pass, and has the blocks that this pass has compared."""
 
 MAX_RANGE_COUNT = 4096
@@ -112,6 +114,9 @@ class Assurance:
         )
 
     def add_evidence(self, mutation: SetAssurance) -> None:
+        if mutation.passes == (UNDECIDED_MARK,):
+            self._mark_undecided_blocks(mutation)
+            return
         marks = [mark for level, mark in LEVEL_MARKS.items() if level <= mutation.level]
         for name in mutation.passes:
             self._marks[name] = self._marks.pop(name, Coverage())
@@ -161,6 +166,13 @@ class Assurance:
                     self._remove_blocks(marks, [key], gaps)
                     cleared.update(gaps)
         self._record_clearing(sequence, list(cleared))
+
+    def _mark_undecided_blocks(self, mutation: SetAssurance) -> None:
+        for key in product(mutation.kinds, mutation.fingerprints):
+            proven = self._marks[PROVEN_MARK].get_blocks(*key)
+            for blocks in proven.list_gaps(mutation.first_block, mutation.last_block):
+                self._add_blocks(UNDECIDED_MARK, key, blocks)
+                self._remove_blocks([RECHECKED_MARK], [key], [blocks])
 
     def _add_blocks(self, mark: str, key: tuple[RecordKind, str], blocks: BlockRange) -> None:
         marked = self._marks[mark].get_blocks(*key)

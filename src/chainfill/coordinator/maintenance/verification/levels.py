@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice, product
 
-from chainfill.metastore.assurance import RECHECKED_MARK, BlockRange
+from chainfill.metastore.assurance import RECHECKED_MARK, UNDECIDED_MARK, BlockRange
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, select_sources
 from chainfill.metastore.manifest import RecordKind, SetAssurance
@@ -24,13 +24,18 @@ def list_evidence(
     recheck_name: str,
 ) -> Iterator[SetAssurance]:
     """A block check that confirms a block also saves the recheck `recheck_name` of its endpoint."""
-    if report.compared_blocks is None:
-        return
-    confirmed = BlockSet(report.unconfirmed_ranges).list_gaps(*report.compared_blocks)
+    compared = report.compared_blocks
+    confirmed = BlockSet(report.unconfirmed_ranges).list_gaps(*compared) if compared else []
     claims = [(blocks, AssuranceLevel.PROVEN, ()) for blocks in report.proven_ranges[:MAX_RANGE_COUNT]]
     passes = [(blocks, AssuranceLevel.FETCHED, (recheck_name,)) for blocks in confirmed[:MAX_RANGE_COUNT]]
-    if task.method is VerificationMethod.BLOCK_CHECK:
-        passes.append((report.compared_blocks, AssuranceLevel.FETCHED, (pass_name,)))
+    if compared and task.method is VerificationMethod.BLOCK_CHECK:
+        passes.append((compared, AssuranceLevel.FETCHED, (pass_name,)))
+    undecided = BlockSet(
+        (number, number) for number in report.undecided_blocks.keys() - report.disputed_blocks
+    )
+    passes += (
+        (blocks, AssuranceLevel.FETCHED, (UNDECIDED_MARK,)) for blocks in islice(undecided, MAX_RANGE_COUNT)
+    )
     for kind, mask in (RecordKind.EVENTS, task.event_mask), (RecordKind.CHILDREN, task.child_mask):
         if fingerprints := tuple(source.fingerprint for source in select_sources(definition, mask)):
             for blocks, level, names in (*claims, *passes):
@@ -55,7 +60,7 @@ def list_promotions(
         confirmed = BlockSet(blocks for name in pass_names for blocks in get_coverage(name).get_blocks(*key))
         if not (candidates := [gap for blocks in confirmed for gap in rechecked.list_gaps(*blocks)]):
             continue
-        withheld = list(undecided)
+        withheld = [*undecided, *get_coverage(UNDECIDED_MARK).get_blocks(*key)]
         for name, lacked in awaited_passes:
             withheld += BlockSet([*get_coverage(name).get_blocks(*key), *lacked]).list_gaps(0, MAX_BLOCK)
         withheld_blocks = BlockSet(withheld)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from chainfill.coordinator.maintenance.verification.passes import Pass
 from chainfill.coordinator.maintenance.verification.planner import VerificationPlanner
-from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK
+from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, UNDECIDED_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition, Endpoint
@@ -53,6 +53,8 @@ def _explain_missing_level(
     number = state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources) + 1
     if number > planner.get_last_block(definition):
         return None
+    if state.assurance.collect_blocks(UNDECIDED_MARK, definition.sources).overlaps(number, number):
+        return f"block {number} cannot be {level.name.lower()} (its receipts contradict its receiptsRoot)"
     passes = planner.block_checks if level is AssuranceLevel.PROVEN else planner.rechecks
     causes = {endpoints[item.endpoint_index].label: _explain_pass(planner, item, number) for item in passes}
     if not (all(causes.values()) or any(item.undecided.overlaps(number, number) for item in passes)):

@@ -16,7 +16,7 @@ from chainfill.rpc.log_filter import build_head_filter
 from chainfill.rpc.request_context import wait_before_retry
 from chainfill.verification.blocks import can_exclude
 from chainfill.verification.comparison import compare_hashes
-from chainfill.verification.settlement import Reading
+from chainfill.verification.settlement import Reading, Undecided
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable, Verdict
 from chainfill.worker.tasks.runner import TaskError
 from chainfill.worker.tasks.verification.findings import Findings
@@ -89,7 +89,11 @@ class BlockCheck:
                 self._record_unproven_block(number, "its header is not served", is_confirmed=False)
             elif (readings := self._compare_block(block, stored)) is not None:
                 shown[number] = readings
-        await self._findings.settle_blocks(shown)
+        for number, outcome in zip(shown, await self._findings.settle_blocks(shown), strict=True):
+            if isinstance(outcome, Undecided) and isinstance(blocks[number].verdict, Mismatch):
+                self._refuse_unserved_log(
+                    blocks[number], [rows.slice_blocks(number, number) for rows in partitions]
+                )
         for number, block in blocks.items():
             if (
                 isinstance(block.verdict, Unavailable)
@@ -97,6 +101,12 @@ class BlockCheck:
                 and number not in shown
             ):
                 await self._pruned_sources.check_block(block.header, block.receipt_logs, block.queried_logs)
+
+    def _refuse_unserved_log(self, block: _CheckedBlock, stored: list[LogBatch]) -> None:
+        """The root shows that the block's receipts are wrong, and the bloom that a source is affected."""
+        if self._pruned_sources.list_unserved_sources(block.header, [block.receipt_logs, *stored]):
+            self._findings.report.disputed_blocks.setdefault(block.header.number, 1)
+            self._findings.has_fault.set()
 
     async def _has_head(self) -> bool:
         try:

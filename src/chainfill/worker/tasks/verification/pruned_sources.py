@@ -4,6 +4,7 @@ Only the header's bloom shows them then. On some chains a failed transaction has
 too, but pruning differs in that it leaves no older log of the source.
 """
 
+from collections.abc import Sequence
 from contextlib import aclosing
 
 import numpy as np
@@ -50,25 +51,27 @@ class PrunedSourceCheck:
     ) -> None:
         """The block has no complete receipts. A node that refuses its query has not served it as empty."""
         vouched_block, number = self._client.endpoint.history_start_block, header.number
-        if (
-            header.logs_bloom is None
-            or queried_logs is None
-            or (vouched_block is not UNSET and vouched_block <= number)
-        ):
+        if queried_logs is None or (vouched_block is not UNSET and vouched_block <= number):
             return
-        known_bits = compute_logs_bloom(receipt_logs) | compute_logs_bloom(queried_logs)
-        for source in self._matcher.definition.sources:
-            children = self._matcher.child_sets.get(source.fingerprint)
-            if (
-                source.start_block <= number <= source.end_block
-                and has_source_bloom(header, known_bits, source, children)
-                and number < await self._find_first_event_block(source)
-                and await self._is_pruned(source, number)
-            ):
+        for source in self.list_unserved_sources(header, [receipt_logs, queried_logs]):
+            if number < await self._find_first_event_block(source) and await self._is_pruned(source, number):
                 reason = f"the bloom of block {number} shows a log of {source.name} that it does not serve"
                 self._findings.add_contradiction(
                     self._task.endpoint_index, Contradiction(number, reason, needs_refetch=True)
                 )
+
+    def list_unserved_sources(self, header: BlockHeader, known_logs: Sequence[LogBatch]) -> list[Source]:
+        """Return the sources of which the bloom shows a log that `known_logs` lack."""
+        known_bits, child_sets = (
+            compute_logs_bloom(LogBatch.concatenate(known_logs)),
+            self._matcher.child_sets,
+        )
+        return [
+            source
+            for source in self._matcher.definition.sources
+            if source.start_block <= header.number <= source.end_block
+            and has_source_bloom(header, known_bits, source, child_sets.get(source.fingerprint))
+        ]
 
     async def _find_first_event_block(self, source: Source) -> int:
         """Return `MAX_BLOCK` if the source has no stored event."""
