@@ -54,7 +54,7 @@ class World:
             self.state, self.chain.endpoints, self.list_endpoints, ids.__next__
         )
 
-    def list_endpoints(self, first_block, _last_block):
+    def list_endpoints(self, first_block, _last_block, _includes_unhealthy):
         return [index for index, start in enumerate(self.history_starts) if start <= first_block]
 
     @property

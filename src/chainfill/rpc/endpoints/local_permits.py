@@ -140,8 +140,10 @@ class LocalPermitSource:
     def get_profile(self, chain: str) -> ChainProfile | None:
         return self._pool.get_profile(chain)
 
-    def list_endpoints_with_range(self, chain: str, first_block: int, last_block: int) -> list[int]:
-        return self._pool.list_endpoints_with_range(chain, first_block, last_block)
+    def list_endpoints_with_range(
+        self, chain: str, first_block: int, last_block: int, includes_unhealthy: bool = False
+    ) -> list[int]:
+        return self._pool.list_endpoints_with_range(chain, first_block, last_block, includes_unhealthy)
 
     def list_trust_states(self, chain: str) -> list[EndpointOmissionStats]:
         return self._pool.list_trust_states(chain)

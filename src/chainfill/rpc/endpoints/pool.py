@@ -325,8 +325,10 @@ class EndpointPool:
     def get_profile(self, chain_name: str) -> ChainProfile | None:
         return self._chains[chain_name].endpoints[0].profile
 
-    def list_endpoints_with_range(self, chain_name: str, first_block: int, last_block: int) -> list[int]:
-        """Return the healthy endpoints that are not known to lack any of these blocks.
+    def list_endpoints_with_range(
+        self, chain_name: str, first_block: int, last_block: int, includes_unhealthy: bool = False
+    ) -> list[int]:
+        """Return the endpoints that are not known to lack any of these blocks.
 
         One that omits logs from every query is left out if there is another.
         """
@@ -335,7 +337,7 @@ class EndpointPool:
         states = {
             index: state
             for index, state in enumerate(chain.endpoints)
-            if self._get_unavailability(chain, state, request) is None
+            if (state.is_healthy or includes_unhealthy) and not self._get_ineligibility(chain, state, request)
         }
         return [index for index, state in states.items() if not state.admission.is_last_resort] or list(
             states

@@ -87,7 +87,7 @@ class VerificationPlanner:
         self,
         state: ChainState,
         endpoints: Sequence[Endpoint],
-        list_endpoints_with_range: Callable[[int, int], list[int]],
+        list_endpoints_with_range: Callable[[int, int, bool], list[int]],
         create_id: Callable[[], str],
     ) -> None:
         self.leases: dict[str, VerificationLease] = {}
@@ -320,7 +320,9 @@ class VerificationPlanner:
             )
             options["earliest_records"] = find_earliest_records(self._state, definition)
         gap = find_gap(timelines, first_block, min(end_block, last_block))
-        while own_pass.endpoint_index not in self._list_endpoints_with_range(*gap[:2]):
+        # Only a range query clears the failure of one, and after the backfill only the recheck sends any.
+        is_recheck = own_pass.method is VerificationMethod.RECHECK
+        while own_pass.endpoint_index not in self._list_endpoints(*gap[:2], includes_unhealthy=is_recheck):
             if gap.last_block <= gap.first_block:
                 own_pass.is_unavailable = True
                 return None
@@ -377,9 +379,16 @@ class VerificationPlanner:
         gap = Gap(numbers[0], last_block, 0, 0)
         return self._add_lease(definition, gap, None, indexes[0], False, settled_logs=settled_logs).task
 
+    def _list_endpoints(
+        self, first_block: int, last_block: int, includes_unhealthy: bool = False
+    ) -> list[int]:
+        """Without a healthy endpoint, it returns the others too."""
+        indexes = self._list_endpoints_with_range(first_block, last_block, includes_unhealthy)
+        return indexes or self._list_endpoints_with_range(first_block, last_block, True)
+
     def _list_settling_endpoints(self, block_number: int) -> list[int]:
         """An endpoint that is kept from serving ranges may still have receipts that pass the root."""
-        indexes = self._list_endpoints_with_range(block_number, block_number)
+        indexes = self._list_endpoints(block_number, block_number)
         return indexes + [
             index
             for index, status in enumerate(self._load.endpoints)
