@@ -221,7 +221,7 @@ class ScenarioRun:
         return self._scenario.is_recheck_possible and self._observer.is_recheck_pending()
 
     def _get_hold_seconds(self, outcome):
-        if outcome in COMPLETE_OUTCOMES:
+        if outcome in COMPLETE_OUTCOMES and self._scenario.is_recheck_possible:
             return RECHECK_TIMEOUT_SECONDS if self._is_recheck_pending() else COMPLETE_HOLD_SECONDS
         return STALL_HOLD_SECONDS if self._timeline.stage == Stage.BACKFILL else LONG_HOLD_SECONDS
 

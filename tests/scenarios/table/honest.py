@@ -437,4 +437,28 @@ ROWS = [
         restart_block=1_490,
         is_recheck_possible=False,
     ),
+    *(
+        Scenario(
+            f"{position}_endpoint_answers_logs_with_{name}",
+            EXACT,
+            first_faults,
+            other_endpoints=[Endpoint(*second_faults)],
+        )
+        for name, error in (
+            ("a_limit", Error("limit exceeded", -32_005)),
+            ("a_rate_limit", Error("rate limit exceeded", 429)),
+        )
+        for position, first_faults, second_faults in (
+            ("first", [Reply(error, Route.LOGS)], []),
+            ("second", [], [Reply(error, Route.LOGS)]),
+        )
+    ),
+    *require_history_start_block(
+        Scenario(
+            "old_headers_and_receipts_fail_in_unknown_words",
+            EXACT,
+            [Reply(Error("data is gone"), Route.HEADER | Route.RECEIPTS, lambda call: 0 < call.block < 400)],
+            Chain(600),
+        )
+    ),
 ]

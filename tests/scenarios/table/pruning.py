@@ -13,6 +13,7 @@ from tests.scenarios.faults import (
     ZERO_BLOOMS,
     Backend,
     Cycle,
+    Error,
     Omit,
     Redirect,
     Route,
@@ -302,4 +303,16 @@ ROWS = [
         address_count=3,
     ),
     Scenario("across_restarts", STALLED, [PRUNED], restart_delays=(1, 2, 5)),
+    Scenario(
+        "error_reads_like_a_rate_limit",
+        STALLED,
+        [refuse_below(400, Error("rate limit exceeded"), Route.DATA)],
+        Chain(600),
+    ),
+    Scenario(
+        "error_of_receipts_reads_like_a_rate_limit",
+        STALLED,
+        [refuse_below(400, Error("rate limit exceeded"), Route.RECEIPTS), prune_silently(400)],
+        Chain(600),
+    ),
 ]
