@@ -5,7 +5,7 @@
 **Cause.** A later search for the ancestor reached the stopped backend, and found a block above the real fork. After the rollback to it, the abandoned blocks were appended again.
 By reading, that counted as growth of the stored branch, which ends a dispute.
 
-**Fix.** While blocks are disputed, the search takes its hashes from batches that also have the polled head. None of 12 chains was then wrong.
+**The first fix.** While blocks were disputed, the search took its hashes from batches that also had the polled head. None of 12 chains was then wrong.
 
 **Cost.** A second request for each round of such a search. 10 of those 12 chains were still refused after 80 s. A rollback below finality needs 1.5 s of polls without the stopped backend.
 Only confirming the found ancestor was as safe, and left all 12 refused.
@@ -19,6 +19,19 @@ With all reads by number routed there, it found no change at all, and every repl
 another header, by number or by hash, the search goes on below it. One honest node needs no further call, since the search has read that block.
 An equal hash at the height of the conflict is overruled only once the other branch has grown, because nodes serve orphans by hash.
 Before a rollback to a disputed block, the whole branch is linked from the conflict down.
+
+The anchored search is gone. Its hashes came without headers, so their parent hashes could not be checked.
+
+**A wrong guess** was that the search was the only cause. With half of all calls routed to the stopped backend at random, a second one showed. The poll of a rejected endpoint fetched no new headers, and read the tip by number.
+If the stopped backend answered that, the new branch's head counted as growth of the stored one. Such a poll now links its headers to the tip first.
+
+| Eight chains in one run of 70 to 75 s, 35 replaced blocks, 15 of them finalized | Served a replaced block over 5 s after the reorg |
+|---|---|
+| Before | 8 |
+| With the parent hashes in the search | 6 |
+| With both fixes, and no anchored search | 0, and the last such answer came within 4 s |
+
+In a traced run, all eight stayed refused until the stopped backend was removed, since a rollback needs 1.5 s of polls without it.
 
 **Rejected.** Linking the whole branch in every search costs a header for each replaced block before the dispute is committed, and the blocks are readable meanwhile: by calculation, 40 s for 1,000 blocks at 25 calls a second.
 

@@ -7,7 +7,7 @@ This entry separates what evidence decides from what it cannot. A *pair* is an h
 
 | Case | Evidence | Cost for one honest node |
 |---|---|---|
-| [A stopped backend answers the search for the ancestor](bug-stopped-backend-ends-deep-dispute.md) | The parent hash of the other branch's next block | No call |
+| [A stopped backend answers the search for the ancestor](bug-stopped-backend-ends-deep-dispute.md) | The parent hash of the other branch's next block. That entry has what stays open | No call |
 | [A reorg to a head among the backfilled blocks](bug-head-below-base-disputes-nothing.md) | The block hash of the highest stored row or record at or below that head | One row group and one header for each comparison, while it is below the stored hashes |
 | A backfill has saved a stopped backend's fork | The recheck compares block hashes. Between endpoints that differ, the parent hash of the first shared block decides (`ingest/blocks/linked_branch.py`) | No call. For each differing block, about 2 log2 of the fork's length in headers from each endpoint |
 

@@ -156,3 +156,20 @@ def test_search_on_one_node_needs_no_header_by_hash(has_links):
     poller.poll(0, new)
     assert poller.state.first_disputed_block == len(old) - 30
     assert not [command for command in commands if isinstance(command, FetchHeadersByHash)]
+
+
+def test_growth_of_the_new_branch_ends_no_dispute_if_a_stopped_backend_serves_the_tip():
+    poller = Poller()
+    old = poller.world.chain.blocks
+    for _ in range(40):
+        poller.poll(0, old := poller.fork(old, 0, 1))
+    new = poller.fork(old, 30, 32)
+    add_backends(poller, old, new)
+    execute = poller.world.execute
+    for _ in range(12):
+        poller.world.execute = execute
+        poller.poll(0, new := poller.fork(new, 0, 1), seconds=2)
+        serve_from_stopped_backend(poller, old, len(old) - 1)
+        poller.poll(0, new, seconds=1)
+        poller.poll(0, old, seconds=1)
+        assert poller.state.first_disputed_block == len(old) - 30

@@ -12,7 +12,6 @@ from chainfill.coordinator.head.commands import (
 )
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
-from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
 
@@ -169,22 +168,17 @@ def _find_other_child(state: ChainState, block: BlockId, headers: dict[bytes, Bl
 def _search_stored_blocks(
     state: ChainState, max_block: int, headers: dict[bytes, BlockHeader]
 ) -> Steps[BlockId | None]:
-    # A backend that has stopped on disputed blocks would make one of them the ancestor.
-    is_anchored = state.first_disputed_block < MAX_BLOCK
     candidates = [block for block in state.blocks if block.number <= max_block]
-    if ancestor := (yield from _search_blocks(candidates, is_anchored, headers)):
+    if ancestor := (yield from _search_blocks(candidates, headers)):
         return ancestor
     candidates = [block for block in list_sparse_blocks(state) if block.number <= max_block]
-    return (yield from _search_blocks(candidates, is_anchored, headers))
+    return (yield from _search_blocks(candidates, headers))
 
 
-def _search_blocks(
-    candidates: list[BlockId], is_anchored: bool, known: dict[bytes, BlockHeader]
-) -> Steps[BlockId | None]:
+def _search_blocks(candidates: list[BlockId], known: dict[bytes, BlockHeader]) -> Steps[BlockId | None]:
     """Return the highest of the ascending `candidates` that the endpoint still has by number.
 
-    With `is_anchored`, the hashes of a backend with the observed head take precedence. `known` receives the
-    fetched headers.
+    `known` receives the fetched headers.
     """
     low, high = -1, len(candidates)
     # Most reorgs are shallow, so the first round also yields all headers of the new branch.
@@ -195,11 +189,10 @@ def _search_blocks(
         numbers = [candidates[index].number for index in probes]
         headers: list[BlockHeader | None] = yield FetchHeaders(numbers)
         _add_headers(known, headers)
-        hashes = (yield from fetch_branch_hashes(numbers)) if is_anchored else {}
         for index, header in zip(probes, headers, strict=True):
             if header is None and not is_low_missing:
                 raise InconsistentEndpointError(f"block {candidates[index].number} is not available")
-            if header is not None and hashes.get(header.number, header.hash) != candidates[index].hash:
+            if header is not None and header.hash != candidates[index].hash:
                 high = index
                 break
             low, is_low_missing = index, header is None

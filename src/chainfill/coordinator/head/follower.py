@@ -242,13 +242,17 @@ class HeadFollower:
             finality = None
         is_far_behind = finality is not None and self.is_far_behind(finality.backfill_end_block, is_following)
         headers: list[BlockHeader] = []
-        if is_following and not (is_far_behind or is_stale or view.rejection_reason):
+        needs_headers = is_following and not (is_far_behind or is_stale)
+        is_rejected = view.rejection_reason is not None
+        if needs_headers and not is_rejected:
             headers = yield from self._fetch_new_headers(observation)
-            self.disputes.record_headers(headers)
         if not (yield from self._check_branch(observation, headers, is_stale)):
             return
         if is_stale or head.number < tip.number:
             return
+        if needs_headers and is_rejected:
+            # A stopped backend may have served the tip, so only these show that the stored branch has grown.
+            headers = yield from self._fetch_new_headers(observation)
 
         is_contested = self._reorgs.get_contest_reason(observation.monotonic_time, headers) is not None
         rival = yield from self._rivals.find_rival(observation, headers, self._reorgs.get_contest)
@@ -441,7 +445,9 @@ class HeadFollower:
         headers = require_headers(
             numbers, (yield from self._rivals.relink_headers(observation, numbers, found))
         )
-        return [*headers, head] if head.number in blocks else headers
+        headers = [*headers, head] if head.number in blocks else headers
+        self.disputes.record_headers(headers)
+        return headers
 
     def _extend(
         self, head: BlockHeader, report: ReportHead, headers: list[BlockHeader], finality: Finality | None
