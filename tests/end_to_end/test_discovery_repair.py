@@ -14,6 +14,11 @@ from tests.harness.scripted_chain import RpcError, build_address, build_log
 
 HEAD_BLOCK = 600
 TOKEN, FACTORY, CHILD, OTHER_CHILD, GRANDCHILD = map(build_address, range(5))
+TRANSFER_TOPIC = build_log(TOKEN, "Transfer()")["topics"][0]
+SOURCE_TOPICS = {
+    build_log(TOKEN, signature)["topics"][0]
+    for signature in ("Transfer()", "Created(address)", "Ping()", "Spawned(address)", "Pong()")
+}
 ROOT_SOURCES = f"""
 [sources.Token]
 events = ["Transfer()"]
@@ -47,6 +52,14 @@ def start_chain(testbed, finality_depth=10):
 
 def add_creation(chain):
     chain.add_log(101, build_log(FACTORY, "Created(address)", [OTHER_CHILD]))
+
+
+def is_witness_query(log_filter):
+    """Admission tests a shape with the topics of served logs: padded with random ones, or as a scan."""
+    [topics] = log_filter.get("topics") or [[]]
+    topics = {topics} if isinstance(topics, str) else set(topics)
+    is_token_scan = TRANSFER_TOPIC in topics and len(topics) <= 2 and not log_filter.get("address")
+    return is_token_scan or not topics <= SOURCE_TOPICS
 
 
 def assert_has_events(indexer, has_other_child):
@@ -89,6 +102,8 @@ def test_late_child_keeps_the_rows_of_other_sources(testbed):
     [ping_topic] = build_log(CHILD, "Ping()")["topics"]
 
     def get_logs_with_late_creation(log_filter):
+        if is_witness_query(log_filter):
+            return get_logs(log_filter)
         if ping_topic in str(log_filter) and not get_logs({"fromBlock": hex(101), "toBlock": hex(101)}):
             add_creation(chain)
         logs = get_logs(log_filter)

@@ -11,12 +11,15 @@ from tests.end_to_end.test_discovery_repair import (
     ROOT_SOURCES,
     TOKEN,
     add_creation,
+    is_witness_query,
     start_chain,
 )
 from tests.harness.scripted_chain import build_log
 
 PROBE_BLOCK_COUNT = 3
 """A probe for lag or pruning asks for one known log, with the blocks beside it."""
+MAX_WITNESS_LOG_COUNT = 3_500
+"""Admission's tests of the new shapes. They read a fixed number of responses."""
 [TRANSFER_TOPIC], [PING_TOPIC] = (build_log(CHILD, name)["topics"] for name in ("Transfer()", "Ping()"))
 
 
@@ -29,8 +32,12 @@ def test_added_sources_never_repeat_the_query_of_a_saved_one(testbed, is_child_l
     indexer = testbed.start_indexer(testbed.write_config(config[: config.index("[sources.Factory]")]))
     indexer.wait_for_watermark(HEAD_BLOCK)
     get_logs, saved_source_ranges, added_source_filters = chain._eth_getlogs, [], []
+    witness_logs = []
 
     def get_and_record_logs(log_filter):
+        if is_witness_query(log_filter):
+            witness_logs.extend(logs := get_logs(log_filter))
+            return logs
         if PING_TOPIC in str(log_filter) and not get_logs({"fromBlock": hex(101), "toBlock": hex(101)}):
             add_creation(chain)
         logs = get_logs(log_filter)
@@ -46,5 +53,6 @@ def test_added_sources_never_repeat_the_query_of_a_saved_one(testbed, is_child_l
 
     assert (OTHER_CHILD in (indexer.api.get_status()["last_error"] or "")) == is_child_late
     assert [blocks for blocks in saved_source_ranges if len(blocks) > PROBE_BLOCK_COUNT] == []
+    assert len(witness_logs) <= MAX_WITNESS_LOG_COUNT
     # A response gets at most one probe below it and one above.
     assert len(saved_source_ranges) <= 2 * len(added_source_filters)

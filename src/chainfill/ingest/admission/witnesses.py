@@ -22,6 +22,9 @@ WIDTH_GROWTH = 4
 LIST_GROWTH = 32
 WITNESS_BLOCK_COUNT = 24
 """A fault that affects a third of the blocks spares all of these in under 1 of 10,000 tests."""
+END_BLOCK_COUNT = 12
+BUSY_LOG_COUNT = 10_000
+"""Of all events in the blocks of a query."""
 EPOCH_FACTORS = (2, 2, 2, 2, 2, 2, 5, 5, 2, 2, 3, 5, 3, 3, 2, 2)
 """System logs are emitted at the start of a sprint or an epoch, whose length is a round number."""
 POSITION_SAMPLE_COUNT = 16
@@ -96,8 +99,18 @@ def choose_witness_events(witnesses: LogBatch, query: Query) -> LogBatch:
     ranked = sorted(range(len(keys)), key=lambda row: (keys[row] not in own_keys, counts[keys[row]]))
     best_rows = {numbers[row]: row for row in reversed(ranked)}
     blocks = sorted(best_rows)
+    end_blocks = [blocks[-1], blocks[0]]
+    if (
+        len(blocks) > 2 * WITNESS_BLOCK_COUNT
+        and len(witnesses) * len(query.blocks) > len(blocks) * BUSY_LOG_COUNT
+    ):
+        # One frequent event would fill the response, so only blocks with rare ones are used.
+        rarities = {number: counts[keys[row]] for number, row in best_rows.items()}
+        ends = blocks[: -END_BLOCK_COUNT - 1 : -1], blocks[:END_BLOCK_COUNT]
+        end_blocks = [min(numbers, key=rarities.__getitem__) for numbers in ends]
+        blocks = sorted(random.sample(blocks, len(blocks)), key=rarities.__getitem__)[:WITNESS_BLOCK_COUNT]
     inner_blocks = random.sample(blocks, min(len(blocks), WITNESS_BLOCK_COUNT))
-    return witnesses.take(np.array([best_rows[number] for number in (blocks[-1], blocks[0], *inner_blocks)]))
+    return witnesses.take(np.array([best_rows[number] for number in (*end_blocks, *inner_blocks)]))
 
 
 def build_witness_filter(shape: FilterShape, logs: LogBatch, is_last: bool = True) -> LogFilter:

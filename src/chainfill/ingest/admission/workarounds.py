@@ -34,6 +34,9 @@ MIN_FAILURE_COUNT = 3
 RECENT_BLOCK_COUNT = 2_048
 """A log index may trail the finalized headers by this much without being faulty."""
 MAX_REPEATED_LOG_COUNT = 500
+LARGE_LOG_COUNT = 5_000
+MAX_LARGE_FAILURE_COUNT = 4
+"""Large responses take seconds, so a query that has only had this many failures is not sent again."""
 
 _Trial = Callable[[], Awaitable[bool | None]]
 
@@ -153,6 +156,8 @@ class _Search:
         """Of `RATE_TRIAL_COUNT` responses, as many as any query loses at random."""
         self._log_counts: dict[range, int] = {}
         """By range, of the nonempty responses that lacked the log."""
+        self._large_failure_counts: Counter[tuple[range, int]] = Counter()
+        """By range and filter checksum."""
         self._has_inner_omission = self._has_later_log = False
         """Both are of the responses that lacked the log. No range proof notices the first."""
 
@@ -197,12 +202,17 @@ class _Search:
         reader.report_progress(
             number, "it has omitted a log of this block, and other queries are being tested"
         )
+        key = query.blocks, query.log_filter.checksum
+        if self._large_failure_counts[key] >= MAX_LARGE_FAILURE_COUNT and not self._is_intermittent:
+            return False
         if (logs := (await reader.send_query(query)).logs) is None:
             return None
         if not reader.find_missing_logs(self._expected, logs):
+            self._large_failure_counts[key] = -MAX_BLOCK
             return True
         if len(logs) >= MIN_HIDDEN_CAP and await self._may_be_capped(query, logs):
             return None
+        self._large_failure_counts[key] += len(logs) >= LARGE_LOG_COUNT
         if logs:
             self._log_counts[query.blocks] = len(logs)
             first_block, last_block = _find_span(query, logs)
