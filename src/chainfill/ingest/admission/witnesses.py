@@ -92,8 +92,7 @@ def choose_witness_events(witnesses: LogBatch, query: Query) -> LogBatch:
 
     The filter's own events come first, and then the rarest, which overflow no wide range.
     """
-    columns = [witnesses.topics[:, 0], *([] if query.log_filter.addresses is None else [witnesses.address])]
-    keys = [row.tobytes() for row in np.hstack(columns)]
+    keys = _list_filter_keys(witnesses, query.log_filter)
     counts, own_keys = Counter(keys), set(compress(keys, query.log_filter.match(witnesses)))
     numbers = witnesses.block_number.tolist()
     ranked = sorted(range(len(keys)), key=lambda row: (keys[row] not in own_keys, counts[keys[row]]))
@@ -113,6 +112,18 @@ def choose_witness_events(witnesses: LogBatch, query: Query) -> LogBatch:
     return witnesses.take(np.array([best_rows[number] for number in (*end_blocks, *inner_blocks)]))
 
 
+def select_rarest_event(logs: LogBatch, served: LogBatch, log_filter: LogFilter) -> LogBatch:
+    """Return those of `logs` whose event has the fewest logs in `served`, the response to `log_filter`."""
+    counts, keys = Counter(_list_filter_keys(served, log_filter)), _list_filter_keys(logs, log_filter)
+    rarest_key = min(keys, key=counts.__getitem__)
+    return logs.take(np.array([key == rarest_key for key in keys]))
+
+
+def _list_filter_keys(logs: LogBatch, log_filter: LogFilter) -> list[bytes]:
+    columns = [logs.topics[:, 0], *([] if log_filter.addresses is None else [logs.address])]
+    return [row.tobytes() for row in np.hstack(columns)]
+
+
 def build_witness_filter(shape: FilterShape, logs: LogBatch, is_last: bool = True) -> LogFilter:
     """Return a filter with the counts of `shape`: the values of `logs`, and random ones before or after."""
 
@@ -124,6 +135,8 @@ def build_witness_filter(shape: FilterShape, logs: LogBatch, is_last: bool = Tru
     topics = addresses = None
     if shape.topic_count and logs.topic_count[0]:
         topics = tuple(list_values(map(bytes, logs.topics[:, 0]), shape.topic_count))
+        # The addresses of the other logs would only enlarge the response.
+        logs = logs.take(np.array([bytes(topic) in topics for topic in logs.topics[:, 0]]))
     if shape.address_count:
         values = list_values(map(bytes, logs.address), shape.address_count)
         addresses = np.frombuffer(bytearray().join(values), np.uint8).reshape(-1, 20)

@@ -16,6 +16,7 @@ from chainfill.ingest.admission.witnesses import (
     Query,
     build_witness_filter,
     choose_witness_events,
+    select_rarest_event,
 )
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
 from chainfill.model.config.model import MAX_BLOCK
@@ -35,7 +36,7 @@ RECENT_BLOCK_COUNT = 2_048
 """A log index may trail the finalized headers by this much without being faulty."""
 MAX_REPEATED_LOG_COUNT = 500
 LARGE_LOG_COUNT = 5_000
-MAX_LARGE_FAILURE_COUNT = 4
+MAX_LARGE_FAILURE_COUNT = 3
 """Large responses take seconds, so a query that has only had this many failures is not sent again."""
 
 _Trial = Callable[[], Awaitable[bool | None]]
@@ -64,6 +65,8 @@ async def check_shape(
         if (logs := (await reader.send_query(query)).logs) is None:
             continue
         if missing := reader.find_missing_logs(witnesses, logs):
+            if len(logs) >= LARGE_LOG_COUNT:  # The search repeats queries for one event many times.
+                missing = select_rarest_event(missing, logs, query.log_filter)
             is_examined = not logs and empty_count > 0
             if not is_examined and (
                 finding := await find_workaround(reader, query, witnesses, missing, may_wait=may_wait)
