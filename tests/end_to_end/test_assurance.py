@@ -68,6 +68,23 @@ def test_honest_second_endpoint_makes_the_store_exact_within_two_minutes(testbed
     assert_matches_ground_truth(indexer, chain)
 
 
+def test_proof_against_a_false_root_yields_to_a_second_endpoint(testbed):
+    """The faulty endpoint's root and bloom fit its incomplete receipts, under the right block hash."""
+    settings = SETTINGS | {"chain.block_count": 1_000, "chain.event_count": 3_000, "chain.child_count": 10}
+    simulator = testbed.start_simulator("small", settings, arguments=TWO_ENDPOINTS)
+    chain, truth = simulator.chain, simulator.chain.get("truth")
+    fault = {"first_block": 400, "last_block": 430, "unit": "log", "share": 0.2}
+    request_json(f"{chain.url}/control/sim/provider", {"endpoint": 0}, {"log_faults": [fault]})
+    indexer = testbed.start_indexer(write_config(testbed, simulator, [0], required_assurance="proven"))
+    assert indexer.wait_for_paused_head(chain)["event_count"] < truth["event_count"]
+    indexer.stop()
+    write_config(testbed, simulator)
+    indexer.start().wait_for_status(
+        lambda status: status["event_count"] == truth["event_count"], "the missing events", timeout=120
+    )
+    assert_matches_ground_truth(indexer, chain)
+
+
 def test_recheck_survives_failovers_and_ends_near_the_floor(testbed):
     simulator = testbed.start_simulator("small", SETTINGS | {"provider.max_results": 250})
     chain = simulator.chain

@@ -128,8 +128,7 @@ class Assurance:
                 self._marks[DUE_MARK].get_blocks(*key).remove(*blocks)
             for mark in marks or [DUE_MARK] * (not mutation.passes):
                 self._add_blocks(mark, key, blocks)
-            # No pass reads proven blocks, and they must not divide its ranges.
-            proven = self._marks[PROVEN_MARK].get_blocks(*key)
+            proven = self._marks[PROVEN_MARK].get_blocks(*key) if mutation.skips_proven_blocks else BlockSet()
             for name in mutation.passes:
                 self._add_blocks(name, key, proven.extend_range(*blocks))
 

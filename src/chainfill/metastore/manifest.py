@@ -298,6 +298,8 @@ class SetAssurance(Struct, frozen=True, array_like=True, tag=80):
     kinds: tuple[RecordKind, ...] = tuple(RecordKind)
     passes: tuple[str, ...] = ()
     """The verification passes that have compared the blocks."""
+    skips_proven_blocks: bool = True
+    """`passes` need not read proven blocks, so the adjacent ones count as compared too."""
 
 
 class ClearAssurance(Struct, frozen=True, array_like=True, tag=81):

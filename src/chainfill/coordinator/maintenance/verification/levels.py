@@ -22,6 +22,7 @@ def list_evidence(
     report: VerificationReport,
     pass_name: str,
     recheck_name: str,
+    rechecks_proven_blocks: bool = False,
 ) -> Iterator[SetAssurance]:
     """A block check that confirms a block also saves the recheck `recheck_name` of its endpoint."""
     compared = report.compared_blocks
@@ -39,7 +40,8 @@ def list_evidence(
     for kind, mask in (RecordKind.EVENTS, task.event_mask), (RecordKind.CHILDREN, task.child_mask):
         if fingerprints := tuple(source.fingerprint for source in select_sources(definition, mask)):
             for blocks, level, names in (*claims, *passes):
-                yield SetAssurance(fingerprints, *blocks, level, (kind,), names)
+                skips_proven_blocks = not (rechecks_proven_blocks and recheck_name in names)
+                yield SetAssurance(fingerprints, *blocks, level, (kind,), names, skips_proven_blocks)
 
 
 def list_promotions(

@@ -191,7 +191,7 @@ class VerificationPlanner:
         operations: list[Operation] = []
         if (own_pass := lease.own_pass) is not None:
             names = own_pass.name, self.rechecks[own_pass.endpoint_index].name
-            evidence = list_evidence(lease.definition, task, report, *names)
+            evidence = list_evidence(lease.definition, task, report, *names, self._rechecks_proven_blocks)
             operations += (Assure(item, lease.sequence, task.fetch_epoch) for item in evidence)
         repaired = tuple(filter(self.wrong_blocks.is_repairable, report.repaired_blocks))
         for numbers, is_wrong in (wrong, True), (repaired, False):
@@ -236,6 +236,11 @@ class VerificationPlanner:
     def _is_due(self) -> bool:
         return self._idle_seconds >= START_DELAY_SECONDS and not self._load.has_other_work
 
+    @property
+    def _rechecks_proven_blocks(self) -> bool:
+        """A proof rests on its endpoint's `receiptsRoot`, and another endpoint may have another one."""
+        return len(self._endpoints) > 1
+
     def _has_started(self, definition: ChainDefinition) -> bool:
         """Tell whether an earlier leader has compared blocks of each source."""
         marks = [self._state.assurance.get_coverage(item.name) for item in self.rechecks]
@@ -263,7 +268,11 @@ class VerificationPlanner:
     def _list_timelines(
         self, definition: ChainDefinition, mark: str, skipped: Iterable[BlockRange]
     ) -> list[SourceCoverage]:
-        coverages = [self._state.assurance.get_coverage(name) for name in (mark, PROVEN_MARK)]
+        reads_proven_blocks = self._rechecks_proven_blocks and any(
+            item.name == mark for item in self.rechecks
+        )
+        marks = [mark] if reads_proven_blocks else [mark, PROVEN_MARK]
+        coverages = [self._state.assurance.get_coverage(name) for name in marks]
         skipped_blocks = BlockSet(skipped)
         return [
             timeline._replace(claimed=(*timeline.claimed, skipped_blocks))

@@ -42,6 +42,7 @@ OTHER_ENDPOINT_TIMEOUT = 15.0
 """An endpoint that takes longer for one block is left out for the rest of the task."""
 HEADER_CONFIRMATION_COUNT = 8
 OMISSION_CONFIRMATION_COUNT = 3
+TWO_ROOTS = Consistent(False, "the endpoints have different values of its receiptsRoot")
 EARLIER_READ = Unavailable("only the logs of this read are known")
 
 
@@ -78,6 +79,11 @@ class BlockSettler:
         }
         readings = [reading for item in routes.items() for reading in _list_readings(*item)]
         readings = [item._replace(logs=self._select_logs(item.logs)) for item in (*readings, *shown)]
+        if len({item.header.receipts_root for item in routes.values() if item.header} - {None}) > 1:
+            readings = [
+                item._replace(verdict=TWO_ROOTS) if isinstance(item.verdict, Proven) else item
+                for item in readings
+            ]
         if not readings:
             raise TaskError(f"no endpoint serves the logs or receipts of block {number}")
         if has_fork_rows := await self._has_fork_rows(partitions, header, readings):
