@@ -1,6 +1,7 @@
 """Runs the range fetcher against a `FakeProvider`, and corrupts its responses."""
 
 import asyncio
+import math
 from contextlib import aclosing
 
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
@@ -9,11 +10,15 @@ from tests.rpc.fake_provider import DEFINITION, list_batch_keys, open_client
 
 HEAD_BLOCK = 60_000
 TASK_BLOCKS = 12_000
+MAX_ADMISSION_CALLS = 2 * 2_048 + 256
+"""The headers at both ends of the blocks above the last log, and all samples."""
 
 
-def count_fetch_calls(provider, permits):
-    """Return the provider's calls without those of admission."""
-    return provider.call_count - permits.describe_endpoints("test")[0].audit_call_count
+def count_fetch_calls(provider, permits, max_admission_calls=MAX_ADMISSION_CALLS):
+    """Return the provider's calls without those of admission, which have their own limit."""
+    admission_call_count = permits.describe_endpoints("test")[0].audit_call_count
+    assert admission_call_count <= max_admission_calls, f"admission made {admission_call_count} calls"
+    return provider.call_count - admission_call_count
 
 
 async def fetch_keys(client, first_block, last_block, definition=DEFINITION, hint=None):
@@ -22,7 +27,7 @@ async def fetch_keys(client, first_block, last_block, definition=DEFINITION, hin
         return [key async for fetched in ranges for key in list_batch_keys(fetched.logs)]
 
 
-async def check_backfill(provider):
+async def check_backfill(provider, max_admission_calls=math.inf):
     """Return the calls of the range proof."""
     async with open_client(provider) as (client, permits):
         starts = range(0, HEAD_BLOCK, TASK_BLOCKS)
@@ -30,7 +35,7 @@ async def check_backfill(provider):
             *(fetch_keys(client, start, start + TASK_BLOCKS - 1) for start in starts)
         )
     assert [key for part in parts for key in part] == provider.list_keys(0, HEAD_BLOCK - 1)
-    return count_fetch_calls(provider, permits)
+    return count_fetch_calls(provider, permits, max_admission_calls)
 
 
 def corrupt(fault, logs, generator, cap=137):

@@ -7,6 +7,7 @@ import pytest
 
 from tests.ingest.fake_backfill import (
     HEAD_BLOCK,
+    MAX_ADMISSION_CALLS,
     check_backfill,
     corrupt,
     fetch_keys,
@@ -29,7 +30,7 @@ def create_provider(other_count, seed=1):
 @pytest.mark.parametrize(("other_count", "max_calls_per_range"), [(60_000, 1.25), (0, 2.7)])
 async def test_an_empty_range_costs_less_than_three_calls(other_count, max_calls_per_range):
     provider = create_provider(other_count)
-    call_count = await check_backfill(provider)
+    call_count = await check_backfill(provider, MAX_ADMISSION_CALLS)
     assert call_count < max_calls_per_range * RANGE_COUNT
 
 
@@ -56,7 +57,7 @@ async def test_witnesses_that_exceed_the_result_cap_are_dropped():
         return logs
 
     provider.corrupt = refuse_many
-    call_count = await check_backfill(provider)
+    call_count = await check_backfill(provider, MAX_ADMISSION_CALLS)
     cap_check_calls = 77  # See the cost in journal/bug-cap-that-drops-inner-logs.md.
     assert call_count - cap_check_calls < 1.5 * RANGE_COUNT
 

@@ -38,6 +38,7 @@ EDIT_CASES = {
     "edit of a variable or ABI": ("start: {old}; variable: {new}", "{new}"),
     "edit, reverted and repeated": ("start: {old}; start: {new}; start: {old}; start: {new}", "{new}"),
     "container without a disk": ("replace: {old}; replace: {new}; replace: {old}; replace: {new}", "{new}"),
+    "outdated replacement of the editor": ("start: {old}; start: {new}; replace: {old}", "{old}"),
     "edit with the upgrade": ("start: {old}; upgrade; start: {new}", "{new}"),
     "edit after the backup": ("start: {old}; backup; start: {new}; restore; replace: {new}", "{new}"),
     "edit after a new secret": ("start: {old}; rekey: {old}; start: {new}", "{new}"),
