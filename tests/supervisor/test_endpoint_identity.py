@@ -8,8 +8,8 @@ from tests.supervisor.config_steps import parse_notation
 
 WORKAROUND = Workaround(drops_addresses=True)
 FINDINGS = (Finding(5, "it omits a log", workaround=WORKAROUND),)
-SOUND = Admission(0, 900, (FilterShape(1, 1, 100),))
-FAULTY = Admission(0, 900, (FilterShape(0, 1, 100),), FINDINGS, WORKAROUND)
+SOUND = Admission(0, 900, shapes=(FilterShape(1, 1, 100),))
+FAULTY = Admission(0, 900, shapes=(FilterShape(0, 1, 100),), findings=FINDINGS, workaround=WORKAROUND)
 
 
 async def apply_hosts(config_steps, hosts):
