@@ -59,7 +59,7 @@ def draw_head_block(generator):
 
 
 def define_omission(generator, provider, reserved_fields=(), **fields):
-    """An audit reads samples, so the chain has events throughout, and enough to show the fault."""
+    """Admission reads samples, so the chain has events throughout, and enough to show the fault."""
     chain = {"event_count": generator.choice([10_000, 60_000]), "density_ratio": generator.choice([1, 10])}
     return Fault({"real_blooms": True} | provider, chain, (*ROUTE_FIELDS, *reserved_fields), **fields)
 

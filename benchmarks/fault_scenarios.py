@@ -124,7 +124,7 @@ def draw_honest_scenario(seed):
 
 
 def draw_rare_scenario(seed):
-    """A fault that the audit's samples miss, on a chain that the block check reads within a minute."""
+    """A fault that admission's samples miss, on a chain that the block check reads within a minute."""
     scenario, generator = draw_honest_scenario(seed), random.Random(f"rare {seed}")
     scenario.needs_block_check, scenario.block_check_rate = True, 3_000
     scenario.settings |= {

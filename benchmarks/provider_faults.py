@@ -8,7 +8,7 @@ start during the backfill and at the head. A sudden fault of all backends ends a
                      and so was the whole chain once the faults were removed
     wrongly_stalled  any other run that did not reach the head
     wrong_digest     served events that differ from the truth, or labeled an unfinalized block as finalized
-    over_budget      with `--honest`, the audit took more than 50 calls, 256 headers and 3% of all calls
+    over_budget      with `--honest`, admission took more than 50 calls, 256 headers and 3% of all calls
     failed           a process exited, or the API refused a range below the watermark
 
     python benchmarks/provider_faults.py --runs 500 --jobs 20
@@ -68,7 +68,7 @@ class Result:
     call_count: int
     fault_count: int
     seconds: float
-    audit_call_count: int
+    admission_call_count: int
 
 
 class CampaignRun:
@@ -76,7 +76,7 @@ class CampaignRun:
         self._scenario, self._indexer, self._chain, self._timeout = scenario, indexer, chain, timeout
         self._api = indexer.api
         self._status = {}
-        self.event_count = self.audit_call_count = 0
+        self.event_count = self.admission_call_count = 0
 
     def _change_provider(self, endpoint_index, settings):
         return request_json(f"{self._chain.url}/control/sim/provider", {"endpoint": endpoint_index}, settings)
@@ -226,9 +226,9 @@ class CampaignRun:
         except StallError as stall:
             return self._classify_stall(stall, healthy_settings)
         for endpoint in self._api.get("activity")["endpoints"]:
-            self.audit_call_count = max(self.audit_call_count, count := endpoint["audit_call_count"])
+            self.admission_call_count = max(self.admission_call_count, count := endpoint["audit_call_count"])
             if self._scenario.is_honest and count > 50 + 256 + 0.03 * endpoint["call_count"]:
-                return "over_budget", f"the audit took {count} of {endpoint['call_count']} calls"
+                return "over_budget", f"admission took {count} of {endpoint['call_count']} calls"
         return "right", ""
 
 
@@ -258,7 +258,13 @@ def run_scenario(seed, scenario, options):
             shutil.copytree(name, options.output_directory / str(seed), dirs_exist_ok=True, ignore=ignore)
     counts = (run.event_count, counters["calls"], counters["faults_injected"])
     result = Result(
-        seed, scenario.kinds, outcome, detail, *counts, time.monotonic() - start_time, run.audit_call_count
+        seed,
+        scenario.kinds,
+        outcome,
+        detail,
+        *counts,
+        time.monotonic() - start_time,
+        run.admission_call_count,
     )
     if outcome not in ACCEPTED_OUTCOMES or options.runs == 1:
         heading = f"seed {seed} {outcome} ({'+'.join(scenario.kinds)}, {result.call_count} calls)"
@@ -279,7 +285,8 @@ def print_summary(results):
     print(
         f"{sum(item.event_count for item in results)} events, "
         f"{sum(item.fault_count for item in results)} injected faults, "
-        f"a median of {statistics.median(item.audit_call_count for item in results):.0f} audit calls, "
+        f"a median of {statistics.median(item.admission_call_count for item in results):.0f} "
+        "admission calls, "
         f"{sum(item.seconds for item in results) / len(results):.0f} s a run"
     )
 
@@ -300,7 +307,7 @@ def parse_options():
         metavar="KIND",
         help=f"persistent faults; without a value, only sudden ones. Default: {', '.join(FAULT_KINDS)}",
     )
-    add("--honest", action="store_true", help="inject no faults, and check the cost of the audit")
+    add("--honest", action="store_true", help="inject no faults, and check the cost of admission")
     add("--rare", action="store_true", help="inject faults of few blocks, and wait for the block check")
     add("--head", action="store_true", help="inject forks and late logs across failovers and downtimes")
     add("--verified", action="store_true", help="inject rare omissions and damage under required_assurance")
