@@ -88,3 +88,10 @@ def test_log_outside_the_root_is_added_and_kept_where_the_chain_has_such_logs():
     assert settle_logs([A, ALTERED], [(0, QUERY, [A, ALTERED]), (1, PROVEN, [A, B])], True) == build_batch(
         [A, B]
     )
+
+
+def test_chain_with_system_logs_keeps_them_but_no_log_far_beyond_the_block():
+    false = replace(FALSE, log_index=3, transaction_hash=b"f" * 32)
+    shown, proven = build_batch([A, SYSTEM, false]), build_batch([A])
+    readings = [Reading(0, shown), Reading(1, proven), Reading(1, proven, PROVEN)]
+    assert settle_block(shown, readings, HEADER, True).logs == build_batch([A, SYSTEM])

@@ -115,9 +115,10 @@ def _add_logs_outside_root(
 
     versions = [stored, *(reading.logs for reading in queried)]
     outside = unite_outside_logs(versions)
-    if outside and not has_logs_outside_root:
+    if outside:
         listed = np.frombuffer(header.transaction_checksums or b"", np.uint32)
         is_listed = np.isin(compute_checksums(outside.transaction_hash.view(np.int64)), listed)
+        is_listed &= not has_logs_outside_root
         fits_block = outside.transaction_index < (header.transaction_count or 0) + MAX_SYSTEM_TRANSACTIONS
         # Some nodes list a system transaction, so the only endpoint's receipts remove no stored log.
         is_kept = ~is_listed | (match_any_hash(outside, stored) >= 0)
