@@ -105,8 +105,12 @@ class _Chain:
     def list_addresses(self) -> list[bytes]:
         return [address for source in self.config.definition.sources for address in source.addresses]
 
+    def get_profile(self) -> ChainProfile | None:
+        """A chain has no endpoints if its `rpc_urls` were lost with the secret."""
+        return self.endpoints[0].profile if self.endpoints else None
+
     def merge_profile(self, reported: ChainProfile) -> None:
-        known = self.endpoints[0].profile
+        known = self.get_profile()
         if (merged := merge_profiles(known, reported)) != known:
             self.limits_epoch += 1
             for state in self.endpoints:
@@ -323,7 +327,7 @@ class EndpointPool:
         )
 
     def get_profile(self, chain_name: str) -> ChainProfile | None:
-        return self._chains[chain_name].endpoints[0].profile
+        return self._chains[chain_name].get_profile()
 
     def list_endpoints_with_range(
         self, chain_name: str, first_block: int, last_block: int, includes_unhealthy: bool = False
