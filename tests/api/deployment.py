@@ -18,8 +18,8 @@ from chainfill.supervisor.config_publishing import StartingNode, publish_file
 from chainfill.supervisor.credentials import derive_config_key
 from tests.api.scripted_leader import ScriptedLeader, build_config
 from tests.harness.waiting import wait_until_async
+from tests.supervisor.nodes import SECRET
 
-SECRET = "cluster-secret"
 CONFIG_KEY = derive_config_key(SECRET)
 LOCAL_API_KEY = "local-api-key"
 
