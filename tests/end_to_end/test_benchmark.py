@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from tests.harness.ground_truth import UNDETECTABLE_OMISSION
+
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parents[2] / "benchmarks"
 
 
@@ -45,7 +47,7 @@ def test_shards_cover_every_event_and_detect_dropped_logs(testbed):
     assert sum(counts) == truth["event_count"]
 
     # No client can notice logs that every response omits, so this indexer ends with a wrong result.
-    simulator.chain.post("provider", dropped_share=0.001, receipts=False)
+    simulator.chain.post("provider", log_faults=[UNDETECTABLE_OMISSION])
     for result in verify_shards("incomplete"):
         assert result.returncode == 1
         assert "differ from the ground truth" in result.stderr

@@ -21,7 +21,7 @@ from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.verification import GroundTruthMismatchError
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
-from tests.harness.ground_truth import assert_matches_ground_truth
+from tests.harness.ground_truth import UNDETECTABLE_OMISSION, assert_matches_ground_truth
 from tests.harness.scripted_chain import RpcError, build_address, build_log
 
 FACTORY, CHILD, LATE_CHILD = map(build_address, range(3))
@@ -58,17 +58,15 @@ def read_state(indexer):
 
 
 def test_repair_restores_logs_that_a_provider_dropped(testbed):
-    # With receipts, the audit may detect the omissions before the repair.
-    simulator = testbed.start_simulator(
-        "small,dropped-logs", {"chain.block_time": 0, "provider.receipts": False}
-    )
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0})
     chain = simulator.chain
+    chain.post("provider", log_faults=[UNDETECTABLE_OMISSION])
     indexer = testbed.start_indexer(simulator.config_path)
     watermark = indexer.wait_for_paused_head(chain)["watermark"]
     with pytest.raises(GroundTruthMismatchError):
         assert_matches_ground_truth(indexer, chain)
 
-    chain.post("provider", dropped_share=0)
+    chain.post("provider", log_faults=[])
     result = run_repair(indexer, "sim", 0, watermark)
 
     assert result.returncode == 0, result.stderr

@@ -4,6 +4,8 @@ from chainfill.testbed.timeline import strip_finalized_label
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks, verify_ranges
 
 DECODED_BLOCK_COUNT = 100
+UNDETECTABLE_OMISSION = {"share": 0.001}
+"""An entry of `log_faults`. The receipts and headers omit the same logs as `eth_getLogs`."""
 
 
 def require_equal(description, actual, expected):

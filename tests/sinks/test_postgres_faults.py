@@ -14,6 +14,7 @@ from chainfill.sinks.feed_client import POLL_SECONDS, FeedClient
 from chainfill.sinks.postgres import follower
 from tests.end_to_end.test_apply import apply_config, remove_tables
 from tests.end_to_end.test_repair import run_repair
+from tests.harness.ground_truth import UNDETECTABLE_OMISSION
 
 LOG_FIELDS = ("block_number", "block_hash", "transaction_index", "transaction_hash", "log_index", "address")
 
@@ -149,16 +150,15 @@ def test_config_change_loads_only_the_tables_that_changed(testbed, copy):
 
 
 def test_repair_reaches_the_copy(testbed, copy):
-    simulator = testbed.start_simulator(
-        "small,dropped-logs", {"chain.block_time": 0, "provider.receipts": False}, scale=0.05
-    )
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0}, scale=0.05)
+    simulator.chain.post("provider", log_faults=[UNDETECTABLE_OMISSION])
     chain, indexer = simulator.chain, testbed.start_indexer(simulator.config_path)
     copy.start_sink(indexer.api.url)
     copy.wait_for_status(status := indexer.wait_for_paused_head(chain))
     with pytest.raises(AssertionError):
         assert_exact_copy(copy, chain)
 
-    chain.post("provider", dropped_share=0)
+    chain.post("provider", log_faults=[])
     assert run_repair(indexer, "sim", 0, status["watermark"]).returncode == 0
     copy.wait_for_status(indexer.wait_for_paused_head(chain))
     assert_exact_copy(copy, chain)
