@@ -55,6 +55,7 @@ Over all recorded blocks that is 984 ns on Ethereum and 770 on Base. The three s
 
 It has no transaction hash, block hash or position. The receipts are sorted as the store sorts them before the root is computed,
 so the stored order is proven. `logIndex` itself is not checked, since honest clients number differently.
+A log whose `logIndex` is -1 keeps its served position for the root, and is stored last in its transaction.
 
 | How a header keeps its transactions | Bytes for 400 | Why not |
 |---|---|---|

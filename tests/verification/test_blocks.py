@@ -134,6 +134,20 @@ def test_harmless_forms_are_proven_with_their_logs_in_order(name):
     assert isinstance(verify(block), Mismatch)
 
 
+@pytest.mark.parametrize("rows", [[0], [1], [0, 1], [2], [3], [2, 4]])
+def test_logs_with_an_unknown_index_are_proven_in_their_served_order(rows):
+    block = Block()
+    for row in rows:
+        block.logs[row]["logIndex"] = "0xffffffffffffffff"
+    verified = build_verified_block(*parse_block(block.header, block.receipts), ROOTED)
+    assert verified.verdict == Proven()
+    assert sorted(map(bytes, verified.logs.address)) == sorted(
+        decode_hex(log["address"]) for log in block.logs
+    )
+    block.logs[rows[0]]["data"] = "0x7777"
+    assert isinstance(verify(block), Mismatch | Unavailable)
+
+
 @pytest.mark.parametrize("key", ["type", "status", "cumulativeGasUsed"])
 def test_receipts_without_a_committed_field_are_only_consistent(key):
     remove_key(key)(block := Block())

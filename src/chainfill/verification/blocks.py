@@ -1,5 +1,6 @@
 """The one test of a block's receipts against its header. See journal/proving-blocks.md."""
 
+from collections import Counter
 from dataclasses import replace
 
 import numpy as np
@@ -11,7 +12,7 @@ from chainfill.rpc.errors import InvalidResponseError, PositionConflictError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.parser.receipts import BLOCK_HASH, Receipts
-from chainfill.rpc.validation import separate_positions, sort_logs
+from chainfill.rpc.validation import MAX_LOG_INDEX, separate_positions, sort_logs
 from chainfill.verification import structure
 from chainfill.verification.encodings import (
     RECEIPT_TYPES,
@@ -112,9 +113,18 @@ def _order_logs(logs: LogBatch, is_proven: bool, defects: int) -> LogBatch:
     if not defects & structure.UNORDERED:
         return logs
     try:
-        return sort_logs(separate_positions(logs) if is_proven else logs)
+        return sort_logs(separate_positions(_number_unknown_indexes(logs)) if is_proven else logs)
     except PositionConflictError:
         return sort_logs(separate_positions(logs))
+
+
+def _number_unknown_indexes(logs: LogBatch) -> LogBatch:
+    """Give a transaction's logs without a `logIndex` the highest indexes, in their proven order."""
+    log_index, counts = logs.log_index.copy(), Counter[int]()
+    for row in reversed(np.flatnonzero(log_index == MAX_LOG_INDEX).tolist()):
+        log_index[row] -= counts[logs.transaction_index.item(row)]
+        counts[logs.transaction_index.item(row)] += 1
+    return replace(logs, log_index=log_index)
 
 
 def _verify_root(

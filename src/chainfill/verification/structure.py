@@ -7,6 +7,7 @@ from chainfill.model.logs import columns
 from chainfill.rpc.headers import BlockHeader, compute_checksums
 from chainfill.rpc.parser import receipts as fields
 from chainfill.rpc.parser.receipts import Receipts
+from chainfill.rpc.validation import MAX_LOG_INDEX
 from chainfill.runtime.jit import inline_subroutine, kernel
 from chainfill.runtime.memory import (
     Address,
@@ -32,9 +33,15 @@ def find_defects(header: BlockHeader, receipts: Receipts) -> int:
 
 
 def sort_receipts(receipts: Receipts) -> Receipts:
-    """Order them as the store does, so that the root proves the stored order. Ties keep theirs."""
+    """Order them as the store does, so that the root proves the stored order. Ties keep theirs.
+
+    A log whose `logIndex` is unknown stays behind the log that was served before it.
+    """
     order = np.argsort(receipts.table[:, fields.TRANSACTION_INDEX], kind="stable")
-    log_order = np.lexsort((receipts.logs.log_index, np.argsort(order)[receipts.receipt_rows]))
+    log_index, receipt_rows = receipts.logs.log_index.copy(), receipts.receipt_rows
+    for row in np.flatnonzero(log_index == MAX_LOG_INDEX).tolist():
+        log_index[row] = log_index[row - 1] if row and receipt_rows[row - 1] == receipt_rows[row] else 0
+    log_order = np.lexsort((log_index, np.argsort(order)[receipt_rows]))
     return Receipts(receipts.table[order], receipts.logs.take(log_order), receipts.invalid_logs)
 
 
