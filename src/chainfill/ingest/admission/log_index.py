@@ -105,7 +105,7 @@ class _IndexSearch:
         blocks = range(int(known.block_number.max(initial=blocks.start)), blocks.stop)
         indexed_log = build_reference_log(known, len(known) - 1) if known else None
         headers, absent = await self._read_headers(blocks)
-        if absent:
+        if absent and not await self._lacks_only_header(absent, known):
             if (indexed_log := await reader.find_later_log(absent[-1])) is None:
                 with contextlib.suppress(RpcError):  # It tells the pool how far the head has fallen.
                     await reader.client.get_tagged_header("latest")
@@ -123,6 +123,16 @@ class _IndexSearch:
             if result := await self._check_reading(reading, known):
                 return result
         return indexed_log
+
+    async def _lacks_only_header(self, absent: list[int], known: LogBatch) -> bool:
+        """Tell whether `absent` is one admitted block, which has indexed logs and no more in its receipts."""
+        reader, logs = self._reader, select_block(known, absent[-1])
+        if len(absent) > 1 or not logs or absent[-1] > reader.admission.admitted_through:
+            return False
+        receipt_logs = await reader.read_receipt_logs(bytes(logs.block_hash[0])) or LogBatch.empty()
+        own_logs = self._query.select_logs(receipt_logs)
+        served = logs if self._served is None else self._served
+        return not reader.find_missing_logs(own_logs, served)
 
     def _may_match(self, header: BlockHeader) -> bool:
         is_final = header.logs_bloom is None and self._has_final_blooms

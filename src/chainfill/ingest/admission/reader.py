@@ -129,6 +129,11 @@ class WitnessReader:
         query = Query(log_filter, range(header.number, header.number + 1))
         return (await self._request_logs(query, log_filter.build_block_call(header.hash))).logs
 
+    async def read_receipt_logs(self, block_hash: bytes) -> LogBatch | None:
+        """For a block without a header, so nothing verifies them."""
+        call = Call("eth_getBlockReceipts", (f"0x{block_hash.hex()}",))
+        return (await self.client.call([call], _is_final))[0].logs
+
     async def _request_logs(self, query: Query, call: Call) -> CallResult:
         [result] = await self.client.call([call], _is_final)
         if result.logs is None:
