@@ -1,3 +1,5 @@
+import pytest
+
 from chainfill.rpc.header_refusals import MIN_REFUSAL_COUNT, HeaderRefusals
 
 HEAD_BLOCK, SIGNATURE = 1_000, 7
@@ -30,3 +32,20 @@ def test_served_header_revokes_the_conclusion():
     record_refusals(refusals, 100)
     refusals.record_headers([100])
     assert not refusals.record_refusal(200, SIGNATURE, HEAD_BLOCK, 10)
+
+
+def test_refusals_of_a_number_that_follows_the_head_add_up():
+    refusals = HeaderRefusals()
+    results = []
+    for index in range(MIN_REFUSAL_COUNT):
+        refusals.record_headers([0, 500, HEAD_BLOCK + index])
+        results.append(refusals.record_refusal(100 + index, SIGNATURE, HEAD_BLOCK + index, index))
+    assert results == [False] * (MIN_REFUSAL_COUNT - 1) + [True]
+
+
+@pytest.mark.parametrize("served_offset", [-1, 1])
+def test_refusals_among_served_headers_do_not_add_up(served_offset):
+    refusals = HeaderRefusals()
+    for index in range(2 * MIN_REFUSAL_COUNT):
+        assert not refusals.record_refusal(100 + 2 * index, SIGNATURE, HEAD_BLOCK, index)
+        refusals.record_headers([100 + 2 * index + served_offset])

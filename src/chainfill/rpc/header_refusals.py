@@ -1,5 +1,6 @@
 """Recognizes pruned headers by the persistence of an error instead of its text. No I/O and no clock."""
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -13,7 +14,13 @@ MAX_TRACKED_BLOCKS = 1_024
 class _Refusals:
     first_time: float
     signature: int
+    highest_block: int
     count: int = 0
+
+    def record_refusal(self, number: int, head_time: float) -> bool:
+        """Return whether the refusals are persistent."""
+        self.count, self.highest_block = self.count + 1, max(self.highest_block, number)
+        return self.count >= MIN_REFUSAL_COUNT and head_time - self.first_time >= MIN_REFUSAL_SECONDS
 
 
 class HeaderRefusals:
@@ -22,6 +29,10 @@ class HeaderRefusals:
     def __init__(self) -> None:
         self._refusals: dict[int, _Refusals] = {}
         """By block number, since that header was last served."""
+        self._series: _Refusals | None = None
+        """Of blocks below `_lowest_served_block`, since a caller's number may follow the head."""
+        self._lowest_served_block = math.inf
+        """Since the start of `_series`."""
         self._pruned_signatures: set[int] = set()
         """Of the errors with which a block has been refused persistently."""
 
@@ -36,15 +47,22 @@ class HeaderRefusals:
         if refusals is None or refusals.signature != signature:
             if len(self._refusals) >= MAX_TRACKED_BLOCKS:
                 return signature in self._pruned_signatures
-            refusals = self._refusals[number] = _Refusals(head_time, signature)
-        refusals.count += 1
-        if refusals.count >= MIN_REFUSAL_COUNT and head_time - refusals.first_time >= MIN_REFUSAL_SECONDS:
+            refusals = self._refusals[number] = _Refusals(head_time, signature, number)
+        if (
+            self._series is None
+            or self._series.signature != signature
+            or max(number, self._series.highest_block) >= self._lowest_served_block
+        ):
+            self._series, self._lowest_served_block = _Refusals(head_time, signature, number), math.inf
+        if refusals.record_refusal(number, head_time) | self._series.record_refusal(number, head_time):
             self._pruned_signatures.add(signature)
         return signature in self._pruned_signatures
 
     def record_headers(self, numbers: Iterable[int]) -> None:
         """A header that is served after its refusal shows that the error is transient."""
         for number in numbers:
+            if number > 0:  # A pruned node keeps the genesis block.
+                self._lowest_served_block = min(self._lowest_served_block, number)
             if (refusals := self._refusals.pop(number, None)) is not None:
                 signature = refusals.signature
                 self._pruned_signatures.discard(signature)
