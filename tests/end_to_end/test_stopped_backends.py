@@ -139,8 +139,13 @@ def test_new_leader_does_not_follow_an_endpoint_that_has_never_advanced(testbed)
         assert indexer.get_clients(name)[0].count_rollbacks() == 0
 
 
-def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testbed):
-    """Only blocks 2,901 to 2,910 have logs above the fork. The first backfill has verified the old ones."""
+@pytest.mark.parametrize("ancestor_block", [2_900, 2_468])
+def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testbed, ancestor_block):
+    """Only the blocks through 2,910 have logs. The first backfill has verified the old ones.
+
+    The rollback goes to the checkpoint at 2,468. A fork there would stall the follower in its first step,
+    unless that hands the finalized blocks to the workers.
+    """
     chains = {name: IrregularChain(head_block=2_910, log_interval=1) for name in ("logs", "headers")}
     for chain in chains.values():
         chain.head_block = 3_000
@@ -157,7 +162,7 @@ def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testb
             return request["method"] == "eth_getLogs" or is_own_block
 
         with chain._lock:
-            chain.replace_branch(2_900, 2_910)
+            chain.replace_branch(ancestor_block, 2_910)
             chain.head_block = 3_200
             balancers[name] = LoadBalancer(chain, stopped, is_routed, splits_batches=name == "logs")
     for name in chains:

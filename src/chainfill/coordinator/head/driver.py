@@ -334,6 +334,11 @@ class HeadDriver:
         # After its own rollback, a poll goes on to index the branch that it has seen.
         while await self._run_step(endpoint_index, head, start_time, sequence, epoch, finality, samples):
             epoch, finality, samples = epoch + 1, None, []
+            # A deep rollback leaves the tip as far behind as a jump of the head does.
+            if head is not None and head.number - (self._state.tip or head).number > MAX_LIVE_BLOCKS_PER_STEP:
+                await self._check_finality(endpoint_index, start_time)
+                check = self._finality_checks.get(endpoint_index)
+                finality = check[1] if check is not None and check[0] == epoch else None
 
     async def _run_step(
         self,
