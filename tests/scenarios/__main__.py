@@ -9,15 +9,26 @@ import multiprocessing.connection
 import random
 import re
 import resource
+import secrets
 import sys
 import tempfile
 import traceback
 from pathlib import Path
 
+import numpy as np
+
 from tests.scenarios.virtual_time import install_clock, run_in_virtual_time
 
 MAX_CPU_SECONDS = 300
 UNEXPECTED_EXIT_CODE = 3
+
+
+def seed_generators(seed):
+    random.seed(seed)
+    generator = random.Random(seed)
+    secrets.token_bytes, secrets.randbits = generator.randbytes, generator.getrandbits
+    secrets.randbelow = generator.randrange
+    np.random.default_rng = lambda own_seed=seed, create=np.random.default_rng: create(own_seed)
 
 
 def run_case(case, options):
@@ -26,7 +37,7 @@ def run_case(case, options):
     from tests.scenarios.table import CASES
 
     resource.setrlimit(resource.RLIMIT_CPU, (MAX_CPU_SECONDS, MAX_CPU_SECONDS))
-    random.seed(options.seed)
+    seed_generators(options.seed)
     scenario, variant = CASES[case]
     with tempfile.TemporaryDirectory() as directory:
         try:
