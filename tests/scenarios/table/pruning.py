@@ -77,7 +77,7 @@ ROWS = [
         DETECTED,
         [Omit(lambda log, _: log.block < BOUNDARY, Route.DATA), FULL_BLOOMS],
         expected_without_root=UNDECIDABLE,
-        journal="scenario-table.md",
+        journal="undecidable-omissions.md",
     ),
     Scenario("receipts_are_null", STALLED, [PRUNED, refuse_below(BOUNDARY, None, Route.RECEIPTS)]),
     Scenario("without_receipt_methods", STALLED, [PRUNED, NO_RECEIPTS]),
