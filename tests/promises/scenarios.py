@@ -20,6 +20,7 @@ from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
 from tests.promises.recorder import create_long_workload, record_history
 
 CONFIG_INTERVAL_SECONDS = 15
+RECHECK_FAULT_COUNT = 8
 CHAIN_SETTINGS = {
     "chain.block_count": 20_000,
     "chain.event_count": 60_000,
@@ -279,6 +280,23 @@ async def add_sources(scenario):
     await scenario.chain.control.post("/provider", stalls=[])
 
 
+async def fail_during_recheck(scenario, requests_per_second):
+    """Config changes and bursts give the workers blocks to fetch, so the recheck starts only without them."""
+    chain, recorder = scenario.chain, scenario.recorder
+    async with chain.action_lock:
+        await recorder.wait_for_status(
+            lambda status: status["state"] == "live" and not status["pending_config_version"]
+        )
+        await chain.control.post("/provider", requests_per_second=requests_per_second)
+        has_started = await recorder.wait_for_status(lambda status: status["rechecked_block"] is not None)
+        recorder.record_audit(Promise.ASSURED, None if has_started else "the recheck has not started")
+    faults = [
+        fault for fault in scenario.list_faults() if fault[1] in (None, "coordinator", "worker", "both")
+    ]
+    for fault in scenario.generator.sample(faults, RECHECK_FAULT_COUNT):
+        await scenario.inject_drawn_fault(*fault)
+
+
 @contextlib.asynccontextmanager
 async def start_scenario(directory, workload, settings, **options):
     """Record from the first start. `settings` override `CHAIN_SETTINGS`; `options` are for `Deployment`."""
@@ -312,3 +330,4 @@ async def run_random_faults(directory, seed, fault_count, settings, **options):
         stop.set()
         await config_changes
         await scenario.apply_config("full")
+        await fail_during_recheck(scenario, settings["provider.requests_per_second"])
