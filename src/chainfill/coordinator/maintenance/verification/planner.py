@@ -416,6 +416,8 @@ class VerificationPlanner:
         state, disputed = self._state, self.wrong_blocks.disputed_blocks
         last_block, records = select_records(state, definition, gap.first_block, gap.last_block)
         indexes = sorted({endpoint_index, *self._list_settling_endpoints(gap.first_block)})
+        if own_pass is None:  # The watermark waits for it, and an unhealthy endpoint may have returned.
+            indexes = sorted({*indexes, *self._list_endpoints(gap.first_block, gap.first_block, True)})
         task = VerificationTask(
             id=self._create_id(),
             chain=definition.key,
