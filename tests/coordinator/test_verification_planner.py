@@ -15,7 +15,7 @@ from chainfill.coordinator.maintenance.verification.planner import (
 )
 from chainfill.coordinator.maintenance.verification.warnings import build_warning, explain_stall
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import BlockId, ProposeDefinition, SetAssurance, SetBase
+from chainfill.metastore.manifest import BlockId, MarkWrongBlocks, ProposeDefinition, SetAssurance, SetBase
 from chainfill.metastore.operations import Assure
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config import parse_config
@@ -44,7 +44,7 @@ class World:
         )
         append(self.state, 0, LAST_BLOCK)
         self.tasks, self.compared_counts = [], [0] * len(speeds)
-        self.edit_report = lambda report: None
+        self.edit_report, self.unhealthy_indexes = lambda report: None, set()
         self.fail_over()
 
     def fail_over(self):
@@ -54,8 +54,9 @@ class World:
             self.state, self.chain.endpoints, self.list_endpoints, ids.__next__
         )
 
-    def list_endpoints(self, first_block, _last_block, _includes_unhealthy):
-        return [index for index, start in enumerate(self.history_starts) if start <= first_block]
+    def list_endpoints(self, first_block, _last_block, includes_unhealthy):
+        indexes = [index for index, start in enumerate(self.history_starts) if start <= first_block]
+        return [index for index in indexes if includes_unhealthy or index not in self.unhealthy_indexes]
 
     @property
     def rechecked_block(self):
@@ -211,6 +212,16 @@ def test_block_that_is_wrong_again_and_again_stays_refused():
     task_count = len(world.tasks)
     world.run_for(300)
     assert len(world.tasks) == task_count
+
+
+def test_repair_asks_an_unhealthy_endpoint_too():
+    world = World([FAST, FAST])
+    world.unhealthy_indexes.add(1)
+    fingerprints = tuple(source.fingerprint for source in world.chain.definition.sources)
+    assert commit(world.state, MarkWrongBlocks(fingerprints, (500,), True)) is None
+    world.run_for(1)
+    [task] = world.tasks
+    assert (task.method, task.endpoint_index, [*task.limits]) == (VerificationMethod.REPAIR, 0, [0, 1])
 
 
 def test_block_whose_receipts_contradict_the_root_is_not_rechecked_until_it_is_proven():
