@@ -133,11 +133,11 @@ def build_definition(address_count=1, topic_count=1, start_block=0):
 
 
 @asynccontextmanager
-async def open_nodes(*nodes, definition=DEFINITION):
+async def open_nodes(*nodes, definition=DEFINITION, rate=100_000):
     async with AsyncExitStack() as stack:
         servers = [await stack.enter_async_context(RawTestServer(node.handle_request)) for node in nodes]
         endpoints = tuple(
-            Endpoint(str(server.make_url("/")), f"node{index}", max_requests_per_second=100_000)
+            Endpoint(str(server.make_url("/")), f"node{index}", max_requests_per_second=rate)
             for index, server in enumerate(servers)
         )
         chain = ChainConfig(definition, endpoints)

@@ -10,6 +10,7 @@ from itertools import chain, islice
 from operator import and_, or_
 
 from chainfill.ingest.admission.evidence import Defect, Reading
+from chainfill.ingest.admission.gap_search import search_gaps
 from chainfill.ingest.admission.log_index import UnindexedBlock, search_index_end
 from chainfill.ingest.admission.missing_history import (
     find_first_header,
@@ -184,6 +185,7 @@ class _HistoryProbe:
                 self._choose_prefix_blocks(own_logs, MAX_OWN_SPACING), own_logs, reader.source_filter
             ),
         )
+        suspects.append(await search_gaps(reader, self._windows, self._blocks))
         headers: dict[int, BlockHeader] = {header.number: header for header in chain(*suspects)}
         for numbers in choices:
             active = [header for header in await reader.read_headers(numbers) if header.has_transactions]
