@@ -28,9 +28,9 @@ Seed 1, by case. No stall of 311ec84 named a remedy, which is ignored in the fir
 
 | At 311ec84 | Now exact | Repaired | Stalled | Withdrawn | Wrong | Other |
 |---|---|---|---|---|---|---|
-| Exact | 508 | 24 | 15 | 0 | 0 | 2 |
-| Repaired | 7 | 19 | 0 | 0 | 0 | 1 |
-| Stalled | 16 | 2 | 125 | 0 | 0 | 3 |
+| Exact | 530 | 2 | 15 | 0 | 0 | 2 |
+| Repaired | 12 | 14 | 0 | 0 | 0 | 1 |
+| Stalled | 18 | 0 | 125 | 0 | 0 | 3 |
 | Withdrawn | 0 | 0 | 2 | 4 | 0 | 0 |
 | Wrong | 5 | 3 | 19 | 1 | 3 | 2 |
 | Stalled without a reason | 2 | 0 | 0 | 0 | 0 | 0 |
@@ -45,10 +45,11 @@ Rows that were exact or refused, and no longer are:
 | Six rows of an honest endpoint without old headers or receipts | Stalled | By design: nothing tells it from a pruned one. The reason names `history_start_block`, and the twin rows with it are exact. None is a public report |
 | `roots_become_unusable`, `receipts_have_the_wrong_gas` | Stalled | By design. `receipts_root = false` continues |
 | `altering_endpoint_is_added_later` without a root | Stalled | By design: nothing shows which version is right |
-| `one_block_is_only_in_*`, `creation_of_a_child_is_omitted_until_a_restart`, six `second_endpoint_*` rows; with seed 2 also `wide_ranges_lack_some_logs`, `first_of_two_logs` and `contract_whose_transactions_have_other_logs` | Wrong until verification | **Worse.** 311ec84 served no wrong event in at least 5 of 6 seeds (3 of 3 for the last three), since its samples covered much of these short chains |
+| Without a root, `second_endpoint_rare_blocks_and_their_receipts` and `honest_endpoint_is_added_later` | Wrong until the recheck | **Worse** with this seed. 311ec84 also depended on the seed in both |
+| With seed 2, `wide_ranges_lack_some_logs` and `first_of_two_logs` | Wrong until verification | **Worse, and open.** 311ec84 served no wrong event in 3 of 3 seeds |
 | `index_trails_at_the_first_start_below_many_empty_blocks_with_state_roots` | Over the bound on calls | Exact after 164,000 calls, against 137,000 |
 
 During the redesign the table also found a repair that deleted correct system logs, and two public reports that had become stalls (a lagging backend, and receipts
-with other transaction hashes). They are fixed. The expectation of four rows was lowered from exact to stalled, for the first judgement above.
+with other transaction hashes). It also showed that ten rows of rare omissions on short chains were served wrong until verification, which led to the search of gaps. They are fixed, except as above. The expectation of four rows was lowered from exact to stalled, for the first judgement above.
 
 `known_failures.txt` lists the cases that don't end as expected. [undecidable-omissions.md](undecidable-omissions.md) has the omissions that remain.

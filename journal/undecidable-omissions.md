@@ -1,12 +1,12 @@
 # Omissions that verification finds late or never
 
 Written by an independent tester (a model). Commit 311ec84 listed eleven kinds of missing events. These are their rows in `tests/scenarios`, with one endpoint
-and default settings, for two seeds. *Repaired* and *withdrawn* mean that wrong events were served first. The rows' chains mostly have 300 to 6,000 blocks:
+and default settings, for seed 1. *Repaired* and *withdrawn* mean that wrong events were served first. The rows' chains mostly have 300 to 6,000 blocks:
 on a longer one, a sample hits a rare fault less often, so "exact" can become "repaired".
 
 | Kind | Rows | Outcome |
 |---|---|---|
-| 1. A few blocks are omitted, or a sparse range is empty twice | `log_index_lacks_one_block`; `sparse_range_is_empty_twice` | Repaired; exact |
+| 1. A few blocks are omitted, or a sparse range is empty twice | `log_index_lacks_one_block`; `sparse_range_is_empty_twice` | Exact, since admission searches the gaps of a chain this short |
 | 2. Silent pruning of sparse logs | `one_log_below_a_first_transaction`; `one_log_far_below_the_next`, `child`; `quiet_contract` | Stalled; withdrawn; **wrong** |
 | 3. Some contracts are pruned below the first header | `contract_well_below_the_first_header` | Stalled |
 | 4. A minority of backends cuts long lists | `long_address_lists_are_cut_on_10_percent_of_the_backends` | Exact |
@@ -44,4 +44,4 @@ every bloom is all ones. An honest node of a chain with such blooms, whose trans
 
 - **`pruning/quiet_contract` with a root is decidable, and stays wrong.** Two old blocks list a transaction, have a matching bloom and a non-empty root, and get `[]` as receipts.
   The block check leaves them unproven, and the watermark stays above them. Without a root they equal an Ethermint block with a failed transaction.
-- **Short chains are sampled less than at 311ec84.** The rows that this makes worse are in [scenario-table.md](scenario-table.md).
+- **Four rows can be wrong until verification, where 311ec84 was right with the same seed.** They are in [scenario-table.md](scenario-table.md).

@@ -24,7 +24,7 @@ from tests.scenarios.faults import (
     match_all,
     replace_blooms,
 )
-from tests.scenarios.scenario import DETECTED, EXACT, RECHECKED, STALLED, Endpoint, Scenario
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, Endpoint, Scenario
 from tests.scenarios.table.common import SHORT_CHAIN, format_foreign_hash, omit_across, omit_blocks
 
 CHAIN = Chain(3_000, own=Scattered(15))
@@ -264,16 +264,16 @@ ROWS = [
         ],
         Chain(3_000, own=[1, 1_150, 2_950], other=(), has_state_roots=False),
     ),
-    Scenario("one_block_is_only_in_receipts", RECHECKED, [omit_blocks([1_003])], FEW_LOGS_CHAIN),
+    Scenario("one_block_is_only_in_receipts", EXACT, [omit_blocks([1_003])], FEW_LOGS_CHAIN),
     Scenario(
         "one_block_is_only_in_receipts_with_a_full_bloom",
-        RECHECKED,
+        EXACT,
         [omit_blocks([1_003]), FULL_BLOOMS],
         replace(FEW_LOGS_CHAIN, other=[1_003] * 20),
     ),
     Scenario(
         "one_block_is_only_in_transaction_receipts",
-        DETECTED,
+        EXACT,
         [omit_blocks([1_003]), NO_BLOCK_RECEIPTS],
         replace(FEW_LOGS_CHAIN, other=[1_003] * 20),
     ),
@@ -292,7 +292,7 @@ ROWS = [
     ),
     Scenario(
         "creation_of_a_child_is_omitted_until_a_restart",
-        RECHECKED,
+        EXACT,
         [During(Stage.BACKFILL, omit_blocks([333]))],
         replace(SHORT_CHAIN, child=range(333, 1_200, 10)),
         restart_block=1_190,

@@ -173,7 +173,7 @@ ROWS = [
     ),
     Scenario(
         "log_index_lacks_one_block",
-        RECHECKED,
+        EXACT,
         [omit_blocks([700])],
         replace(SHORT_CHAIN, own=range(7, 1_200, 7)),
         "ethereum/go-ethereum#21770",

@@ -97,13 +97,15 @@ SPECIAL_OMISSIONS = {
 OMISSIONS = {
     name: (faults, CHAIN) for name, faults in (QUERY_OMISSIONS | TOTAL_OMISSIONS).items()
 } | SPECIAL_OMISSIONS
+ADMISSION_FINDS = "rare_blocks", "rare_logs", "hole"
+"""On a chain this short, before any event is served."""
 PROVEN, RECHECK_REQUIRED = ({"required_assurance": level} for level in ("proven", "rechecked"))
 
 ROWS = [
     *(
         Scenario(
             f"second_endpoint_{name}",
-            RECHECKED,
+            EXACT if name in ADMISSION_FINDS else RECHECKED,
             [*faults, RANGE_CAP],
             chain,
             other_endpoints=[Endpoint(RANGE_CAP)],
@@ -163,7 +165,7 @@ ROWS = [
     ),
     Scenario(
         "second_endpoint_across_restarts",
-        RECHECKED,
+        EXACT,
         [Omit(is_rare_single), RANGE_CAP],
         CHAIN,
         other_endpoints=[Endpoint(RANGE_CAP)],
