@@ -42,10 +42,10 @@ Rows that were exact or refused, and no longer are:
 
 | Rows | Now | Judgement |
 |---|---|---|
-| Six rows of an honest endpoint without old headers or receipts | Stalled | By design: nothing tells it from a pruned one. The reason names `history_start_block`, and the twin rows with it are exact. None is a public report |
+| Six rows of an honest endpoint without old headers or receipts | Stalled | By design: nothing tells it from a pruned one. The reason names `history_start_block`, and the four twin rows with it are exact. None is a public report |
 | `roots_become_unusable`, `receipts_have_the_wrong_gas` | Stalled | By design. `receipts_root = false` continues |
 | `altering_endpoint_is_added_later` without a root | Stalled | By design: nothing shows which version is right |
-| Without a root, `second_endpoint_rare_blocks_and_their_receipts` and `honest_endpoint_is_added_later` | Wrong until the recheck | **Worse** with this seed. 311ec84 also depended on the seed in both |
+| `second_endpoint_rare_blocks_and_their_receipts` without a root, `second_endpoint_system_logs` with one | Wrong until the recheck | **Worse** with this seed. 311ec84 also depended on the seed in both |
 | With seed 2, `wide_ranges_lack_some_logs` and `first_of_two_logs` | Wrong until verification | **Worse, and open.** 311ec84 served no wrong event in 3 of 3 seeds |
 | `index_trails_at_the_first_start_below_many_empty_blocks_with_state_roots` | Over the bound on calls | Exact after 164,000 calls, against 137,000 |
 
