@@ -81,6 +81,15 @@ def choose_depths(blocks: range, follows_log: bool, limits: EndpointLimits) -> t
     return RECENT_BLOCK_COUNT * is_at_start, RECENT_BLOCK_COUNT if is_at_end else upper_depth
 
 
+def needs_index_checks(log: ReferenceLog, blocks: range, limits: EndpointLimits) -> bool:
+    """Tell whether the gaps of `blocks` should be checked with `log`, at about 0.2 calls a range.
+
+    Deep in the admitted history only a log from the end of the task or above it is worth that.
+    """
+    is_recent = blocks[-1] > min(limits.admission.admitted_through, limits.lowest_head) - RECENT_BLOCK_COUNT
+    return is_recent or log.block_number >= blocks.stop - FIRST_STEP
+
+
 class _IndexSearch:
     def __init__(self, reader: WitnessReader, query: Query, served: LogBatch | None) -> None:
         self._reader = reader

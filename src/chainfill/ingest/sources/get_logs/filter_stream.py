@@ -248,9 +248,13 @@ class FilterStream:
             found = found or await log_index.search_index_end(reader, Query(self.log_filter, blocks), depths)
         if client.has_skipped_calls:
             return
-        if isinstance(found, ReferenceLog):
+        if isinstance(found, ReferenceLog) and (
+            self._lag_time is not None or log_index.needs_index_checks(found, blocks, context.limits)
+        ):
             self._indexed_logs[endpoint_index] = found
-        elif found and await self._wait_for_index(endpoint_index, blocks, found):
+        elif isinstance(found, log_index.UnindexedBlock) and await self._wait_for_index(
+            endpoint_index, blocks, found
+        ):
             return
         else:
             self._indexed_logs.pop(endpoint_index, None)
