@@ -38,6 +38,8 @@ where every trial has to be repeated and compared with a control, and the rest i
 | Read every header above the last log | 1 call a block without state roots. Now 2,048 at each end: a million empty blocks take 7,552 calls, where state roots allowed under 2,500. An index that ends in the middle of a longer run without logs is left to the recheck |
 | Let a contradiction queue its block for a new fetch | The fetch replaced rows that verification had just repaired. Only a block that nobody can repair is queued |
 | One filter for each topic, under a limit of one topic | With half of all responses empty at random, campaign seed 970001372 took 291,176 calls and did not finish. Where all logs of a capped range fit one response, the topic condition is dropped |
+| Test a shape with the rarest event of each of 24 blocks | On a busy chain the filter matched each topic at each address, up to 10,000 logs a test. Quiet addresses come first now, and 12 blocks suffice where more would be large. A later probe ends a window early in a burst |
+| Check every gap with the last log that the search of the index finds | 2.85 calls for an empty range, against a limit of 2.7. Deep in the admitted history only the search remains |
 
 ## Cost
 

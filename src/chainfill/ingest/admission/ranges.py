@@ -259,7 +259,7 @@ class _RangeTest:
     async def _add_windows(self, windows: Sequence[range], log_filter: LogFilter | None = None) -> bool:
         """Return whether all have been answered."""
         is_answered = True
-        for window in await self._reader.read_windows(windows, log_filter):
+        for window in await asyncio.gather(*(self._reader.read_window(item, log_filter) for item in windows)):
             if (
                 window.logs is not None
                 and not window.logs

@@ -176,10 +176,22 @@ class WitnessReader:
                 width = max(1, width // WINDOW_SHRINKAGE)
         return Window(blocks, None)
 
-    async def read_windows(
-        self, windows: Sequence[range], log_filter: LogFilter | None = None
-    ) -> list[Window]:
-        return await asyncio.gather(*(self.read_window(blocks, log_filter) for blocks in windows))
+    async def read_windows(self, windows: Sequence[range]) -> list[Window]:
+        return await asyncio.gather(*map(self._read_enough_logs, windows))
+
+    async def _read_enough_logs(self, blocks: range) -> Window:
+        """A burst makes a window far larger than planned, so a dense chain's first blocks may suffice."""
+        if len(blocks) < 4 or 2 * self.admission.log_density * len(blocks) < WINDOW_LOG_COUNT:
+            return await self.read_window(blocks)
+        first = await self.read_window(blocks[: len(blocks) // 4])
+        if not first.logs:
+            return await self.read_window(blocks)
+        if 2 * len(first.logs) >= WINDOW_LOG_COUNT:
+            return first
+        rest = await self.read_window(range(first.blocks.stop, blocks.stop))
+        if rest.logs is None:
+            return rest
+        return Window(range(blocks.start, rest.blocks.stop), LogBatch.concatenate([first.logs, rest.logs]))
 
     async def read_any_logs(self, blocks: range, keeps_end: bool) -> LogBatch:
         own_filter = self.log_filter.apply_workaround(self.admission.workaround).partition(

@@ -22,7 +22,11 @@ WIDTH_GROWTH = 4
 LIST_GROWTH = 32
 WITNESS_BLOCK_COUNT = 24
 """A fault that affects a third of the blocks spares all of these in under 1 of 10,000 tests."""
+MIN_WITNESS_BLOCK_COUNT = 12
+"""Where more would take over `MAX_EXPECTED_LOG_COUNT` logs. That fault spares these in 1 of 130 tests."""
+MAX_EXPECTED_LOG_COUNT = 5_000
 END_BLOCK_COUNT = 12
+MAX_CANDIDATE_COUNT = 96
 BUSY_LOG_COUNT = 10_000
 """Of all events in the blocks of a query."""
 EPOCH_FACTORS = (2, 2, 2, 2, 2, 2, 5, 5, 2, 2, 3, 5, 3, 3, 2, 2)
@@ -93,23 +97,58 @@ def choose_witness_events(witnesses: LogBatch, query: Query) -> LogBatch:
     The filter's own events come first, and then the rarest, which overflow no wide range.
     """
     keys = _list_filter_keys(witnesses, query.log_filter)
-    counts, own_keys = Counter(keys), set(compress(keys, query.log_filter.match(witnesses)))
+    own_keys = set(compress(keys, query.log_filter.match(witnesses)))
     numbers = witnesses.block_number.tolist()
-    ranked = sorted(range(len(keys)), key=lambda row: (keys[row] not in own_keys, counts[keys[row]]))
+    topic_counts, address_counts = Counter(key[:32] for key in keys), Counter(key[32:] for key in keys)
+    costs = [(address_counts[key[32:]], topic_counts[key[:32]]) for key in keys]
+    ranked = sorted(range(len(keys)), key=lambda row: (keys[row] not in own_keys, costs[row]))
     best_rows = {numbers[row]: row for row in reversed(ranked)}
     blocks = sorted(best_rows)
-    end_blocks = [blocks[-1], blocks[0]]
-    if (
-        len(blocks) > 2 * WITNESS_BLOCK_COUNT
-        and len(witnesses) * len(query.blocks) > len(blocks) * BUSY_LOG_COUNT
-    ):
-        # One frequent event would fill the response, so only blocks with rare ones are used.
-        rarities = {number: counts[keys[row]] for number, row in best_rows.items()}
-        ends = blocks[: -END_BLOCK_COUNT - 1 : -1], blocks[:END_BLOCK_COUNT]
-        end_blocks = [min(numbers, key=rarities.__getitem__) for numbers in ends]
-        blocks = sorted(random.sample(blocks, len(blocks)), key=rarities.__getitem__)[:WITNESS_BLOCK_COUNT]
     inner_blocks = random.sample(blocks, min(len(blocks), WITNESS_BLOCK_COUNT))
-    return witnesses.take(np.array([best_rows[number] for number in (*end_blocks, *inner_blocks)]))
+    rows = [best_rows[number] for number in (blocks[-1], blocks[0], *inner_blocks)]
+    if len(blocks) <= MIN_WITNESS_BLOCK_COUNT:
+        return witnesses.take(np.array(rows))
+    sampled_share = len(blocks) * float(np.median(np.diff(blocks))) / len(query.blocks)
+    if len(witnesses) > sampled_share * BUSY_LOG_COUNT:
+        max_count = sampled_share * MAX_EXPECTED_LOG_COUNT
+        rows = _choose_rare_rows(keys, numbers, [best_rows[number] for number in blocks], max_count)
+    return witnesses.take(np.array(rows))
+
+
+def _choose_rare_rows(
+    keys: list[bytes], numbers: list[int], candidates: list[int], max_count: float
+) -> list[int]:
+    """Return `candidates`, which are in block order, whose filter matches enough blocks with few logs.
+
+    One frequent event would fill the response, and a filter matches each of its topics at each address.
+    Once it matches `max_count` of `keys`, `MIN_WITNESS_BLOCK_COUNT` blocks are enough.
+    """
+    topics = np.unique([key[:32].hex() for key in keys], return_inverse=True)[1]
+    addresses = np.unique([key[32:].hex() for key in keys], return_inverse=True)[1]
+    block_numbers = np.array(numbers)
+    has_topic = has_address = np.zeros(len(keys), np.bool_)
+
+    def compute_cost(row: int) -> tuple[int, int]:
+        """Addresses come first, since some block will need a frequent topic."""
+        address_log_count = int((has_address | (addresses == addresses[row])).sum())
+        return address_log_count, int((has_topic | (topics == topics[row])).sum())
+
+    end_count = min(END_BLOCK_COUNT, math.ceil(len(candidates) / 4))
+    ends = [candidates[:end_count], candidates[: -end_count - 1 : -1]]
+    remaining = sorted(random.sample(candidates, len(candidates)), key=compute_cost)[:MAX_CANDIDATE_COUNT]
+    rows: list[int] = []
+    covered_blocks: set[int] = set()
+    while ends or (remaining and len(covered_blocks) < WITNESS_BLOCK_COUNT):
+        rows.append(row := min(ends.pop() if ends else remaining, key=compute_cost))
+        has_topic, has_address = (
+            has_topic | (topics == topics[row]),
+            has_address | (addresses == addresses[row]),
+        )
+        covered_blocks = set(block_numbers[has_topic & has_address].tolist())
+        remaining = [other for other in remaining if numbers[other] not in covered_blocks]
+        if len(covered_blocks) >= MIN_WITNESS_BLOCK_COUNT and (has_topic & has_address).sum() >= max_count:
+            remaining = []
+    return rows
 
 
 def select_rarest_event(logs: LogBatch, served: LogBatch, log_filter: LogFilter) -> LogBatch:
