@@ -51,3 +51,9 @@ Most of these chains are sparse, and most of those calls are headers. On a busy 
 - A contract with logs in a share p of the blocks, pruned silently while all other blocks keep their receipts: any test needs about 1/p headers.
   Admission spends them down to p = 1/64. The block check reads the rest.
 - One block whose logs and receipts are both gone, on a chain without a root: a failed transaction with bloom bits and no receipt answers alike.
+
+## Empty windows admitted a pruned endpoint
+
+Campaign seed 474894885 has a head that is far denser than its history. The windows were sized by the head, so the old ones had one block and no log, and only the newest
+block was verified. An endpoint that had pruned half of the contracts was admitted in 7 of 16 runs. The old windows now grow to 16 and 256 blocks while most are empty: 0 of 16.
+The first guess, that a backend's errors erased a confirmed defect, was wrong.

@@ -52,6 +52,13 @@ def test_pruned_contract_stalls_a_chain_that_numbers_logs_by_transaction(monkeyp
     assert campaign.run_scenario(seed, scenarios.draw_scenario(seed), options).outcome != "wrong_digest"
 
 
+def test_pruned_contracts_stall_a_chain_whose_head_is_far_denser_than_its_history(monkeypatch):
+    campaign, scenarios = import_campaign(monkeypatch)
+    seed, options = 474894885, Namespace(runs=1, timeout=20, executable=None, output_directory=None)
+
+    assert campaign.run_scenario(seed, scenarios.draw_scenario(seed), options).outcome != "wrong_digest"
+
+
 def test_catch_up_without_blooms_waits_for_trailing_receipts(monkeypatch):
     campaign, _ = import_campaign(monkeypatch)
     seed, options = 223340219, Namespace(runs=1, timeout=20, executable=None, output_directory=None)

@@ -43,6 +43,8 @@ logger = logging.getLogger(__name__)
 RECENT_WINDOW_WIDTHS = (8, 256, 8_192)
 MIN_RECENT_LOG_COUNT = 4
 WINDOW_COUNT = 5
+WINDOW_GROWTH = 16
+MAX_WIDENED_WINDOW_WIDTH = 256
 EMPTY_WINDOW_HEADER_COUNT = 4
 OLD_LOG_COUNT = 12
 """The oldest headers that are compared with their logs should have this many of them."""
@@ -75,6 +77,14 @@ async def admit_endpoint(
     if (finding := report.finding) is not None and finding.history_start:
         logger.warning("%s lacks history: %s", client.endpoint.label, finding.reason)
     return report
+
+
+def _choose_old_windows(blocks: range, width: int) -> list[range]:
+    """The oldest blocks are pruned first, but may have few of the contracts."""
+    oldest, others = blocks[: len(blocks) // 4], blocks[len(blocks) // 4 :]
+    windows = spread_windows(oldest, width, 3)[:2]
+    windows += spread_windows(others, width, WINDOW_COUNT - 1)[1:-1] or [others]
+    return [window for window in windows if window]
 
 
 class _HistoryProbe:
@@ -155,12 +165,15 @@ class _HistoryProbe:
         reader, [recent] = self._reader, self._windows
         width = reader.get_window_width(self.history.log_density)
         blocks = range(self._blocks.start, max(self._blocks.start, recent.blocks.start))
-        # The oldest blocks are pruned first, but may have few of the contracts.
-        windows = spread_windows(blocks[: len(blocks) // 4], width, 3)[:2]
-        windows += spread_windows(blocks[len(blocks) // 4 :], width, WINDOW_COUNT - 1)[1:-1] or [
-            blocks[len(blocks) // 4 :]
-        ]
-        self._windows = [*await reader.read_windows([item for item in windows if item]), recent]
+        windows = await reader.read_windows(_choose_old_windows(blocks, width))
+        # The history may be far sparser than the head, and empty windows give no block to verify.
+        max_width = min(MAX_WIDENED_WINDOW_WIDTH, reader.get_window_width(0))
+        while width < max_width and 2 * sum(
+            window.logs is not None and not window.logs for window in windows
+        ) > len(windows):
+            width = min(WINDOW_GROWTH * width, max_width)
+            windows = await reader.read_windows(_choose_old_windows(blocks, width))
+        self._windows = [*windows, recent]
         self._logs = LogBatch.concatenate([window.logs or LogBatch.empty() for window in self._windows])
         self.history.positions = sample_positions(self._logs)
 
