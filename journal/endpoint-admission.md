@@ -57,3 +57,8 @@ Most of these chains are sparse, and most of those calls are headers. On a busy 
 Campaign seed 474894885 has a head that is far denser than its history. The windows were sized by the head, so the old ones had one block and no log, and only the newest
 block was verified. An endpoint that had pruned half of the contracts was admitted in 7 of 16 runs. The old windows now grow to 16 and 256 blocks while most are empty: 0 of 16.
 The first guess, that a backend's errors erased a confirmed defect, was wrong.
+
+## A probe outlived its finding
+
+In seed 474895045 an endpoint's head fell while it was found to be pruned, so the leader dropped all that it knew about it. A probe that had begun before examined only the blocks
+above the pruned ones, and its report admitted them all (2 of 32 runs). A report now names the finding that it has assumed, and counts only while one as high exists.

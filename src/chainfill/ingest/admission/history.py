@@ -90,7 +90,11 @@ def _choose_old_windows(blocks: range, width: int) -> list[range]:
 class _HistoryProbe:
     def __init__(self, reader: WitnessReader, blocks: range) -> None:
         limits = reader.client.limits
-        self.history = HistoryReport(blocks.start, first_block=limits.admission.workaround.first_block)
+        self.history = HistoryReport(
+            blocks.start,
+            first_block=limits.admission.workaround.first_block,
+            history_start=limits.history_start,
+        )
         self._reader = reader
         self._blocks = range(max(blocks.start, limits.history_start, self.history.first_block), blocks.stop)
         self._windows: list[Window] = []

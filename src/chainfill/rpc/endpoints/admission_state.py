@@ -162,7 +162,9 @@ class AdmissionState(Struct, omit_defaults=True):
 
     def _record_history(self, history: HistoryReport) -> None:
         self.current = replace(self.current, resumed_from=history.admitted_from)
-        if history.admitted_through is not None:
+        # The finding may have been dropped during the probe, which has not examined the blocks below it.
+        history_start = max((item.history_start for item in self.current.findings), default=0)
+        if history.admitted_through is not None and history.history_start <= history_start:
             self.current = replace(
                 self.current,
                 admitted_from=history.admitted_from,

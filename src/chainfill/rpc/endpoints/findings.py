@@ -113,6 +113,8 @@ class HistoryReport(Struct, omit_defaults=True):
     highest_reference_log: ReferenceLog | None = None
     positions: dict[bytes, tuple[int, int]] = {}
     """By transaction. They show whether two endpoints number logs differently."""
+    history_start: int = 0
+    """The probe has left out the lower blocks, since a finding excluded them."""
 
 
 class AdmissionReport(Struct, omit_defaults=True):
