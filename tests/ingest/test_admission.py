@@ -75,6 +75,15 @@ async def test_workaround_expires_only_once_its_fault_has_ended(monkeypatch):
             await fetch_logs(client, 0, 99)
 
 
+@pytest.mark.parametrize("seed", range(4))
+async def test_omissions_of_wide_queries_are_found_below_a_far_denser_head(seed):
+    node = FaultyNode(15, 15, seed, head_block=LAST_BLOCK)
+    node.other_blocks = sorted([*node.other_blocks, *200 * [*range(LAST_BLOCK - 63, LAST_BLOCK + 1)]])
+    node.omits = lambda log, query: len(get_range(query)) > 256 and get_block(log) % 10 in (3, 5, 7)
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits, 1_999)) == node.list_keys(0, 1_999)
+
+
 async def test_contradicted_endpoint_yields_to_another_and_its_blocks_are_suspect():
     faulty, sound = FaultyNode(7, 3, head_block=LAST_BLOCK), FaultyNode(7, 3, head_block=LAST_BLOCK)
     block = faulty.blocks[100]

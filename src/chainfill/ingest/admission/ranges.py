@@ -3,8 +3,9 @@
 import asyncio
 import math
 import random
+import statistics
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from chainfill.ingest.admission.reader import WitnessReader
 from chainfill.ingest.admission.reexamination import read_witnesses
 from chainfill.ingest.admission.witnesses import (
     GAP_SPACINGS,
+    MIN_WITNESS_BLOCK_COUNT,
     WIDTH_GROWTH,
     GapTracker,
     Query,
@@ -208,6 +210,7 @@ class _RangeTest:
         self._witnesses = witnesses
         self._may_wait = may_wait
         self._readings: list[Reading] = []
+        self._has_widened_windows = False
         overlap = range(
             max(served.blocks.start, query.blocks.start), min(served.blocks.stop, query.blocks.stop)
         )
@@ -282,15 +285,7 @@ class _RangeTest:
     async def _read_shape_windows(self, blocks: range) -> None:
         """Wide windows may share a fault of the query's width, and unfiltered ones a fault of scans."""
         reader, served, limits = self._reader, self._served, self._reader.client.limits
-        density = max(reader.admission.log_density, self._own_density)
-        min_width, max_width = (reader.get_window_width(density, count) for count in WINDOW_LOG_COUNTS)
-        trusted_width = max([TRUSTED_WIDTH, *(shape.block_count for shape in reader.admission.shapes)])
-        width = max(min_width, min(trusted_width, max_width))
-        is_dense = width * density > WINDOW_LOG_COUNTS[1] / 4
-        windows = spread_windows(
-            blocks, min(width, len(blocks) / 2), DENSE_WINDOW_COUNT if is_dense else SPARSE_WINDOW_COUNT
-        )
-        reads = [self._add_windows(windows)]
+        reads: list[Awaitable[object]] = [self._read_narrow_windows(blocks)]
         if served.logs and self._query.log_filter.addresses is None:
             addresses = pack_addresses(set(map(bytes, served.logs.address[:LISTED_ADDRESS_COUNT])))
             listed = LogFilter(self._query.log_filter.topics, addresses).partition(limits)[0]
@@ -299,6 +294,30 @@ class _RangeTest:
             )
             reads.append(self._add_windows([window], listed))
         await asyncio.gather(*reads)
+
+    async def _read_narrow_windows(self, blocks: range) -> None:
+        """`log_density` is measured near the head, so windows of older blocks may have far too few logs."""
+        windows = self._choose_windows(blocks, self._reader.admission.log_density)
+        if not await self._add_windows(windows):
+            return
+        batches = [Query(UNFILTERED, window).select_logs(self._witnesses) for window in windows]
+        if sum(len(list_log_blocks(logs)) for logs in batches) < MIN_WITNESS_BLOCK_COUNT:
+            # The last window may lie near the head, which would distort a mean.
+            log_count = statistics.median_low(map(len, batches))
+            wider_windows = self._choose_windows(self._query.blocks, (log_count or 0.5) / len(windows[0]))
+            if len(wider_windows[0]) >= 2 * len(windows[0]):
+                self._has_widened_windows = True
+                await self._add_windows(wider_windows)
+
+    def _choose_windows(self, blocks: range, log_density: float) -> list[range]:
+        reader, density = self._reader, max(log_density, self._own_density)
+        min_width, max_width = (reader.get_window_width(density, count) for count in WINDOW_LOG_COUNTS)
+        trusted_width = max([TRUSTED_WIDTH, *(shape.block_count for shape in reader.admission.shapes)])
+        width = max(min_width, min(trusted_width, max_width))
+        is_dense = width * density > WINDOW_LOG_COUNTS[1] / 4
+        return spread_windows(
+            blocks, min(width, len(blocks) / 2), DENSE_WINDOW_COUNT if is_dense else SPARSE_WINDOW_COUNT
+        )
 
     async def _read_random_sample(self) -> None:
         density = max(self._reader.admission.log_density, self._own_density)
@@ -397,6 +416,12 @@ class _RangeTest:
         if not result and len(wide_blocks) > len(query.blocks):
             shape = replace(shape, block_count=len(query.blocks))
             result = await self._check_shape(query, shape, response_count)
+            wide_blocks = query.blocks
+        if result is True and self._has_widened_windows:
+            # A short list may have held only an event of one block near the head.
+            wide_query = query._replace(blocks=wide_blocks)
+            own_logs = wide_query.select_logs(self._witnesses)
+            result = await check_shape(reader, wide_query, shape, own_logs, may_wait=self._may_wait) or True
         for log in (
             ()
             if result or has_own_logs
