@@ -1,0 +1,29 @@
+# Campaigns of the new verification
+
+`benchmarks/provider_faults.py` with fresh seeds, on 32 cores that also ran the test suite, at a load of 35 to over 100. Some timeouts may be due to that.
+
+| Commit | Option | First seed | Runs | Right or rightly stalled | Wrong digests | Wrongly stalled | Failed |
+|---|---|---|---|---|---|---|---|
+| 4def9363 | | 487084695 | 100 | 94 | 0 | 6 | 0 |
+| 67647c1e | `--verified` | 339173168 | 40 | 40 | 0 | 0 | 0 |
+| 67647c1e | `--rare` | 2221394 | 24 | 24 | 0 | 0 | 0 |
+| 36cde660 | | 474894755 | 500 | 489 | 4 | 6 | 1 |
+| 36cde660 | `--head` | 181625185 | 100 | 96 | 0 | 1 | 3 |
+
+The last batch of 311ec84's source had 1 wrong digest and 4 stalls in 500 runs, so admission was worse than the audit at that point.
+
+| Seed | Outcome | State |
+|---|---|---|
+| 474894885, 474895045 | Pruned contracts were admitted | Fixed: [endpoint-admission.md](endpoint-admission.md) |
+| 474894802 | Wide ranges lost logs, since their witnesses came from an equally lossy window | Fixed: 5 of 5 runs are right |
+| 474894866 | One event near the head was missing, with system logs beside lagging and pruned backends | **Open**, not traced |
+| 474894769 | Skipped numbers with unlinked parents counted as pruned headers | Open. The reason names `history_start_block` |
+| 487084739, 474894844, 474895022, 474895041, 181625268 | Still backfilling after 200 s and 64,000 to 326,000 calls. The first read single blocks | Open |
+| 487084788, 474894918, 474895171; `--rare` 837440918, 837440924 | No progress for 40 s | Open |
+| 474895047 | The API reset a connection | Not traced |
+| 181625192, 181625240, 181625249 | `stale_head` for an export below the watermark, beside a stuck node | Open |
+
+Found by reading: a shape test without enough witnesses still admits the shape, and a range is tested on only one of the endpoints that served it.
+
+The redesign did not shrink the source. `ingest/audit` and six modules of the head are gone, but admission kept sampling and statistics for chains without a root or receipts.
+With the new features, `src` grew from 84,300 to about 94,000 lines.
