@@ -9,6 +9,8 @@
 | 67647c1e | `--rare` | 2221394 | 24 | 24 | 0 | 0 | 0 |
 | 36cde660 | | 474894755 | 500 | 489 | 4 | 6 | 1 |
 | 36cde660 | `--head` | 181625185 | 100 | 96 | 0 | 1 | 3 |
+| 36cde660 | `--rare` | 837440888 | 100 | 98 | 0 | 2 | 0 |
+| bc31e413, stopped after 330 s | | 511405376 | Up to 120 | Not counted | 2 | 4 | 0 |
 
 The last batch of 311ec84's source had 1 wrong digest and 4 stalls in 500 runs, so admission was worse than the audit at that point.
 
@@ -16,10 +18,11 @@ The last batch of 311ec84's source had 1 wrong digest and 4 stalls in 500 runs, 
 |---|---|---|
 | 474894885, 474895045 | Pruned contracts were admitted | Fixed: [endpoint-admission.md](endpoint-admission.md) |
 | 474894802 | Wide ranges lost logs, since their witnesses came from an equally lossy window | Fixed: 5 of 5 runs are right |
-| 474894866 | One event near the head was missing, with system logs beside lagging and pruned backends | **Open**, not traced |
-| 474894769 | Skipped numbers with unlinked parents counted as pruned headers | Open. The reason names `history_start_block` |
+| 474894866, 511405426, 511405446 | 1 to 137 events near the head were missing. Each chain has system logs that queries with an address omit; the last has no random fault | **Open**, not traced, and probably a regression of the proof of new blocks |
+| 474894769 | Skipped numbers with unlinked parents counted as pruned headers | Open, and it does not end by itself. The reason names `history_start_block` |
 | 487084739, 474894844, 474895022, 474895041, 181625268 | Still backfilling after 200 s and 64,000 to 326,000 calls. The first read single blocks | Open |
 | 487084788, 474894918, 474895171; `--rare` 837440918, 837440924 | No progress for 40 s | Open |
+| 511405384, 511405401, 511405449, 511405463 | Stalled, or still backfilling after 200 s | Open |
 | 474895047 | The API reset a connection | Not traced |
 | 181625192, 181625240, 181625249 | `stale_head` for an export below the watermark, beside a stuck node | Open |
 
