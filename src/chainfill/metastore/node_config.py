@@ -100,7 +100,11 @@ def _choose_endpoints(
     for endpoint_id, own in zip(local.endpoint_ids, local.endpoints, strict=True):
         if endpoint_id in stored and hash_identity(own) not in excluded:
             stored[endpoint_id] = dataclasses.replace(
-                stored[endpoint_id], url=own.url, headers=own.headers, label=own.label
+                stored[endpoint_id],
+                url=own.url,
+                headers=own.headers,
+                label=own.label,
+                websocket_url=own.websocket_url,
             )
     endpoints, host_counts = [], Counter[str]()
     for endpoint in stored.values():

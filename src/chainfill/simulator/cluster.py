@@ -24,6 +24,7 @@ from chainfill.simulator.control import build_control_routes, format_cluster_con
 from chainfill.simulator.filters import FilterParameters
 from chainfill.simulator.floor import compute_floor
 from chainfill.simulator.log_queries import get_logs
+from chainfill.simulator.new_heads import serve_websocket
 from chainfill.simulator.receipts_root import compute_root
 from chainfill.simulator.rendering import render_logs
 from chainfill.simulator.rpc_server import Exchange
@@ -109,6 +110,8 @@ def _build_application(
         key = (request.match_info.get("chain", default_chain), request.match_info.get("endpoint", "0"))
         if key not in endpoints:
             raise web.HTTPNotFound(text=f"No endpoint {key[1]} on chain {key[0]}")
+        if request.method == "GET":
+            return await serve_websocket(request, *endpoints[key])
         body = await request.read()
         return await Exchange(*endpoints[key]).respond(request, body)
 
@@ -116,6 +119,7 @@ def _build_application(
     application.add_routes(control_routes)
     for path in ("/", "/rpc/{chain}/{endpoint}", "/rpc/{chain}/{endpoint}/{suffix:.*}", "/v2/{key}"):
         application.router.add_post(path, handle_rpc)
+        application.router.add_get(path, handle_rpc, allow_head=False)
     return application
 
 

@@ -263,6 +263,8 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     cut_body_share: Share = 0
     silent_share: Share = 0
     item_error_share: Share = 0
+    lost_announcement_share: Share = 0
+    """Share of the `newHeads` notifications that are not sent."""
 
     timestamp_form: Literal["hex", "number", "zero", "absent"] = "hex"
     finalized_tag: Literal["supported", "error", "null"] = "supported"

@@ -22,7 +22,7 @@ from typing import Any
 import uvloop
 
 from chainfill.model.config import load_config
-from chainfill.model.config.endpoints import list_header_secrets
+from chainfill.model.config.endpoints import build_log_redactions
 from chainfill.model.config.model import Config
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import clear_directory, create_directory, raise_open_file_limit
@@ -123,10 +123,7 @@ async def _run_until_terminated(service: Coroutine[Any, Any, None]) -> None:
 
 
 def _configure_logging(options: Initialize, process_name: str, config: Config) -> None:
-    endpoints = [endpoint for chain in config.chains.values() for endpoint in chain.endpoints]
-    labels = {endpoint.url: endpoint.label for endpoint in endpoints}
-    labels |= {secret: "***" for endpoint in endpoints for secret in list_header_secrets(endpoint)}
-    configure_logging(options.is_json_log, process_name, labels)
+    configure_logging(options.is_json_log, process_name, build_log_redactions(config))
 
 
 async def _check_endpoints(config: Config, is_required: bool, is_resumed: bool) -> None:

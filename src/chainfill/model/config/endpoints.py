@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Sequence
 from urllib.parse import parse_qsl, unquote, urlsplit
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from yarl import URL
 
 from chainfill.model.config.errors import ConfigError
@@ -39,9 +39,15 @@ def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint
         headers = _build_headers(table.headers, f"{entry_key}.headers")
         if (url, headers) in endpoints:
             continue
-        host = _get_host(url, entry_key)
-        if urlsplit(url).username is not None and any(name.lower() == "authorization" for name, _ in headers):
-            raise ConfigError(f"{entry_key}: both the URL's user name and headers set Authorization")
+        if url.lower().startswith(("ws:", "wss:")):
+            raise ConfigError(
+                f"{entry_key}: expected the provider's https:// URL; its WebSocket URL goes in websocket_url"
+            )
+        host = _validate_url(url, "http", headers, entry_key)
+        websocket_url: str | UnsetType = UNSET
+        if table.websocket_url is not UNSET:
+            websocket_url = _expand_variables(table.websocket_url, f"{entry_key}.websocket_url").strip()
+            _validate_url(websocket_url, "ws", headers, f"{entry_key}.websocket_url")
         host_counts[host] += 1
         label = host if host_counts[host] == 1 else f"{host}#{host_counts[host]}"
         endpoints[url, headers] = Endpoint(
@@ -52,6 +58,7 @@ def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint
             headers or UNSET,
             block_check_calls_per_second=table.block_check_calls_per_second,
             history_start_block=table.history_start_block,
+            websocket_url=websocket_url,
         )
     return tuple(endpoints.values())
 
@@ -60,18 +67,15 @@ def build_log_redactions(config: Config) -> dict[str, str]:
     """Map each URL and header value to its replacement in the log."""
     endpoints = [endpoint for chain in config.chains.values() for endpoint in chain.endpoints]
     redactions = {secret: "***" for endpoint in endpoints for secret in list_header_secrets(endpoint)}
-    return redactions | {endpoint.url: endpoint.label for endpoint in endpoints}
+    return redactions | {url: endpoint.label for endpoint in endpoints for url in endpoint.list_urls()}
 
 
 def list_secrets(endpoint: Endpoint) -> list[str]:
-    """Return the parts of the URL and of the headers that may be an API key, longest first."""
-    url = urlsplit(endpoint.url)
-    parts = {url.username or "", url.password or "", *url.path.split("/"), url.query}
-    parts |= {
-        *map(unquote, parts),
-        *(value for _, value in parse_qsl(url.query)),
-        *list_header_secrets(endpoint),
-    }
+    """Return the parts of the URLs and of the headers that may be an API key, longest first."""
+    parts = set(list_header_secrets(endpoint))
+    for url in map(urlsplit, endpoint.list_urls()):
+        url_parts = {url.username or "", url.password or "", *url.path.split("/"), url.query}
+        parts |= {*url_parts, *map(unquote, url_parts), *(value for _, value in parse_qsl(url.query))}
     return sorted((part for part in parts if len(part) >= MIN_SECRET_LENGTH), key=len, reverse=True)
 
 
@@ -107,16 +111,17 @@ def _expand_variables(text: str, key: str) -> str:
     return _VARIABLE.sub(read_variable, text)
 
 
-def _get_host(url: str, key: str) -> str:
+def _validate_url(url: str, scheme: str, headers: tuple[tuple[str, str], ...], key: str) -> str:
+    """Return the host and port of `url`, which must use `scheme` or its TLS variant."""
     try:
         parts = urlsplit(url)
         hostname, port = parts.hostname, parts.port
     except ValueError:
         raise ConfigError(f"{key}: the host or port of the URL is invalid") from None
-    if parts.scheme in ("ws", "wss"):
-        raise ConfigError(f"{key}: WebSocket URLs are not supported; use the provider's https:// URL")
-    if parts.scheme not in ("http", "https") or not hostname:
-        raise ConfigError(f"{key}: expected a URL that starts with http:// or https://, or ${{NAME}}")
+    if parts.scheme not in (scheme, f"{scheme}s") or not hostname:
+        raise ConfigError(f"{key}: expected a URL that starts with {scheme}:// or {scheme}s://, or ${{NAME}}")
+    if parts.username is not None and any(name.lower() == "authorization" for name, _ in headers):
+        raise ConfigError(f"{key}: both the URL's user name and headers set Authorization")
     if not url.isprintable() or " " in url:
         raise ConfigError(f"{key}: the URL contains whitespace or a control character")
     try:

@@ -121,6 +121,11 @@ class Endpoint:
     """Unset selects a rate from the endpoint's limit."""
     history_start_block: int | UnsetType = UNSET
     """The operator's word that the endpoint has all of the sources' logs from this block on."""
+    websocket_url: str | UnsetType = field(default=UNSET, repr=False)
+    """Announces new blocks. It is as secret as `url`."""
+
+    def list_urls(self) -> list[str]:
+        return [self.url] if self.websocket_url is UNSET else [self.url, self.websocket_url]
 
 
 @dataclass(frozen=True)

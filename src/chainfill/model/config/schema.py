@@ -40,6 +40,7 @@ class EndpointTable(Struct):
     headers: dict[str, str] = {}
     block_check_calls_per_second: Annotated[float, Meta(ge=0, le=1e9)] | UnsetType = UNSET
     history_start_block: BlockNumber | UnsetType = UNSET
+    websocket_url: str | UnsetType = UNSET
 
 
 class SourceTable(Struct):

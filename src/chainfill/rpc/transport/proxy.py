@@ -11,7 +11,7 @@ NO_PROXY_VARIABLE = "CHAINFILL_PROVIDER_PROXY_EXCLUSIONS"
 def get_proxy_url(url: str) -> str | None:
     proxies, parts = getproxies_environment(), urlsplit(url)
     exclusions = {"no": os.environ.get(NO_PROXY_VARIABLE, proxies.get("no", ""))}
-    proxy_url = proxies.get("https") if parts.scheme == "https" else None
+    proxy_url = proxies.get("https") if parts.scheme in ("https", "wss") else None
     if proxy_url is None or proxy_bypass_environment(f"{parts.hostname}:{parts.port or 443}", exclusions):
         return None
     return proxy_url if "://" in proxy_url else f"http://{proxy_url}"
