@@ -2,8 +2,17 @@
 
 import asyncio
 
+import pytest
+
 from chainfill.api.context import Chain
-from chainfill.metastore.manifest import SetSuspectRanges, SuspectRange
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import (
+    DiscardSources,
+    LinkEntry,
+    MarkWrongBlocks,
+    SetSuspectRanges,
+    SuspectRange,
+)
 from tests.api.test_changes import publish_repair
 from tests.api.test_rpc import SWAP_FILTER, get_logs
 
@@ -19,6 +28,33 @@ async def test_blocks_that_are_known_to_lack_logs_are_void_for_a_sink(server, le
     assert [table["changed_blocks"] for table in update["tables"]] == [
         [{"first_block": 40, "last_block": None}]
     ] * 2
+
+
+@pytest.mark.parametrize(
+    ("build_mutation", "expected_reason"),
+    [
+        (lambda _: SetSuspectRanges(frozenset([SuspectRange(40, 60, True)]), 40), "from 40 on are being"),
+        (lambda _: SetSuspectRanges(first_pending_block=0), "from 0 on are being repaired"),
+        (lambda sources: MarkWrongBlocks(sources, (40,)), "wrong logs in block 40"),
+        (lambda sources: DiscardSources(sources, 40, 1000), "lost or discarded"),
+    ],
+    ids=["omission", "lost_creation_events", "wrong_block", "discarded_records"],
+)
+async def test_every_fall_of_the_watermark_has_an_error(server, leader, build_mutation, expected_reason):
+    before, writer_id = await server.get(""), leader.state.history.writer_id
+    sources = tuple(source.fingerprint for source in leader.state.definition.sources)
+
+    await leader.commit(SetSuspectRanges(), LinkEntry(writer_id, writer_id, 5.0))
+    assert (await server.get(""))["last_error"] is None
+    await leader.commit(build_mutation(sources), LinkEntry(writer_id, writer_id, 7.0))
+    await leader.commit(SetSuspectRanges(), LinkEntry(writer_id, writer_id, 9.0))
+
+    status = await server.get("")
+    assert f"fallen from block {before['watermark']}" in status["last_error"]
+    assert expected_reason in status["last_error"] and status["last_error_time"] == 7.0
+    assert status["branch_epoch"] > before["branch_epoch"]
+    restored = ChainState.decode_checkpoint(leader.state.sequence, leader.state.encode_checkpoint())
+    assert restored.last_error == (status["last_error"], 7.0)
 
 
 async def test_latest_logs_never_end_below_the_block_number_of_another_process(

@@ -426,13 +426,8 @@ class Checker:
             exchange.server, (0, {None}, 0)
         )
         self._finality_by_server[exchange.server] = finalized_block, known_errors | {error}, exchange.sent
-        # The watermark stays below blocks that are found to lack logs, which is no rollback.
-        is_withdrawn = finalized_block == status["watermark"] and any(
-            fault.affects_range(0, previous_block) for fault in self._list_log_faults(exchange)
-        )
         require(
             finalized_block >= previous_block
-            or is_withdrawn
             or error not in known_errors
             or self._has_operation(["restore"], previous_time, exchange.received),
             Promise.FINALITY,

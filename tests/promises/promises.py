@@ -15,7 +15,7 @@ class Promise(Enum):
     LATEST = "P3: `latest` is a head that the provider had within the last 5 seconds"
     REFUSALS = "P3: a request that is not answered gets a documented refusal"
     MONOTONIC = "P2: the branch epoch never falls, and the watermark falls only in a rollback"
-    FINALITY = "P2: the finalized block falls only with a new `last_error`, in a restore, or below wrong logs"
+    FINALITY = "P2: the finalized block falls only with a new `last_error`, or in a restore"
     DURABLE = "P2: after a crash, saved events are readable without the provider"
     RECOVERS = "P2: once the faults end, every server returns the whole canonical chain, with no manual step"
     NETWORK = "P2: saved blocks stay readable while the provider's URL serves another network"

@@ -409,11 +409,11 @@ def test_finalized_block_falls_without_an_error_only_in_a_restore(operation, exp
     assert find_broken_promises(statuses, operations=[operation]) == expected_promises
 
 
-@pytest.mark.parametrize(("end_time", "expected_promises"), [(102, set()), (100, {Promise.FINALITY})])
-def test_finalized_block_falls_without_an_error_only_during_a_log_fault(end_time, expected_promises):
+@pytest.mark.parametrize("end_time", [102, 100])
+def test_a_log_fault_excuses_no_fall_of_the_finalized_block_without_an_error(end_time):
     statuses, _ = CASES["finalized block falls"]
     fault = LogFault("add", 5, 6, start=90, end=end_time)
-    assert find_broken_promises(statuses, log_faults=[fault]) == expected_promises
+    assert find_broken_promises(statuses, log_faults=[fault]) == {Promise.FINALITY}
 
 
 @pytest.mark.parametrize(("error_time", "expected_promises"), [(95, set()), (50, {Promise.FINALITY})])

@@ -164,7 +164,7 @@ def _build_chain_status(
     watermark = snapshot.watermark if snapshot else None
     watermark_hash = None if watermark is None else state.get_watermark_hash(watermark)
     indexing_state, stall_reason = reader.get_indexing_state()
-    last_error = next((entry for entry in reversed(state.rollbacks) if entry.is_error), None)
+    last_error = state.last_error
     return models.ChainStatus(
         chain=chain.name,
         chain_id=newest.chain_id,

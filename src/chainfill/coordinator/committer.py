@@ -106,7 +106,7 @@ class Committer:
         return rejection
 
     def _link_mutations(self, entry: PendingEntry) -> list[Mutation]:
-        return [*entry.mutations, LinkEntry(self._state.history.writer_id, self._writer_id)]
+        return [*entry.mutations, LinkEntry(self._state.history.writer_id, self._writer_id, time.time())]
 
     def _record_rejection(self, rejection: Rejection) -> None:
         logger.debug("An operation was rejected: %s", rejection.reason)

@@ -8,6 +8,7 @@ Rules:
 - The watermark also stays below the blocks that are known to be wrong, or that lack the required level.
 - `blocks` is a hash-linked run that contains `backfill_end_block`. Workers cover blocks at or below the
   base, which are finalized unless finality is unknown or stuck. The head follower covers those above it.
+- An entry that lowers the watermark raises the feed's epoch. Unless it is a reorg, it sets `last_error`.
 - A rollback cuts records and blocks back to the ancestor and raises the branch epoch.
 - Queries see the config's sources, in `query_definitions`. Records and tasks see their parts, in
   `definitions`.
@@ -83,6 +84,7 @@ from chainfill.metastore.manifest import (
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
 from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
 from chainfill.metastore.timestamps import TimestampTimeline
+from chainfill.metastore.watermark_falls import ChainError, describe_fall, may_lower_watermark
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.fingerprints import MatchRule
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
@@ -126,6 +128,7 @@ class _Checkpoint(Struct):
     history: LogHistory = LogHistory()
     last_data_entry: EntryId | None = None
     stored_assurance: StoredAssurance = field(name="assurance", default_factory=StoredAssurance)
+    last_fall: ChainError | None = None
 
 
 class ChainState:
@@ -158,6 +161,8 @@ class ChainState:
         """The rows of a task with a lower one are refused."""
         self.branch_epoch = 0
         self.rollbacks: tuple[RollbackEntry, ...] = ()
+        self.last_fall: ChainError | None = None
+        """Of the watermark, if no rollback explains it and none with an error has followed."""
         self.head_report: ReportHead | None = None
         self.confirmation: ReportHead | None = None
         """The last report that confirmed blocks."""
@@ -225,6 +230,11 @@ class ChainState:
     @property
     def last_entry(self) -> EntryId:
         return EntryId(self.history.writer_id, self.sequence)
+
+    @property
+    def last_error(self) -> ChainError | None:
+        errors = (ChainError(item.reason, item.unix_time) for item in self.rollbacks[::-1] if item.is_error)
+        return self.last_fall or next(errors, None)
 
     def has_entry(self, entry: EntryId) -> bool:
         return entry.sequence <= self.sequence and self.history.may_contain(entry)
@@ -427,6 +437,8 @@ class ChainState:
         if sequence != self.sequence + 1:
             raise ValueError(f"expected log entry {self.sequence + 1}, found {sequence}")
         self.sequence, previous_feed = sequence, self.feed
+        previous_epoch, definition = self.branch_epoch, self.query_definition
+        watermark = self.get_watermark(definition) if definition and may_lower_watermark(mutations) else None
         for mutation in mutations:
             self._apply_mutation(mutation)
             if not isinstance(mutation, ReportHead | LinkEntry):
@@ -434,8 +446,31 @@ class ChainState:
         if self._removed_records:
             self.assurance.clear_unsaved_blocks(sequence, self._removed_records, self.coverage)
             self._removed_records = []
+        if watermark is not None and isinstance(link := mutations[-1], LinkEntry) and link.unix_time:
+            has_fallen = self._record_fall(watermark, previous_epoch, link.unix_time)
+            if has_fallen and self.feed.epoch == previous_feed.epoch:
+                self.feed = self.feed.append_changes([], self.finalized_block)
         if self.feed is not previous_feed or any(isinstance(item, AddRecord) for item in mutations):
             self.last_data_entry = self.last_entry
+
+    def _record_fall(self, previous_watermark: int, previous_epoch: int, unix_time: float) -> bool:
+        """Return whether the entry has lowered the watermark, and no reorg, error or `end_block` says why."""
+        rollbacks = [item for item in self.rollbacks if item.epoch > previous_epoch]
+        if (definition := self.query_definition) is None or any(item.is_error for item in rollbacks):
+            return False
+        end_block = MAX_BLOCK if definition.end_block is None else definition.end_block
+        expected = min(previous_watermark, end_block, *(item.ancestor_block for item in rollbacks))
+        watermark, saved_block = self.get_watermark(definition), self.get_saved_block(definition)
+        if expected < _get_start_block(definition) or (watermark is not None and watermark >= expected):
+            return False
+        reason = describe_fall(
+            expected,
+            -1 if saved_block is None else saved_block,
+            self.assurance.get_first_wrong_block(part.fingerprint for part in definition.parts.sources),
+            self.suspect_ranges.first_pending_block,
+        )
+        self.last_fall = ChainError(reason, unix_time)
+        return True
 
     def _apply_mutation(self, mutation: Mutation) -> None:
         match mutation:
@@ -689,6 +724,8 @@ class ChainState:
         entry = RollbackEntry(
             self.branch_epoch, ancestor, rollback.reason, rollback.unix_time, depth, self.feed.epoch
         )
+        if entry.is_error:
+            self.last_fall = None
         entries = [*self.rollbacks, entry]
         if len(entries) > RETAINED_ROLLBACKS:
             # The merged entry keeps the lower ancestor, so a very old cursor is refused, never accepted.

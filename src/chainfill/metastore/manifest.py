@@ -323,6 +323,8 @@ class LinkEntry(Struct, frozen=True, array_like=True, tag=74):
 
     previous_writer_id: int
     writer_id: int
+    unix_time: float = 0.0
+    """0 up to format 3."""
 
 
 class SkipEpochs(Struct, frozen=True, array_like=True, tag=79):
