@@ -35,7 +35,8 @@ In a traced run, all eight stayed refused until the stopped backend was removed,
 
 **Rejected.** Linking the whole branch in every search costs a header for each replaced block before the dispute is committed, and the blocks are readable meanwhile: by calculation, 40 s for 1,000 blocks at 25 calls a second.
 
-**Limits.** A parent hash whose header 16 rounds do not find refutes nothing, since the parent hashes of some chains do not link. The first search can still find too high an ancestor if the backend has stopped on a third branch,
-or if the ancestor is a single stored hash below the linked run. The blocks between the real fork and that ancestor then stay readable until a search reaches the other backend. That is an open bug: linking would decide it, at the cost above.
+**Limits.** A parent hash whose header 16 rounds do not find refutes nothing, since the parent hashes of some chains do not link.
+
+**A third branch.** The search still found too high an ancestor if the backend had stopped on a third branch. So the dispute is committed with the search's result, and the whole branch is linked afterwards. If that refutes the ancestor, the dispute is extended.
 
 **Tests.** `test_overruled_forks.py`, `test_stopped_backend_hides_no_replaced_block_from_the_search`.

@@ -77,10 +77,8 @@ If the ancestor is h itself, the responses are equal for all calls. Otherwise on
 **Lower bound:** one header for each block without a row, through the greatest depth to be recognized.
 
 **chainfill** refuses `latest`, and keeps finalized ranges readable, as a node that synchronizes again requires. It refuses the replaced blocks once the head has reached a stored hash,
-or after the next comparison once it has passed a row. Comparisons are at most 60 s apart. Behind a URL with several backends, the lower head also needs a later timestamp, as in case 3.
+or after the next comparison once it has passed a row or has a matching log in the last 1,024 blocks above r. Comparisons are at most 3 s apart, or 60 s while another endpoint has the stored blocks. Behind a URL with several backends, the lower head also needs a later timestamp, as in case 3.
 **Remedy:** none is needed once the chain grows.
-
-**Open bug.** If the new blocks above r do have a matching log, one `eth_getLogs` would show that they are not the stored ones. It is not sent.
 
 ## A first poll that hangs
 

@@ -173,3 +173,15 @@ def test_growth_of_the_new_branch_ends_no_dispute_if_a_stopped_backend_serves_th
         poller.poll(0, new, seconds=1)
         poller.poll(0, old, seconds=1)
         assert poller.state.first_disputed_block == len(old) - 30
+
+
+@pytest.mark.parametrize("depth", [30, 200])
+def test_first_search_that_reaches_a_third_branch_disputes_all_replaced_blocks(depth):
+    poller = Poller()
+    old = poller.world.chain.blocks
+    for _ in range(depth // 5 + 2):
+        poller.poll(0, old := poller.fork(old, 0, 5))
+    new = poller.fork(old, depth, depth + 1)
+    serve_from_stopped_backend(poller, poller.fork(old, depth - 15, depth), len(old) - 2)
+    poller.poll(0, new)
+    assert poller.state.first_disputed_block == len(old) - depth

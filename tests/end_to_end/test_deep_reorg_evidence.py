@@ -8,8 +8,13 @@ import pytest
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_disputed_branches import is_readable, wait_for_further_polls
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
-from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
-from tests.harness.scripted_chain import compute_hash
+from tests.harness.irregular_chain import (
+    CONTRACT,
+    IrregularChain,
+    assert_follows_chain,
+    start_irregular_indexer,
+)
+from tests.harness.scripted_chain import build_log, compute_hash
 
 LOW_HEAD_BLOCK = 2_971
 """Below the base, 2,980. The last row at or below it is in block 2,968."""
@@ -97,3 +102,18 @@ def test_stored_row_tells_a_reorg_to_a_backfilled_block_from_a_node_that_syncs_a
         chain.mine_through(3_010)
     for name, chain in chains.items():
         assert_follows_chain(indexer, name, chain)
+
+
+def test_new_log_above_the_last_stored_row_shows_a_reorg_to_a_backfilled_block(testbed):
+    chain = IrregularChain()
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+
+    with chain._lock:
+        chain.replace_branch(LOW_HEAD_BLOCK - 2, LOW_HEAD_BLOCK)
+        chain.add_log(LOW_HEAD_BLOCK - 1, build_log(CONTRACT, "Ping()"))
+
+    wait_until(lambda: not is_readable(indexer, "main", LOW_HEAD_BLOCK - 1), "the refusal", 20)
+    assert is_readable(indexer, "main", 2_000)
+    chain.mine_through(3_010)
+    assert_follows_chain(indexer, "main", chain)

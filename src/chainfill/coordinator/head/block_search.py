@@ -48,6 +48,16 @@ def find_ancestor(
     return ancestor
 
 
+def link_ancestor(state: ChainState, ancestor: BlockId | None, conflict: BlockId) -> Steps[BlockId | None]:
+    """Lower `ancestor` until the parent hashes from `conflict` lead to it."""
+    headers: dict[bytes, BlockHeader] = {}
+    while ancestor is not None and ancestor.number >= state.lowest_ancestor:
+        if not (yield from is_ancestor_refuted(state, ancestor, conflict, headers)):
+            break
+        ancestor = yield from _search_stored_blocks(state, ancestor.number - 1, headers)
+    return ancestor
+
+
 def is_ancestor_refuted(
     state: ChainState, ancestor: BlockId, block: BlockId, headers: dict[bytes, BlockHeader]
 ) -> Steps[bool]:
@@ -64,6 +74,9 @@ def is_ancestor_refuted(
             miss_count += 1
             numbers = range(ancestor.number, block.number + 1)[-MAX_RELINKED_EXTRA_BLOCKS:]
             _add_headers(headers, (yield FetchHeaders(numbers)))
+            stored = headers.get(ancestor.hash)
+            if stored and state.get_block_hash(stored.number - 1) not in (None, stored.parent_hash):
+                return False
             if block.hash not in headers:
                 with contextlib.suppress(RpcError):
                     _add_headers(headers, (yield FetchHeadersByHash([block.hash])))

@@ -105,6 +105,13 @@ class MatchRow:
 
 
 @dataclass(frozen=True)
+class FindMatchingLog:
+    """Result: whether the endpoint has a log in `blocks` that the active definition matches."""
+
+    blocks: range
+
+
+@dataclass(frozen=True)
 class IndexBlocks:
     """Result: `IndexedBlocks`."""
 
@@ -138,6 +145,7 @@ Command = (
     | ReadAcceptedHash
     | ReadLastRow
     | MatchRow
+    | FindMatchingLog
     | IndexBlocks
     | Commit
 )

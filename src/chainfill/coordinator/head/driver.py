@@ -18,6 +18,7 @@ from chainfill.coordinator.head.commands import (
     FetchBranchHashes,
     FetchHeaders,
     FetchHeadersByHash,
+    FindMatchingLog,
     IndexBlocks,
     IndexedBlocks,
     MatchRow,
@@ -44,7 +45,7 @@ from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.head.rechecker import HeadRechecker
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
-from chainfill.coordinator.head.row_hashes import is_row_of_header, read_last_row
+from chainfill.coordinator.head.row_hashes import has_matching_log, is_row_of_header, read_last_row
 from chainfill.coordinator.head.stored_blocks import StoredBlockReader
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.ingest.head.reader import HeadReader
@@ -676,6 +677,9 @@ class HeadDriver:
                 return await read_last_row(self._state, self._blobs, blocks)
             case MatchRow(row, header_hash):
                 return await is_row_of_header(self._client.get_head_client(endpoint_index), row, header_hash)
+            case FindMatchingLog(blocks):
+                client = self._client.get_head_client(endpoint_index)
+                return await has_matching_log(self._state, self._children, client, blocks)
             case FetchAncestors(blocks):
                 headers = {header.number: header for header in branch}
                 if all(number in headers for number in blocks):

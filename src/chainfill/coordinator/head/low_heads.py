@@ -11,6 +11,7 @@ from chainfill.coordinator.head.block_search import list_sparse_blocks
 from chainfill.coordinator.head.branch_disputes import BranchDisputes
 from chainfill.coordinator.head.commands import (
     FetchHeaders,
+    FindMatchingLog,
     MatchRow,
     Observation,
     ReadLastRow,
@@ -19,6 +20,7 @@ from chainfill.coordinator.head.commands import (
 )
 from chainfill.coordinator.head.endpoint_views import EndpointView
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.header_chain import MAX_DEPTH_BELOW_FINALITY
 from chainfill.metastore.manifest import BlockId
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
@@ -27,6 +29,8 @@ from chainfill.rpc.headers import BlockHeader
 BACKOFF_SHARE = 0.25
 """The interval between comparisons, as a share of the time since the endpoint last had the stored blocks."""
 MAX_BACKOFF_SECONDS = 60.0
+MAX_LONE_BACKOFF_SECONDS = 3.0
+"""While no endpoint has the stored blocks, a reorg is as likely as a node that syncs again."""
 TIMEOUT_SECONDS = 0.5
 """All polls wait for a comparison, and a healthy endpoint may be slow or fail for old headers."""
 
@@ -58,7 +62,9 @@ class LowHeads:
             return False  # Only a later timestamp lets one of several backends dispute finalized blocks.
         view = self._views[endpoint_index]
         lag_seconds = now - max(view.agreement_time, view.first_head_time)
-        backoff_seconds = min(BACKOFF_SHARE * lag_seconds, MAX_BACKOFF_SECONDS)
+        is_alone = not any(other.has_stored_blocks(now) for other in self._views)
+        max_seconds = MAX_LONE_BACKOFF_SECONDS if is_alone else MAX_BACKOFF_SECONDS
+        backoff_seconds = min(BACKOFF_SHARE * lag_seconds, max_seconds)
         if now < self._comparison_times[endpoint_index] + backoff_seconds:
             return False
         self._comparison_times[endpoint_index] = now
@@ -69,15 +75,20 @@ class LowHeads:
         return bool(is_different)
 
     def _compare_with_store(self, endpoint_index: int, head: BlockHeader) -> Steps[bool]:
-        """Tell whether the endpoint has replaced the highest block through `head` whose hash is stored."""
+        """Tell whether the endpoint has replaced the last stored hash, or has a new log above it."""
         lower_blocks = [block for block in list_sparse_blocks(self._state) if block.number < head.number]
         block = lower_blocks[-1] if lower_blocks else None
         row: ReferenceLog | None = yield ReadLastRow(range(block.number + 1 if block else 0, head.number + 1))
-        if (block := BlockId(row.block_number, row.block_hash) if row else block) is None:
-            return False
-        numbers = [block.number]
-        [header] = require_headers(numbers, (yield FetchHeaders(numbers, endpoint_index, TIMEOUT_SECONDS)))
-        return header.hash != block.hash and not (row and (yield MatchRow(row, header.hash)))
+        if block := BlockId(row.block_number, row.block_hash) if row else block:
+            numbers = [block.number]
+            found = yield FetchHeaders(numbers, endpoint_index, TIMEOUT_SECONDS)
+            [header] = require_headers(numbers, found)
+            if header.hash != block.hash and not (row and (yield MatchRow(row, header.hash))):
+                return True
+        state = self._state
+        watermark = (state.get_watermark(state.definition) if state.definition else None) or -1
+        blocks = range(block.number + 1 if block else 0, min(head.number, watermark) + 1)
+        return bool(blocks and (yield FindMatchingLog(blocks[-MAX_DEPTH_BELOW_FINALITY:])))
 
     def _compare_with_other_endpoint(self, head: BlockHeader, now: float) -> Steps[bool | None]:
         """Tell whether an endpoint with the stored blocks has another hash at the height of `head`.

@@ -28,6 +28,7 @@ from chainfill.coordinator.head.block_search import (
     fetch_branch_hashes,
     find_ancestor,
     is_ancestor_refuted,
+    link_ancestor,
 )
 from chainfill.coordinator.head.branch_disputes import MAX_LAG_SECONDS, BranchDisputes
 from chainfill.coordinator.head.commands import (
@@ -48,7 +49,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import REORG_REASON, BlockId
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE, check_reorg, is_deep_reorg
-from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 
@@ -115,6 +116,8 @@ class ReorgPlanner:
         """By endpoint, the hash of the last head in `check_stale_fork`, and when to retry a failed check."""
         self._fork_points: dict[int, _ForkPoint] = {}
         """By endpoint, as of its last search."""
+        self._linked_ancestors: dict[int, BlockId | None] = {}
+        """By endpoint, the last ancestor to which parent hashes have linked its fork."""
         self._probed_hashes: dict[int, bytes] = {}
         """By endpoint, of the last head beside which no probe has found the finalized block."""
         self._conflicting_heads: dict[bytes, _ConflictingHead] = {}
@@ -191,7 +194,7 @@ class ReorgPlanner:
         if ancestor is None or is_deep_reorg(state, ancestor.number):
             entry.is_deep = True
             view.rejection_reason = view.rejection_reason or "it is on another branch"
-            yield from self._record_deep_conflict(observation, ancestor, entry.has_grown)
+            ancestor = yield from self._dispute_linked_fork(observation, conflict, ancestor, entry.has_grown)
             reorg = (yield from self._plan_deep_reorg(observation, ancestor)) if is_persistent else None
             if reorg is None:
                 return False
@@ -218,6 +221,7 @@ class ReorgPlanner:
             if other.tip_hash != tip.hash and other is not entry
         }
         self._rejected_searches.clear()
+        self._linked_ancestors.clear()
         self._disputes.record_rollback(observation, reorg.ancestor.number, abandoned_hashes, entry.has_grown)
         if entry.is_deep:
             self.deep_conflicts.clear_conflicts()
@@ -244,6 +248,20 @@ class ReorgPlanner:
             first_time = last.time
         self._fork_points[observation.endpoint_index] = _ForkPoint(head.hash, search.ancestor, first_time)
         return search.ancestor
+
+    def _dispute_linked_fork(
+        self, observation: Observation, conflict: BlockId, ancestor: BlockId | None, has_grown: bool
+    ) -> Steps[BlockId | None]:
+        """Dispute the blocks above `ancestor` at once. Return it, or a lower one if it fails to link."""
+        index, now = observation.endpoint_index, observation.monotonic_time
+        yield from self._record_deep_conflict(observation, ancestor, has_grown)
+        if self._state.first_disputed_block == MAX_BLOCK or self._linked_ancestors.get(index) == ancestor:
+            return ancestor
+        linked = self._linked_ancestors[index] = yield from link_ancestor(self._state, ancestor, conflict)
+        if linked != ancestor:
+            self._rejected_searches[index] = _Search(conflict, linked, now)
+            yield from self._record_deep_conflict(observation, linked, has_grown)
+        return linked
 
     def _record_deep_conflict(
         self, observation: Observation, ancestor: BlockId | None, has_grown: bool
@@ -329,7 +347,7 @@ class ReorgPlanner:
             ancestor = yield from self._find_ancestor(observation, conflict, has_grown=False)
             if ancestor is None or is_deep_reorg(state, ancestor.number):
                 yield StartChainIdCheck()
-                yield from self._record_deep_conflict(observation, ancestor, has_grown=False)
+                yield from self._dispute_linked_fork(observation, conflict, ancestor, has_grown=False)
             self._stale_checks[index] = head.hash, math.inf
 
     def record_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:

@@ -4,13 +4,17 @@ import asyncio
 
 from chainfill.coordinator.head.hang_detection import HANG_SECONDS
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
+from chainfill.ingest.head.plain_queries import query_range
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import RecordKind
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.invalid_logs import InvalidLogScope
+from chainfill.rpc.log_filter import build_head_filter
 from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_content import read_last_rows
 
 
@@ -36,3 +40,14 @@ async def is_row_of_header(client: EndpointClient, row: ReferenceLog, header_has
     if client.has_other_log_hashes or (profile is not None and profile.has_other_log_hashes):
         return True
     return await is_log_of_block(client, row, header_hash)
+
+
+async def has_matching_log(
+    state: ChainState, children: ChildIndex, client: EndpointClient, blocks: range
+) -> bool:
+    """Tell whether `client` has a log in `blocks` that the active definition matches. Raises `RpcError`."""
+    if (definition := state.definition) is None:
+        return False
+    with InvalidLogScope(definition.sources, {}).activate():
+        logs = await query_range(client, blocks, build_head_filter(definition.sources))
+    return bool(children.create_matcher(definition).match(logs, (1 << len(definition.sources)) - 1).any())
