@@ -273,9 +273,9 @@ class ScriptedLeader:
             "rpc.example", not endpoint_error, endpoint_error, 250.0, 1200, 3, 1, 0, 110, EndpointLimits(2000)
         )
         endpoint.calls = [
-            CallCount("eth_getLogs", CallPurpose.BACKFILL, 700),
-            CallCount("eth_getLogs", CallPurpose.RECHECK, 400),
-            CallCount("eth_getBlockReceipts", CallPurpose.RECHECK, 100),
+            CallCount("eth_getLogs", CallPurpose.BACKFILL, 700, 700),
+            CallCount("eth_getLogs", CallPurpose.RECHECK, 400, 400),
+            CallCount("eth_getBlockReceipts", CallPurpose.RECHECK, 100, 833.3),
         ]
         verification = VerificationProgress(warning=verification_warning)
         chain = ChainProgress(

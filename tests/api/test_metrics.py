@@ -51,6 +51,11 @@ async def test_calls_are_shown_by_method_and_purpose(server, leader):
     assert await wait_until_async(get_counts, timeout=30) == {"backfill": 700, "recheck": 500}
     labels = {"method": "eth_getLogs", "purpose": "recheck"}
     assert sum_samples(await scrape_metrics(server), "chainfill_endpoint_calls_total", **labels) == 400
+    assert (await server.get("activity"))["weight_by_purpose"] == {"backfill": 700, "recheck": 1233.3}
+    labels["method"] = "eth_getBlockReceipts"
+    assert (
+        sum_samples(await scrape_metrics(server), "chainfill_endpoint_call_weight_total", **labels) == 833.3
+    )
 
 
 async def test_blocked_verification_shows_in_the_status_and_the_metrics(server, leader):

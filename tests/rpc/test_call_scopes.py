@@ -38,7 +38,7 @@ def test_calls_are_counted_by_method_and_purpose():
     ticket = pool.enqueue(PermitRequest("main", 0, 2, 0, purpose=CallPurpose.PROOF), 0.0)
     pool.dispatch(0.0)
     pool.record_report(CallReport("main", 0, ticket, call_count=2, method_counts={"eth_getLogs": 2}), 0.1)
-    assert pool.describe_endpoints("main")[0].calls == [CallCount("eth_getLogs", CallPurpose.PROOF, 2)]
+    assert pool.describe_endpoints("main")[0].calls == [CallCount("eth_getLogs", CallPurpose.PROOF, 2, 2)]
 
 
 def test_background_request_waits_for_those_of_higher_blocks():

@@ -151,6 +151,13 @@ def test_nodes_share_one_rate_limit_and_one_set_of_counters(simulator):
     assert counters["refusals_by_reason"] == {"rate": 30}
 
 
+def test_rate_limit_counts_each_method_by_its_weight(simulator):
+    simulator.set_provider(quota_calls=10, method_weights={"eth_blockNumber": 4, "default": 0.5})
+    chain_id_call = HEAD_CALL | {"method": "eth_chainId"}
+    bodies = [[HEAD_CALL] * 2, HEAD_CALL, [chain_id_call] * 4, chain_id_call]
+    assert [simulator.send_request("/", body)[0] == 200 for body in bodies] == [True, False, True, False]
+
+
 def test_events_served_again_are_counted_by_range(simulator):
     log_count = len(simulator.get_logs(2800, 2900)) + len(simulator.get_logs(2850, 2950))
     once = simulator.control("/truth", from_block=2800, to_block=2950)["event_count"]

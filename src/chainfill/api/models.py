@@ -103,6 +103,8 @@ class ChainActivity(Struct):
     rollbacks: list[RollbackSummary]
     endpoints: list[dict[str, Any]]
     calls_by_purpose: dict[str, int]
+    weight_by_purpose: dict[str, float]
+    """In `eth_getLogs` calls."""
 
 
 class ReplicaHealth(Struct):

@@ -217,12 +217,14 @@ def _describe_rollbacks(state: ChainState) -> list[models.RollbackSummary]:
     ]
 
 
-def _count_calls_by_purpose(endpoints: Sequence[dict[str, Any]]) -> dict[str, int]:
+def _sum_calls_by_purpose(endpoints: Sequence[dict[str, Any]]) -> dict[str, Any]:
     counts: Counter[str] = Counter()
+    weights: dict[str, float] = {}
     for endpoint in endpoints:
         for entry in endpoint.get("calls", ()):
             counts[entry["purpose"]] += entry["count"]
-    return counts
+            weights[entry["purpose"]] = round(weights.get(entry["purpose"], 0) + entry["weight"], 3)
+    return {"calls_by_purpose": counts, "weight_by_purpose": weights}
 
 
 async def describe_activity(context: Context, chain: Chain) -> models.ChainActivity:
@@ -232,8 +234,8 @@ async def describe_activity(context: Context, chain: Chain) -> models.ChainActiv
         saved_ranges=_find_saved_ranges(state, _get_stored_definition(chain)),
         in_flight_ranges=progress.in_flight_ranges if progress else [],
         rollbacks=_describe_rollbacks(state),
-        endpoints=[item | {"calls_by_purpose": _count_calls_by_purpose([item])} for item in endpoints],
-        calls_by_purpose=_count_calls_by_purpose(endpoints),
+        endpoints=[item | _sum_calls_by_purpose([item]) for item in endpoints],
+        **_sum_calls_by_purpose(endpoints),
     )
 
 

@@ -122,9 +122,9 @@ class ChainClient:
         miss_count = error_count = 0
         while miss_count < attempt_count:
             call_count = len(calls) - len(results) + 1
-            permit = await self._permits.acquire(
-                PermitRequest(self.chain.definition.name, priority, call_count, endpoint_index)
-            )
+            request = PermitRequest(self.chain.definition.name, priority, call_count, endpoint_index)
+            request.method = (calls[len(results)] if calls else anchor.build_call()).method
+            permit = await self._permits.acquire(request)
             if permit.pause_seconds:
                 raise client.build_error(PAUSE_MESSAGE)
             with self._open_context(permit) as exchange:
@@ -172,6 +172,7 @@ class ChainClient:
                 call_count = len(pending) + (self.get_anchor is not None)
                 request = self.build_request(pending[0], pending[-1], call_count, avoided_endpoints)
                 request.priority = request.priority if priority is None else priority
+                request.method = "eth_getBlockByNumber"
                 with await self.open_exchange(request) as exchange:
                     timeout = min(
                         2 * exchange.limits.hedge_delay * (1 + stall.failure_count), MAX_HEADER_TIMEOUT

@@ -76,6 +76,8 @@ class EndpointClient:
         self.limits = EndpointLimits()
         """As of the last permit."""
         self.call_count = 0
+        self.call_weight = 0.0
+        """Of those calls, in `eth_getLogs` calls."""
         self.head_listener: HeadListener | None = None
         """Without one, each head is reported to the pool."""
         self.purpose: CallPurpose | None = None
@@ -133,7 +135,7 @@ class EndpointClient:
         failure_count = timeout_count = 0
         max_batch_size, start_time = len(calls), time.monotonic()
         while pending:
-            permit = await self._acquire_permit(min(len(pending), max_batch_size))
+            permit = await self._acquire_permit(min(len(pending), max_batch_size), calls[pending[0]].method)
             if permit.pause_seconds:
                 self.has_skipped_calls = True
                 failure = Failure(Outcome.RATE_LIMITED, PAUSE_MESSAGE, retry_after=permit.pause_seconds)
@@ -189,12 +191,12 @@ class EndpointClient:
 
     async def _try_method(self, call: Call, is_final: Callable[[CallResult], bool]) -> CallResult:
         for failure_count in range(1, MAX_ATTEMPTS + 1):
-            if (permit := await self._acquire_permit(1)).pause_seconds:
+            if (permit := await self._acquire_permit(1, call.method)).pause_seconds:
                 return CallResult(failure=Failure(Outcome.RATE_LIMITED, PAUSE_MESSAGE))
             context = RequestContext(self.definition, self.endpoint, permit, self._transport, self._permits)
             with context:
                 result = await context.send_without_penalty(call)
-            self.call_count += 1
+            self._count_calls([call])
             if (failure := result.failure) is None:
                 self.unanswered_methods.discard(call.method)
                 break
@@ -203,7 +205,11 @@ class EndpointClient:
             await wait_before_retry(failure_count)
         return result
 
-    async def _acquire_permit(self, call_count: int) -> Permit:
+    def _count_calls(self, calls: Sequence[Call]) -> None:
+        self.call_count += len(calls)
+        self.call_weight += sum(self.endpoint.get_weight(call.method) for call in calls)
+
+    async def _acquire_permit(self, call_count: int, method: str) -> Permit:
         permit = await self._permits.acquire(
             PermitRequest(
                 self.definition.name,
@@ -212,6 +218,7 @@ class EndpointClient:
                 self._endpoint_index,
                 is_admission=self.is_admission,
                 purpose=self.purpose,
+                method=method,
             )
         )
         self.limits = permit.limits
@@ -224,7 +231,7 @@ class EndpointClient:
             self.definition, self.endpoint, permit, self._transport, self._permits
         ) as exchange:
             results = await exchange.send(calls, timeout)
-            self.call_count += len(calls)
+            self._count_calls(calls)
             self.latency = exchange.report.latency
             if exchange.report.outcome is not Outcome.TIMEOUT:
                 self.response_time = time.monotonic()
@@ -245,7 +252,7 @@ class EndpointClient:
         results: list[CallResult] = []
         outcome = Outcome.SUCCESS
         while (pending := calls[len(results) :]) and outcome is Outcome.SUCCESS:
-            permit = await self._acquire_permit(len(pending))
+            permit = await self._acquire_permit(len(pending), pending[0].method)
             if permit.pause_seconds:
                 return results, Outcome.RATE_LIMITED
             batch_results, outcome = await self._send_batch(

@@ -90,7 +90,7 @@ class Exchange:
     async def _answer_call(self, call: Call, backend: Backend, is_charged: bool) -> Reply:
         try:
             if not is_charged:
-                self._limiter.charge(self._provider, 1)
+                self._limiter.charge(self._provider, self._provider.get_weight(call.method))
             if backend.draw_fault(self._provider.item_error_share):
                 raise RefusalError("internal")
             result = await _dispatch_call(backend, call)
@@ -113,7 +113,8 @@ class Exchange:
         is_charged = not self._dialect.limits_batch_members
         if is_charged:
             try:
-                self._limiter.charge(self._provider, len(calls))
+                weight = sum(self._provider.get_weight(call.method) for call in calls)
+                self._limiter.charge(self._provider, weight)
             except RefusalError as refusal:
                 return self._refuse(refusal, call_count=len(calls))
         parts: list[bytes | memoryview] = []

@@ -232,6 +232,8 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Once a batch's replies exceed this, its remaining members are refused."""
     requests_per_second: Annotated[float, Meta(gt=0)] | None = None
     """Each batch member counts as a request."""
+    method_weights: dict[str, Annotated[float, Meta(ge=0)]] = {}
+    """The requests that one call counts as, for the rate and the quota. `default` covers other methods."""
     burst_seconds: Duration = 1
     shared_account: bool = False
     """Endpoints with the same index share one rate limit across chains."""
@@ -334,6 +336,9 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Share of the headers whose bloom also has the bits of matching logs that do not exist."""
     spurious_bloom_transaction: bool = False
     """Such a block ends with a reverted transaction."""
+
+    def get_weight(self, method: str) -> float:
+        return self.method_weights.get(method, self.method_weights.get("default", 1))
 
     def __post_init__(self) -> None:
         for reason in self.error_texts.keys() - DEFAULT_ERRORS.keys():

@@ -62,23 +62,24 @@ class RateLimiter:
         self._state = allocate_shared_array((2,), np.float64).data
         """The time at which the accepted calls are paid off, and the calls charged to the quota."""
 
-    def charge(self, provider: ProviderSettings, call_count: int) -> None:
-        """Accept all of `call_count` calls, or raise `RefusalError`."""
+    def charge(self, provider: ProviderSettings, weight: float) -> None:
+        """Accept calls of this total `weight`, or raise `RefusalError`."""
         rate = provider.requests_per_second
         if rate is None and provider.quota_calls is None:
             return
         with self._lock:
-            if provider.quota_calls is not None and self._state[1] + call_count > provider.quota_calls:
+            if provider.quota_calls is not None and self._state[1] + weight > provider.quota_calls:
                 raise RefusalError("quota")
             if rate is not None:
                 now = time.monotonic()
                 debt = max(self._state[0] - now, 0)
                 # A batch larger than the burst is accepted only on a full bucket.
-                excess = min(debt + call_count / rate - provider.burst_seconds, debt)
+                excess = min(debt + weight / rate - provider.burst_seconds, debt)
                 if excess > 0:
                     raise RefusalError("rate", limit=rate, delay=round(excess + 0.0005, 3))
-                self._state[0] = now + debt + call_count / rate  # type: ignore[call-overload]
-            self._state[1] += call_count * (provider.quota_calls is not None)
+                self._state[0] = now + debt + weight / rate  # type: ignore[call-overload]
+            if provider.quota_calls is not None:
+                self._state[1] += weight  # type: ignore[call-overload]
 
     def reset_quota(self) -> None:
         with self._lock:

@@ -48,6 +48,10 @@ ENDPOINT_METRICS = {
     "endpoint_errors_total": ("error_count", "Calls that failed."),
     "endpoint_omissions_total": ("omission_count", "Answers that proved to lack logs."),
 }
+CALL_METRICS = {
+    "endpoint_calls_total": ("count", "Calls sent."),
+    "endpoint_call_weight_total": ("weight", "Their cost, in eth_getLogs calls."),
+}
 
 routes = web.RouteTableDef()
 
@@ -127,14 +131,13 @@ def _collect_cluster(cluster: models.ClusterStatus, progress: Progress | None) -
     for name, (field, description) in ENDPOINT_METRICS.items():
         samples = ((labels, item[field]) for labels, item in endpoints)
         yield _create_metric(name, description, ["chain", "endpoint"], samples)
-    calls = (
-        ([*labels, entry["method"], entry["purpose"]], entry["count"])
-        for labels, item in endpoints
-        for entry in item.get("calls", ())
-    )
-    yield _create_metric(
-        "endpoint_calls_total", "Calls sent.", ["chain", "endpoint", "method", "purpose"], calls
-    )
+    for name, (field, description) in CALL_METRICS.items():
+        calls = (
+            ([*labels, entry["method"], entry["purpose"]], entry[field])
+            for labels, item in endpoints
+            for entry in item.get("calls", ())
+        )
+        yield _create_metric(name, description, ["chain", "endpoint", "method", "purpose"], calls)
 
 
 def _collect_requests(processes: list[ProcessCounters]) -> Iterator[Metric]:

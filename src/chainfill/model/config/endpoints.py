@@ -10,6 +10,7 @@ from msgspec import UNSET, UnsetType
 from yarl import URL
 
 from chainfill.model.config.errors import ConfigError
+from chainfill.model.config.method_weights import build_weight_setting
 from chainfill.model.config.model import Config, Endpoint
 from chainfill.model.config.schema import EndpointTable, convert_table
 
@@ -59,6 +60,9 @@ def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint
             block_check_calls_per_second=table.block_check_calls_per_second,
             history_start_block=table.history_start_block,
             websocket_url=websocket_url,
+            method_weights=UNSET
+            if table.method_weights is UNSET
+            else build_weight_setting(table.method_weights, f"{entry_key}.method_weights"),
         )
     return tuple(endpoints.values())
 

@@ -7,6 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.model.abi.model import Event
 from chainfill.model.assurance import AssuranceLevel, AssuranceName
+from chainfill.model.config.method_weights import WeightSetting, get_method_weight
 
 MAX_BLOCK = 2**63 - 2
 DEFAULT_FINALITY_DEPTH = 256
@@ -123,9 +124,15 @@ class Endpoint:
     """The operator's word that the endpoint has all of the sources' logs from this block on."""
     websocket_url: str | UnsetType = field(default=UNSET, repr=False)
     """Announces new blocks. It is as secret as `url`."""
+    method_weights: WeightSetting | UnsetType = UNSET
+    """Unset selects them by the host."""
 
     def list_urls(self) -> list[str]:
         return [self.url] if self.websocket_url is UNSET else [self.url, self.websocket_url]
+
+    def get_weight(self, method: str) -> float:
+        """Return the cost of one call of `method`, in `eth_getLogs` calls."""
+        return get_method_weight(self.method_weights or None, self.label, method)
 
 
 @dataclass(frozen=True)

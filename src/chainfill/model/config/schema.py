@@ -12,6 +12,7 @@ from chainfill.model.config.errors import ConfigError, describe_choices
 Table = TypeVar("Table")
 BlockNumber = Annotated[int, Meta(ge=0, le=1 << 62)]
 PositiveInteger = Annotated[int, Meta(ge=1, le=1 << 62)]
+Weight = Annotated[float, Meta(gt=0, le=1e9)]
 
 
 class RootTable(Struct):
@@ -41,6 +42,7 @@ class EndpointTable(Struct):
     block_check_calls_per_second: Annotated[float, Meta(ge=0, le=1e9)] | UnsetType = UNSET
     history_start_block: BlockNumber | UnsetType = UNSET
     websocket_url: str | UnsetType = UNSET
+    method_weights: str | Annotated[dict[str, Weight], Meta(min_length=1)] | UnsetType = UNSET
 
 
 class SourceTable(Struct):

@@ -6,6 +6,7 @@ from typing import Protocol
 from msgspec import Struct, field
 
 from chainfill.model.chain_profile import ChainProfile
+from chainfill.model.config.method_weights import LOGS_METHOD
 from chainfill.rpc.endpoints.findings import Admission, AdmissionReport, Finding, ReferenceLog
 from chainfill.rpc.endpoints.findings import Contradiction as Contradiction
 
@@ -93,6 +94,8 @@ class PermitRequest(Struct, omit_defaults=True):
     """It is granted only while no other request waits for the endpoint."""
     allowed_endpoints: int = 0
     """Bit mask of the endpoints among which the pool chooses, or 0 for all."""
+    method: str = LOGS_METHOD
+    """The calls are paced by its weight. The report corrects the charge for those of other methods."""
 
     def get_purpose(self) -> CallPurpose:
         if self.purpose is not None:
@@ -297,6 +300,8 @@ class CallCount(Struct, frozen=True):
     method: str
     purpose: CallPurpose
     count: int
+    weight: float
+    """Of all these calls, in `eth_getLogs` calls."""
 
 
 class EndpointStatus(Struct):
@@ -304,7 +309,7 @@ class EndpointStatus(Struct):
     is_healthy: bool
     last_error: str | None
     requests_per_second: float
-    """The current rate budget."""
+    """The current rate budget. It is a weight, unless the endpoint has `max_requests_per_second`."""
     call_count: int
     refused_count: int
     error_count: int

@@ -57,7 +57,7 @@ PREFETCH_SECONDS = 0.01
 class _Lease(NamedTuple):
     state: EndpointState
     grant: Grant
-    call_count: int
+    weight: float
     purpose: CallPurpose
 
 
@@ -258,7 +258,7 @@ class EndpointPool:
             state.in_flight_count -= 1
             for method, call_count in report.method_counts.items():
                 state.call_counts[method, lease.purpose] += call_count
-            state.limiter.adjust(report.call_count - lease.call_count)
+            state.limiter.adjust(report.call_count * state.get_mean_rate_weight(report) - lease.weight)
             state.record_exchange(report, lease.grant, now)
             state.update_pause(now)
         else:
@@ -526,7 +526,7 @@ class EndpointPool:
                 state.is_admitted(request.priority) if key.is_log_query else state.probe_time > -math.inf
             )
             if key.endpoint_mask >> index & 1 and (key.is_pinned or is_probed):
-                window_time = state.limiter.window.get_ready_time(state.limit_call_count(request.call_count))
+                window_time = state.limiter.window.get_ready_time(state.limit_call_count(request))
                 ready_time = max(now, window_time, state.get_ready_time(key.is_head, key.is_pinned))
                 best = min(best, (ready_time, state.in_flight_count, index))
         return best[0], best[2]
@@ -535,16 +535,16 @@ class EndpointPool:
         _, ticket = heapq.heappop(chain.queues[key])
         request = self._remove(chain, ticket)
         state = chain.endpoints[endpoint_index]
-        call_count = state.limit_call_count(request.call_count)
+        call_count, call_weight = state.limit_call_count(request), state.get_rate_weight(request.method)
         prefetched_ids = list(
             itertools.islice(self._tickets, self._count_prefetched_permits(chain, state, request))
         )
-        grant = state.grant(call_count + len(prefetched_ids), key.is_head, key.is_pinned, now)
+        grant = state.grant(call_count + len(prefetched_ids), key.is_head, key.is_pinned, now, call_weight)
         state.in_flight_count += len(prefetched_ids)
         state.trust.admission.record_prefetched_permits(len(prefetched_ids))
         purpose = request.get_purpose()
-        self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, 1, purpose)))
-        self._leases[ticket] = _Lease(state, grant, call_count, purpose)
+        self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, call_weight, purpose)))
+        self._leases[ticket] = _Lease(state, grant, call_count * call_weight, purpose)
         if not key.is_head:
             chain.grant_time = now
             if grant.was_paced and not key.is_background:

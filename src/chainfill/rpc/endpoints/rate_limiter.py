@@ -9,6 +9,9 @@
    the rate ramps up from a fraction of what it was.
 5. Isolated refusals, and those that persist although the rate has fallen, are noise and are discounted.
 
+Calls are counted by their weight, so the unit is one `eth_getLogs` call. Under a configured limit, which is
+one of requests, each call counts as 1.
+
 See journal/rate-learning.md.
 """
 
@@ -46,7 +49,7 @@ class Grant(NamedTuple):
     time: float
     rate: float
     was_paced: bool
-    sequence: int
+    sequence: float
     """Calls granted before this one."""
 
 
@@ -63,13 +66,13 @@ class RateLimiter:
         self._pause = MIN_PAUSE
         self._period = MAX_PERIOD / PERIOD_RANGE
         self._progress = 0.0
-        self._sequence = self._pause_sequence = 0
-        self._paced_count = self._refused_count = 0
+        self._sequence = self._pause_sequence = 0.0
+        self._paced_count = self._refused_count = 0.0
         """Since the last pause."""
         self._noise_share = MIN_NOISE_SHARE
         self._refusal_score = 0.0
         """A cumulative sum of the refusals beyond twice the noise share."""
-        self._streak: list[tuple[float, int, int]] = []
+        self._streak: list[tuple[float, float, float]] = []
         """(rate, accepted calls, refused calls) of consecutive decreases that did not stop the refusals."""
 
     @property
@@ -93,25 +96,26 @@ class RateLimiter:
         current_seconds = max(0.0, now - BURST_SECONDS - self.get_ready_time(is_head=False))
         return min(1.0, (earlier_seconds + current_seconds) / IDLE_MEMORY_SECONDS)
 
-    def take(self, call_count: int, is_head: bool, now: float) -> Grant:
+    def take(self, call_count: int, is_head: bool, now: float, call_weight: float = 1.0) -> Grant:
+        weight = call_count * call_weight
         self._idle_seconds, self._take_time = self.get_idle_share(now) * IDLE_MEMORY_SECONDS, now
         floor = max(now - BURST_SECONDS, self._resume_time)
         was_paced = max(self._next_time, self.get_ready_time(is_head)) >= now - BURST_SECONDS / 3
         grant = Grant(now, self.rate, was_paced, self._sequence)
         self.window.add_calls(call_count, now)
-        self._sequence += call_count
-        self._paced_count += call_count * grant.was_paced
-        self._next_time = max(self._next_time, floor) + call_count / self.rate
+        self._sequence += weight
+        self._paced_count += weight * grant.was_paced
+        self._next_time = max(self._next_time, floor) + weight / self.rate
         if is_head:
             # The head gets at most 80% of the rate, so that it can't starve the backfill.
             head_floor = now - 4 * BURST_SECONDS
-            self._next_head_time = max(self._next_head_time, head_floor) + 1.25 * call_count / self.rate
+            self._next_head_time = max(self._next_head_time, head_floor) + 1.25 * weight / self.rate
         return grant
 
-    def adjust(self, extra_call_count: int) -> None:
+    def adjust(self, extra_weight: float) -> None:
         """Charge calls that were sent beyond a grant, or refund unused ones."""
-        self._sequence += extra_call_count
-        self._next_time += extra_call_count / self.rate
+        self._sequence += extra_weight
+        self._next_time += extra_weight / self.rate
 
     def limit_rate(self, max_rate: float | None) -> None:
         """Apply a configured limit. The lowest one of an account holds."""
@@ -132,31 +136,31 @@ class RateLimiter:
         self.rate = max(self.rate, INITIAL_RATE if self.max_rate == MAX_RATE else self.max_rate)
         self.estimated_limit, self._progress, self._pause = None, 0.0, MIN_PAUSE
 
-    def record_success(self, grant: Grant, call_count: int) -> None:
+    def record_success(self, grant: Grant, weight: float) -> None:
         if grant.time <= self._pause_time:
             return
-        score = self._refusal_score - 2 * self._noise_share * call_count
+        score = self._refusal_score - 2 * self._noise_share * weight
         if score <= 0 < self._refusal_score and self._noise_share == MIN_NOISE_SHARE:
             self._noise_share *= 1.1
         self._refusal_score = max(0.0, score)
         if not grant.was_paced:
             return
-        rate = self.rate + SLOW_START_GAIN * call_count
+        rate = self.rate + SLOW_START_GAIN * weight
         if self.estimated_limit is not None:
-            self._progress += call_count / max(self.rate, self.estimated_limit) / self._period
+            self._progress += weight / max(self.rate, self.estimated_limit) / self._period
             excess = max(0.0, self._progress - 1)
             rate = min(rate, self.estimated_limit * (0.95 + 0.05 * self._progress + 0.02 * excess**3))
             if self._progress > MAX_PROGRESS:
                 self.estimated_limit, self._progress = None, 0.0
         self.rate = min(rate, self.max_rate)
 
-    def record_refusal(self, grant: Grant, call_count: int, retry_after: float, now: float) -> None:
+    def record_refusal(self, grant: Grant, weight: float, retry_after: float, now: float) -> None:
         if grant.time <= self._pause_time:
             return
-        self._refused_count += call_count
-        self._refusal_score += call_count
+        self._refused_count += weight
+        self._refusal_score += weight
         has_noise = self._noise_share > MIN_NOISE_SHARE
-        accepted_count = max(0, grant.sequence - self._pause_sequence - self._refused_count + call_count)
+        accepted_count = max(0, grant.sequence - self._pause_sequence - self._refused_count + weight)
         is_explicit = (retry_after > 0 or accepted_count == 0 or self._progress > 1) and not has_noise
         if self._refusal_score < (6.0 if has_noise else 2.5) and not is_explicit and retry_after <= 1:
             return
@@ -174,7 +178,7 @@ class RateLimiter:
         self._paced_count = self._refused_count = 0
         self._refusal_score = 0.0
 
-    def _decrease_rate(self, grant: Grant, accepted_count: int, retry_after: float) -> None:
+    def _decrease_rate(self, grant: Grant, accepted_count: float, retry_after: float) -> None:
         previous = self.estimated_limit
         if previous is None or self._resume_time == -math.inf:
             # Slow start overshoots by the provider's burst allowance; a configured rate is nearly right.
@@ -207,7 +211,7 @@ class RateLimiter:
         self.rate = 0.95 * estimate
         self._progress = 0.0
 
-    def _detect_noise(self, rate: float, accepted_count: int) -> bool:
+    def _detect_noise(self, rate: float, accepted_count: float) -> bool:
         if self.estimated_limit is None:
             self._streak = [(rate, 0, 0)]
             return False

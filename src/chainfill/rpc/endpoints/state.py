@@ -16,6 +16,7 @@ from chainfill.rpc.endpoints.permits import (
     EndpointLimits,
     EndpointStatus,
     Outcome,
+    PermitRequest,
 )
 from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
 
@@ -140,10 +141,20 @@ class EndpointState:
         max_seconds = 0.0 if self.is_paused else MAX_AWAITED_PAUSE
         self.is_paused = self.has_alternative and self.limiter.get_pause_seconds(now) > max_seconds
 
-    def limit_call_count(self, call_count: int) -> int:
+    def get_rate_weight(self, method: str) -> float:
+        """Return what a call costs in the unit of `limiter`. A configured limit is one of requests."""
+        return 1.0 if self.limiter.window.has_limit else self.endpoint.get_weight(method)
+
+    def get_mean_rate_weight(self, report: CallReport) -> float:
+        counts = report.method_counts
+        weight = sum(self.get_rate_weight(method) * count for method, count in counts.items())
+        return weight / sum(counts.values()) if counts else 1.0
+
+    def limit_call_count(self, request: PermitRequest) -> int:
         """A batch must fit the provider's burst allowance."""
-        burst_count = min(max(2, int(self.limiter.rate / 4)), self.limiter.window.max_call_count)
-        return min(call_count, self.caps.values.max_batch_size, burst_count)
+        burst_count = max(2, int(self.limiter.rate / 4 / self.get_rate_weight(request.method)))
+        max_count = min(self.caps.values.max_batch_size, self.limiter.window.max_call_count)
+        return min(request.call_count, max_count, burst_count)
 
     def get_ready_time(self, is_head: bool, is_pinned: bool) -> float:
         ready_time = min(
@@ -157,12 +168,15 @@ class EndpointState:
         exponent = min(self._failure_count - UNHEALTHY_FAILURE_COUNT, 16)
         return min(0.1 * 2.0**exponent, MAX_BACKOFF if self.has_alternative else MAX_BACKOFF_ALONE)
 
-    def grant(self, call_count: int, is_head: bool, is_pinned: bool, now: float) -> Grant:
+    def grant(
+        self, call_count: int, is_head: bool, is_pinned: bool, now: float, call_weight: float = 1.0
+    ) -> Grant:
         self.in_flight_count += 1
         self.caps.expire_limits(now)
         if not is_pinned and not self.is_healthy:
             self._retry_time = now + self.get_backoff()
-        return self.limiter.take(call_count, is_head and now >= self.limiter.get_ready_time(True), now)
+        is_head = is_head and now >= self.limiter.get_ready_time(True)
+        return self.limiter.take(call_count, is_head, now, call_weight)
 
     def get_limits(self, query_caps: tuple[int | None, int] | None = None) -> EndpointLimits:
         values, trust = self.caps.values, self.trust
@@ -212,7 +226,10 @@ class EndpointState:
             ),
             head_block=self.trust.head_block,
             limits=self.get_limits(),
-            calls=[CallCount(*key, count) for key, count in sorted(self.call_counts.items())],
+            calls=[
+                CallCount(method, purpose, count, round(count * self.endpoint.get_weight(method), 3))
+                for (method, purpose), count in sorted(self.call_counts.items())
+            ],
         )
 
     def record_findings(self, report: CallReport, now: float) -> None:
@@ -280,15 +297,15 @@ class EndpointState:
             elif outcome in _HEALTH_FAILURES:
                 self._record_failure(report, grant, now, is_unanswered=outcome is Outcome.TIMEOUT)
 
-        refused_count = report.refused_count
+        refused_count, call_weight = report.refused_count, self.get_mean_rate_weight(report)
         if outcome is Outcome.UNKNOWN_ERROR and self.caps.is_transient(report.error_signature):
             # It may be a rate limit in words that no pattern matches. If not, the limiter discounts it.
             refused_count = max(refused_count, report.failed_count)
         if outcome not in (Outcome.UNAVAILABLE, Outcome.TIMEOUT, Outcome.QUOTA_EXCEEDED):
-            self.limiter.record_success(grant, max(0, report.call_count - refused_count))
+            self.limiter.record_success(grant, max(0, report.call_count - refused_count) * call_weight)
         if refused_count:
             self._refused_count += refused_count
-            self.limiter.record_refusal(grant, refused_count, report.retry_after, now)
+            self.limiter.record_refusal(grant, refused_count * call_weight, report.retry_after, now)
 
     def record_probe_failure(self, error: str) -> None:
         self.last_error = error
