@@ -38,7 +38,8 @@ Removing everything above the ancestor would make it undo events that have not c
 geth also removes logs from before a filter's creation. The same tester showed that a bot which reads them with `eth_getLogs` keeps abandoned ones here. The first answer
 was to document that, since a bot may not expect the removal of a log that it lacks. But the replacements were sent, and a rollback below finality, which goes back to a stored hash,
 sent about 1,500 old and unchanged logs as new. Ending the watch at every such reorg would stop ethers for good after a reorg of one block. So a watch without `fromBlock`
-reads one page of the unfinalized logs at its creation and counts them as sent, and a deeper reorg ends it.
+reads one page of the unfinalized logs at its creation and counts them as sent, and a deeper reorg ends it. A repair below the start went unreported at first, and is now treated as a reorg is.
+A config change counts there only if it fetched the filter's logs again: otherwise renaming a source would end every watch.
 
 ## A lost response
 
@@ -47,7 +48,19 @@ lost those logs. The lock is now kept until `tcpi_bytes_acked` has passed the re
 
 Over a WebSocket a timeout closes nothing. With the API process paused for 13 s, viem repeated its poll, discarded the first response and lost 15 of 43 logs without an error.
 A poll now consumes nothing 8 s after its earliest possible arrival, which a tick of the event loop bounds. Cancelling a poll when the next one arrives was rejected: it misses a response
-between the timeout and the retry. A delay in the network, or behind 16 running messages of the connection, is still not seen.
+between the timeout and the retry. A message that was read after a wait for one of the connection's 16 slots counts from the start of that wait.
+
+**Undecidable: a response that is lost after its acknowledgment.** Take two clients behind one proxy. Each sends `eth_getFilterChanges(id)`, and the proxy acknowledges
+both responses. It delivers the first and drops the second. Four seconds later each sends `eth_getFilterChanges(id)` again, byte for byte as before, since the method has no other parameter.
+The server has seen the same from both. Repeating the logs gives the first duplicates, not repeating them gives the second a gap, and refusing ends every filter at its second poll.
+The same holds for a WebSocket poll that the network delays past the client's timeout. Only the client knows that a poll has failed, and it has to create its filter again then.
+`/stream` and `/events` have a cursor for this reason. A subscription that reconnects is a new `eth_subscribe`, equal to that of a client which has no logs.
+
+## Refusals that viem hides
+
+A refusal of `eth_newFilter` over a key's quota made viem poll by block number, and so did one of `eth_blockNumber`. Waiting for the quota was rejected: the wait needs a bound, and
+past it the fallback is back. Now `eth_newFilter` returns one of two fixed ids, whose polls say `filter not found` with the cause, and `eth_blockNumber` returns the stored watermark.
+Neither costs more than the error did. The price is that other clients see the quota error one call later.
 
 ## Measurements
 
@@ -76,4 +89,5 @@ A child matches from its creation block, and a token that a factory announces ha
 | Ask the provider for the earlier logs | Range caps refuse it, and a pruned node answers `[]` |
 | **`eth_getCode` in the creation block and the one before** | Chosen: two calls and two checks of the endpoint for each child that is asked for, through the leader's permits. Code that could have destroyed itself is refused |
 
-It needs an archive node. It misses other code that once was at the same address and destroyed itself.
+It needs an archive node. Alone it missed other code that once was at the same address and destroyed itself, so the same endpoint must also answer the second option's
+query with `[]`, in at most 16 ranges. Under a smaller range cap the read is refused, with the block from which it is covered.

@@ -6,6 +6,7 @@ import json
 import random
 import socket
 import time
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -26,9 +27,11 @@ from chainfill.metastore.manifest import (
     SetFinalized,
 )
 from chainfill.metastore.stored_config import apply_config
+from chainfill.model.config import parse_config
 from tests.api.deployment import CONFIG_KEY
 from tests.api.log_clients import CallError, FilterClient, SocketClient, build_call, call_rpc
 from tests.api.scripted_leader import (
+    CONFIG_TEXT,
     POOL_A,
     POOL_B,
     POOL_C,
@@ -188,6 +191,37 @@ async def test_change_below_the_kept_logs_ends_the_watch(servers, leader, monkey
 
     await expect_filter_not_found(client)
     assert list_block_numbers(client.removed) == [122, 122, 121, 121]
+
+
+@with_both_clients
+async def test_repair_below_the_start_is_sent_or_ends_the_watch(servers, leader, client_type):
+    client = await client_type.create(servers, SWAPS)
+    await client.read_history(servers[0], SWAPS | {"fromBlock": hex(90)})
+    leader.branches[105] += 1
+    snapshot = leader.state.get_snapshot(leader.definition)
+    (record,) = snapshot.get_records(RecordKind.EVENTS, 105, 105)
+    addition, *_ = await leader._build_records(record.first_block, record.last_block, 3)
+    change = Change(ChangeReason.REPAIR, 104, 105)
+    await leader.commit(RemoveRecords((record.id,)), addition, PublishChanges((change,)))
+    await client.wait_for_logs(list_logs(leader, 90))
+
+    await repair_blocks(leader, 95)
+
+    await expect_filter_not_found(client)
+
+
+@with_both_clients
+async def test_config_change_that_fetches_no_earlier_log_again_keeps_the_watch(
+    deployment, servers, leader, client_type
+):
+    client = await client_type.create(servers, SWAPS)
+    config = parse_config(CONFIG_TEXT.replace("sources.Pool", "sources.Pair"), Path())
+    await apply_config(deployment.store, CONFIG_KEY, config)
+    await leader.propose_config(config)
+    await leader.commit(ActivateDefinition())
+    await servers[0].wait_for_status(config_version=leader.definition.version)
+    await leader.mine_blocks(1)
+    await client.wait_for_logs(list_logs(leader, 111))
 
 
 @with_both_clients
@@ -406,8 +440,9 @@ async def test_filters_belong_to_their_key_and_count_against_its_quota(deploymen
     token, other_token = [await keys.create_key(deployment.store, name, 1000, 2) for name in "ab"]
     await wait_for_response(server, 200, other_token)
     first, second = [await FilterClient.create([server], SWAPS, access_token=token) for _ in range(2)]
-    with pytest.raises(CallError, match="2 filters"):
-        await FilterClient.create([server], SWAPS, access_token=token)
+    with pytest.raises(CallError, match="filter not found") as raised:
+        await (await FilterClient.create([server], SWAPS, access_token=token)).receive_logs()
+    assert "quota" in raised.value.data["reason"]
     assert not await call_rpc(server, "eth_uninstallFilter", first.id, access_token=other_token)
     assert await first.call("eth_uninstallFilter")
     await FilterClient.create([server], SWAPS, access_token=token)
@@ -446,6 +481,43 @@ async def test_socket_poll_that_may_have_timed_out_consumes_no_logs(servers, lea
             await client.receive_result()
     assert raised.value.code == -32002
     assert await client.call("eth_getFilterChanges", filter_id) == list_logs(leader, 109)
+
+
+async def test_socket_poll_that_has_waited_for_a_slot_consumes_no_logs(servers, leader, monkeypatch):
+    monkeypatch.setattr(websocket, "MAX_CONCURRENT_MESSAGES", 1)
+    client = await SocketClient.connect(servers[0])
+    filter_id = await client.call("eth_newFilter", SWAPS | {"fromBlock": hex(109)})
+    with monkeypatch.context() as patch:
+        patch.setattr(websocket, "POLL_TIMEOUT_SECONDS", 1.5)
+        # It waits 2 seconds for its block.
+        await client.socket.send_json(build_call("eth_getLogs", SWAPS | {"toBlock": hex(111)}))
+        await client.socket.send_json(build_call("eth_getFilterChanges", filter_id))
+        for message in ("111", "timed out"):
+            with pytest.raises(CallError, match=message):
+                await client.receive_result()
+    assert await client.call("eth_getFilterChanges", filter_id) == list_logs(leader, 109)
+
+
+@pytest.mark.parametrize("transport", ["http", "batch", "websocket"])
+async def test_calls_with_which_viem_starts_get_no_error_over_the_quota(deployment, server, transport):
+    token = await keys.create_key(deployment.store, "alice", 0.01, max_streams=2)
+    await wait_for_response(server, 401, "")
+    calls = [build_call("eth_blockNumber"), build_call("eth_newFilter", SWAPS)]
+    if transport == "batch":
+        calls.insert(0, build_call("eth_chainId"))
+        _, *replies = await server.get("rpc", method="POST", body=calls, access_token=token)
+    else:
+        client = await SocketClient.connect(server, params={"access_token": token})
+        if transport == "http":
+            replies = [
+                await server.get("rpc", method="POST", body=call, access_token=token) for call in calls
+            ]
+        else:
+            replies = [{"result": await client.call(call["method"], *call["params"])} for call in calls]
+    assert [reply["result"] for reply in replies] == [hex(110), filters.OVER_QUOTA_FILTER_ID]
+    await server.get_error(
+        "rpc", 429, method="POST", body=build_call("eth_getLogs", SWAPS), access_token=token
+    )
 
 
 async def test_socket_needs_a_key_obeys_its_quotas_and_ends_with_it(deployment, server):

@@ -4,9 +4,11 @@ import pytest
 from web3 import Web3
 from web3.exceptions import Web3RPCError
 
-from chainfill.coordinator.deployment_checker import is_first_deployment
+from chainfill.coordinator.deployment_checker import check_deployment, is_first_deployment
+from chainfill.metastore.deployment_checks import Deployment
 from tests.end_to_end.test_anvil import CONFIG, Exchange, anvil  # noqa: F401
 from tests.harness.anvil import ARTIFACT_PATHS
+from tests.rpc.fake_provider import ADDRESS, FakeProvider, open_client
 
 TOKEN_SOURCE = """
 [sources.Token]
@@ -67,3 +69,13 @@ def test_pools_are_read_from_block_0_and_announced_tokens_are_not(testbed, anvil
 )
 def test_evidence_of_a_first_deployment(previous_code, code, expected):
     assert is_first_deployment(previous_code, code) is expected
+
+
+@pytest.mark.parametrize(
+    ("blocks", "max_range", "expected"), [([900], None, True), ([5, 900], None, False), ([5, 900], 10, False)]
+)
+async def test_logs_of_earlier_code_at_the_address_refute_a_first_deployment(blocks, max_range, expected):
+    provider = FakeProvider(blocks, head_block=1000)
+    provider.deployment_block, provider.state_start, provider.max_range = 900, 0, max_range
+    async with open_client(provider) as (client, _):
+        assert await check_deployment(client, Deployment(ADDRESS, 900, None)) is expected

@@ -327,6 +327,21 @@ def test_child_has_the_timestamp_of_its_creation_event(chain, apply_sources, is_
     )
 
 
+def test_cursor_of_children_is_rolled_back_if_only_a_timestamp_changes(chain, apply_sources):
+    log, chain_settings = chain.add_log(10, build_creation(FACTORY, CHILD)), "block_timestamps = false\n"
+    timestamp = log.pop("blockTimestamp")
+    api = apply_sources(sources := format_factories([OTHER_FACTORY]), chain_settings).api
+    copy = PollingCopy(api, "children")
+    log["blockTimestamp"] = timestamp
+    added_source = format_source("Any", "*", ["Created(address indexed child, address indexed owner)"])
+
+    for text, expected in (sources + added_source, int(timestamp, 16)), (sources, None):
+        apply_sources(text, chain_settings)
+        copy.assert_exact()
+        assert [row["block_timestamp"] for row in copy.rows] == [expected]
+    assert copy.rollbacks == [9, 9]
+
+
 def test_added_address_voids_a_table_only_from_its_first_event(chain, apply_sources):
     chain.add_log(250, build_ping(CHILD))
     copy = TableCopy(apply_sources(format_source("Token", TOKENS)).api)

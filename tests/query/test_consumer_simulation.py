@@ -238,7 +238,7 @@ async def test_consumers_notice_every_row_that_a_block_range_changes(tmp_path, s
 
 
 @pytest.mark.parametrize(
-    "rule", ["metastore.refetched_rows._list_replaced_parts", "metastore.operations.find_proposal_changes"]
+    "rule", ["metastore.refetched_rows.list_replaced_parts", "metastore.operations.find_proposal_changes"]
 )
 async def test_simulation_detects_a_removed_rule(tmp_path, monkeypatch, rule):
     monkeypatch.setattr(f"chainfill.{rule}", lambda *_: [])

@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler
 from chainfill.api.admission.early_rejection import RejectingProtocol
 from chainfill.api.admission.ledger import LedgerAccount
 from chainfill.api.context import CLIENT, CONTEXT, OPEN_REQUEST
+from chainfill.api.jsonrpc.calls import WATCH_START_METHODS, refuse_calls
 from chainfill.api.responses import (
     COMMON_HEADERS,
     IDLE_TIMEOUT_SECONDS,
@@ -65,13 +66,23 @@ async def _read_body(request: web.Request) -> None:
         raise web.HTTPRequestTimeout(text=f"The body took over {IDLE_TIMEOUT_SECONDS:g} seconds.") from None
 
 
+async def _read_small_rpc_body(request: web.Request, route: str) -> bytes:
+    """Return b"" for any other request."""
+    if route != RPC_ROUTE or not 0 < (request.content_length or 0) <= MAX_LIGHT_RPC_BYTES:
+        return b""
+    await _read_body(request)
+    return await request.read()
+
+
 async def _is_light_rpc(request: web.Request, route: str) -> bool:
     """Calls that read no logs wait under overload. If one fails, viem polls by block number for good."""
-    if route != RPC_ROUTE or not 0 < (request.content_length or 0) <= MAX_LIGHT_RPC_BYTES:
-        return False
-    await _read_body(request)
-    body = await request.read()
-    return b"eth_get" not in body or b"eth_newFilter" in body
+    body = await _read_small_rpc_body(request, route)
+    return bool(body) and (b"eth_get" not in body or b"eth_newFilter" in body)
+
+
+async def _starts_watch(request: web.Request, route: str) -> bool:
+    body = await _read_small_rpc_body(request, route)
+    return any(method.encode() in body for method in WATCH_START_METHODS)
 
 
 async def _call_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -113,6 +124,10 @@ async def _admit_request(request: web.Request, handler: Handler, route: str) -> 
     except (QueryError, OverloadedError) as error:
         if isinstance(error.__cause__ or error, RateLimitedError | OverloadedError):
             admission.ledger.count_rejection(client.slot)
+        if OPEN_REQUEST not in request and await _starts_watch(request, route):
+            refusal = error if isinstance(error, QueryError) else UnavailableError(str(error))
+            body = refuse_calls(request.app[CONTEXT].get_chain(request), await request.read(), refusal)
+            return web.Response(body=body, content_type="application/json")
         raise
 
 

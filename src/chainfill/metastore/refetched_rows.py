@@ -29,7 +29,7 @@ def find_row_changes(state: ChainState, old: ChainDefinition, new: ChainDefiniti
     """Return what may differ between the stored rows of two definitions."""
     if old.cache_key == new.cache_key:
         return []
-    changes = [*find_config_changes(old, new), *_list_replaced_parts(state.copy_origins, old, new)]
+    changes = [*find_config_changes(old, new), *list_replaced_parts(state.copy_origins, old, new)]
     return add_timestamp_changes(changes, [old, new])
 
 
@@ -51,7 +51,7 @@ def find_proposal_changes(state: ChainState, proposed: ChainDefinition) -> list[
     new, own_version = state.divide_definition(proposed)[0], frozenset([proposed.version])
     changes = []
     if proposed.version in retained:
-        replaced = _list_replaced_parts(state.copy_origins, retained[proposed.version], new)
+        replaced = list_replaced_parts(state.copy_origins, retained[proposed.version], new)
         changes += [replace(change, versions=own_version) for change in replaced]
     elif may_be_forgotten:
         changes.append(Change(ChangeReason.CONFIG, -1, versions=own_version))
@@ -75,7 +75,7 @@ def _map_parts(definition: ChainDefinition, source: Source | None = None) -> _Pa
     return {part.fingerprint: part for part in parts}
 
 
-def _list_replaced_parts(
+def list_replaced_parts(
     origins: Mapping[str, CopyOrigin], old: ChainDefinition, new: ChainDefinition
 ) -> Iterator[Change]:
     """Yield the rows that both definitions match, but read from parts that were fetched separately."""

@@ -1,9 +1,9 @@
 """Under `block_timestamps = false`, a change of one source can change the timestamps of another. No I/O.
 
-A log of several sources has a timestamp if any of their copies has one.
+A log of several sources has a timestamp if any of their copies has one. A child has that of its creation log.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -19,10 +19,10 @@ def _can_share_logs(first: Source, second: Source) -> bool:
     return is_open or not set(first.addresses).isdisjoint(second.addresses)
 
 
-def _find_dependent_sources(change: Change, definitions: Iterable[ChainDefinition]) -> set[str]:
-    """Return the fingerprints of the other sources whose timestamps `change` may affect."""
+def _list_dependent_changes(change: Change, definitions: Sequence[ChainDefinition]) -> Iterator[Change]:
+    """Yield a copy of `change` for the events and the children whose timestamps it may affect."""
     if change.sources is None or change.kind is RecordKind.CHILDREN:
-        return set()
+        return
     changed: dict[str, Source] = {}
     unchanged: dict[str, Source] = {}
     for definition in definitions:
@@ -31,18 +31,24 @@ def _find_dependent_sources(change: Change, definitions: Iterable[ChainDefinitio
                 part.fingerprint in change.sources for part in (source, *definition.list_parts(source))
             )
             (changed if is_changed else unchanged)[source.fingerprint] = source
-    return {
+    dependent = {
         key
         for key, source in unchanged.items()
         if any(_can_share_logs(other, source) for other in changed.values())
     }
+    yield from (replace(change, sources=frozenset([key])) for key in sorted(dependent))
+    child_keys = {
+        source.fingerprint
+        for definition in definitions
+        for source in definition.sources
+        for rule in source.factories
+        if definition.sources[rule.parent_index].fingerprint in {*changed, *dependent}
+        and (change.topics is None or rule.event.anonymous or rule.event.topic0 in change.topics)
+    }
+    for key in sorted(child_keys):
+        yield replace(change, sources=frozenset([key]), kind=RecordKind.CHILDREN)
 
 
 def add_timestamp_changes(changes: Sequence[Change], definitions: Sequence[ChainDefinition]) -> list[Change]:
     """Return `changes`, and a copy of each for every source that depends on it."""
-    added = (
-        replace(change, sources=frozenset([fingerprint]))
-        for change in changes
-        for fingerprint in sorted(_find_dependent_sources(change, definitions))
-    )
-    return [*changes, *added]
+    return [*changes, *(item for change in changes for item in _list_dependent_changes(change, definitions))]

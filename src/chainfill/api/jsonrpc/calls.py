@@ -23,7 +23,7 @@ from chainfill.api.jsonrpc.errors import (
     create_error_reply,
     create_query_error_reply,
 )
-from chainfill.api.jsonrpc.filters import FilterCalls
+from chainfill.api.jsonrpc.filters import FilterCalls, get_refusal_id
 from chainfill.api.jsonrpc.objects import (
     FilterObject,
     decode_filter_object,
@@ -49,6 +49,7 @@ MAX_BATCH_RESULTS = 5 * MAX_RESULTS
 MAX_DATA_BYTES = 64 << 20
 """Of the logs of one call. A batch that has returned as much refuses its remaining calls."""
 
+WATCH_START_METHODS = ("eth_blockNumber", "eth_newFilter")
 HTTP_METHODS = (
     "eth_getLogs, eth_newFilter, eth_getFilterChanges, eth_getFilterLogs, eth_uninstallFilter, "
     "eth_blockNumber, eth_chainId, net_version and web3_clientVersion"
@@ -119,12 +120,27 @@ def _encode_replies(replies: list[_Reply], is_batch: bool) -> bytes | None:
     return msgspec.json.encode(replies if is_batch else replies[0]) if replies else None
 
 
-def refuse_calls(data: bytes, error: QueryError) -> bytes | None:
-    """Return the response in which each call of the message has `error`."""
+def _get_stored_watermark(chain: Chain) -> int:
+    snapshot = chain.reader.get_active_snapshot()
+    chain.reported.record_sequence(chain.reader.replica.state.sequence)
+    return 0 if snapshot is None else snapshot.watermark or 0
+
+
+def _refuse_call(chain: Chain, call: _Call, error: QueryError) -> _Reply:
+    """If `eth_blockNumber` or `eth_newFilter` gets an error, viem polls by block number and misses reorgs.
+
+    So a passing `error` gives them results, which cost no more than the error.
+    """
+    if call.method in WATCH_START_METHODS and (filter_id := get_refusal_id(error)):
+        result = filter_id if call.method == "eth_newFilter" else hex(_get_stored_watermark(chain))
+        return {"jsonrpc": "2.0", "id": call.id, "result": result}
+    return create_query_error_reply(call.id, error)
+
+
+def refuse_calls(chain: Chain, data: bytes, error: QueryError) -> bytes | None:
+    """Return the response to a message that was not admitted because of `error`."""
     calls, is_batch = _parse_message(data)
-    replies = [
-        create_query_error_reply(item.id, error) if isinstance(item, _Call) else item for item in calls
-    ]
+    replies = [_refuse_call(chain, item, error) if isinstance(item, _Call) else item for item in calls]
     return _encode_replies(replies, is_batch)
 
 
@@ -294,17 +310,14 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
         return result
 
     async def _get_block_number(self) -> int:
-        """Never fails, since viem would then poll by block number for good. A number reveals no log."""
+        """Never fails: see `_refuse_call`. A number reveals no log."""
         reader = self._chain.reader
         try:
-            watermark: int | None = (
-                await reader.pin(RangeRequest(to_block="watermark"), Selection(lambda _: None))
-            ).last_block
+            pinned = await reader.pin(RangeRequest(to_block="watermark"), Selection(lambda _: None))
         except QueryError:
-            snapshot = reader.get_active_snapshot()
-            watermark = None if snapshot is None else snapshot.watermark
+            return _get_stored_watermark(self._chain)
         self._chain.reported.record_sequence(reader.replica.state.sequence)
-        return watermark or 0
+        return pinned.last_block
 
     async def _call_method(self, index: int, call: _Call) -> object:
         reader = self._chain.reader
@@ -346,7 +359,7 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
         try:
             return {"jsonrpc": "2.0", "id": call.id, "result": await self._call_method(index, call)}
         except QueryError as error:
-            return create_query_error_reply(call.id, error)
+            return _refuse_call(self._chain, call, error)
 
     async def run(
         self, data: bytes, is_connected: Callable[[], bool], deadline: float = math.inf

@@ -17,6 +17,7 @@ from chainfill.api.jsonrpc.errors import FilterNotFoundError
 from chainfill.api.jsonrpc.filter_store import FilterFile
 from chainfill.api.jsonrpc.log_watch import LogWatch, create_watch, start_watch
 from chainfill.api.jsonrpc.objects import FilterObject
+from chainfill.api.responses import RateLimitedError
 from chainfill.query.errors import QueryError, ReorgError, UnavailableError
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS
 
@@ -24,7 +25,23 @@ MAX_POLL_BYTES = 8 << 20
 MAX_POLL_SECONDS = 1.0
 """A poll that has reached either limit leaves the further logs to the next one."""
 RETRY_SECONDS = 0.1
-UNKNOWN_FILTER_ID = "0x" + "f" * 32
+UNAVAILABLE_FILTER_ID = "0x" + "f" * 32
+OVER_QUOTA_FILTER_ID = "0x" + "f" * 31 + "e"
+_REFUSAL_REASONS = {
+    UNAVAILABLE_FILTER_ID: "The node could not create the filter at that time. Create it again.",
+    OVER_QUOTA_FILTER_ID: "The key was over its quota of requests or of filters. "
+    "Call eth_uninstallFilter for unused filters, and create it again.",
+}
+
+
+def get_refusal_id(error: QueryError) -> str | None:
+    """Return the filter id that stands for a passing `error` of `eth_newFilter`, and whose polls name it.
+
+    After an error viem polls by block number for good. After "filter not found" it tries again.
+    """
+    if isinstance(error, RateLimitedError):
+        return OVER_QUOTA_FILTER_ID
+    return UNAVAILABLE_FILTER_ID if error.http_status == UnavailableError.http_status else None
 
 
 @dataclass
@@ -72,15 +89,6 @@ class FilterCalls:
             item.file.close()
 
     async def create_filter(self, fields: FilterObject) -> str:
-        try:
-            return await self._save_filter(fields)
-        except QueryError as error:
-            if error.http_status != UnavailableError.http_status:
-                raise
-            # After an error viem polls by block number for good. After "filter not found" it tries again.
-            return UNKNOWN_FILTER_ID
-
-    async def _save_filter(self, fields: FilterObject) -> str:
         chain_key, data = self._chain.reader.replica.chain_key, msgspec.json.encode(fields)
         criteria = load_criteria(chain_key, data)
         try:
@@ -94,8 +102,8 @@ class FilterCalls:
         return self._context.filters.create_filter(self._client, chain_key, data, *watch)
 
     async def open_filter(self, filter_id: str) -> OpenFilter:
-        if filter_id == UNKNOWN_FILTER_ID:
-            raise FilterNotFoundError("The node could not create the filter at that time. Create it again.")
+        if filter_id in _REFUSAL_REASONS:
+            raise FilterNotFoundError(_REFUSAL_REASONS[filter_id])
         if filter_id not in self._filters:
             chain_key = self._chain.reader.replica.chain_key
             file = await self._context.filters.open_filter(self._client, chain_key, filter_id)

@@ -10,6 +10,8 @@ import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+import msgspec
+
 from chainfill.api.context import Chain, Context
 from chainfill.api.follower import MAX_MESSAGE_DATA_BYTES, Follower, Renderer, create_cursor
 from chainfill.api.jsonrpc.coverage import (
@@ -25,9 +27,10 @@ from chainfill.api.jsonrpc.objects import encode_logs, parse_block_number
 from chainfill.api.jsonrpc.sent_logs import LogChunk, SentLogs, find_last_equal_block, mark_removed
 from chainfill.api.jsonrpc.watch_state import WatchState
 from chainfill.metastore.manifest import ChangeReason
+from chainfill.metastore.refetched_rows import list_replaced_parts
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataUnavailableError
-from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
 from chainfill.query.positions import ScanRange, count_rows_through, get_block_end, get_position
@@ -125,8 +128,8 @@ async def _read_earlier_logs(
 async def create_watch(context: Context, chain: Chain, criteria: Criteria) -> NewWatch:
     """Return a watch before `fromBlock`, or without a number before the next block.
 
-    A reorg can move the latter below its start, whose logs the client may have from `eth_getLogs`.
-    So they are removed before their replacements, as geth does, or the watch ends.
+    The client may have the logs below the latter's start from `eth_getLogs`. If a reorg or a repair
+    changes them, they are removed before their replacements, as geth does, or the watch ends.
     """
     reader, fields, selection = chain.reader, criteria.fields, criteria.create_selection()
     if fields.block_hash is not None:
@@ -145,6 +148,7 @@ async def create_watch(context: Context, chain: Chain, criteria: Criteria) -> Ne
         if (to_block := parse_block_number(fields.to_block)) is not None and start_block > to_block:
             raise InvalidRequestError(f"fromBlock ({start_block}) is above toBlock ({to_block}).")
         cursor = create_cursor(snapshot, selection, 0, first_block or 0, start_block)
+        cursor = msgspec.structs.replace(cursor, first_covered_block=cursor.first_block)
         return WatchState(cursor, reader.replica.state.sequence, start_block, head_block), snapshot
 
     state, snapshot = await reader.wait_until_accepted(create_state, deadline)
@@ -164,7 +168,7 @@ async def start_watch(context: Context, chain: Chain, criteria: Criteria) -> New
         try:
             async with reader.guard_reads():
                 snapshot = reader.select_snapshot(selection, None)
-                await criteria.check_coverage(chain, snapshot, watch.state.cursor.first_covered_block)
+                await criteria.check_coverage(chain, snapshot, watch.state.start_block)
         except UncoveredFilterError as error:
             if not _can_become_covered(reader, criteria, error):
                 raise
@@ -217,7 +221,24 @@ class LogWatch:
                 raise UnavailableError("The metadata store cannot be reached.") from None
         await reader.load_config_changes(cursor, self._selection)
         self._state.sequence = reader.replica.state.sequence
-        return reader.select_snapshot(self._selection, cursor)
+        snapshot = reader.select_snapshot(self._selection, cursor)
+        self._ignore_earlier_config_changes(snapshot.definition)
+        return snapshot
+
+    def _ignore_earlier_config_changes(self, definition: ChainDefinition) -> None:
+        """Logs from before the start hold under any config, unless they were fetched again."""
+        state, changes = self._chain.reader.replica.state, self._selection.config_changes
+        if not changes or not (previous := state.find_definition(self._follower.cursor.config_version)):
+            return
+        last_block = self._state.start_block - 1
+        scope = self._selection.get_scope(previous, definition)._replace(last_block=last_block)
+        if not any(map(scope.is_affected_by, list_replaced_parts(state.copy_origins, previous, definition))):
+            for items in changes.values():
+                items[:] = [
+                    msgspec.structs.replace(item, ancestor_block=max(item.ancestor_block, last_block))
+                    for item in items
+                    if item.last_block > last_block
+                ]
 
     async def _find_covered_block(self, snapshot: Snapshot, first_block: int) -> int:
         """Return the last covered block from `first_block` on.

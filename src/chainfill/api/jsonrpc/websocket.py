@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import struct
 from collections.abc import Coroutine, Iterable
@@ -32,6 +33,8 @@ CRITERIA_BYTES_PER_STREAM = 64 << 10
 MAX_CLOSE_REASON_BYTES = 123
 POLL_TIMEOUT_SECONDS = 8.0
 """After 10 seconds viem repeats a call on the same connection, and silently discards the first response."""
+BACKLOG_END_SECONDS = 0.005
+"""If no message can be read for this long, none has been waiting."""
 
 routes = web.RouteTableDef()
 
@@ -65,6 +68,8 @@ class _Connection:
         self._client = self._open_request.client
         self._tasks = asyncio.TaskGroup()
         self._message_slots = asyncio.Semaphore(MAX_CONCURRENT_MESSAGES)
+        self._backlog_time = math.inf
+        """Since when messages may have waited unread, because all slots were in use."""
         self._subscriptions: dict[str, asyncio.Task[None]] = {}
         self._has_spare_stream = True
         """The connection counts as a stream, which covers one subscription."""
@@ -182,7 +187,7 @@ class _Connection:
                 raise
             admission.ledger.count_rejection(client.slot)
             refusal = error if isinstance(error, QueryError) else UnavailableError(str(error))
-            if (body := refuse_calls(data, refusal)) is not None:
+            if (body := refuse_calls(self._chain, data, refusal)) is not None:
                 self._write_bytes(_encode_frame_header(len(body)), body)
                 await self._drain_buffer()
         finally:
@@ -203,24 +208,33 @@ class _Connection:
         await asyncio.wait([task])
         return True
 
+    async def _receive_message(self, socket: web.WebSocketResponse) -> bytes:
+        while True:
+            if self._chain.feed.is_closed:
+                raise UnavailableError("The chain is no longer served.")
+            has_backlog = self._backlog_time < math.inf
+            try:
+                message = await socket.receive(BACKLOG_END_SECONDS if has_backlog else PING_INTERVAL_SECONDS)
+            except TimeoutError:
+                self._backlog_time = math.inf
+                if not has_backlog:
+                    self._write_bytes(_encode_frame_header(0, WSMsgType.PING))
+                continue
+            if message.type not in (WSMsgType.TEXT, WSMsgType.BINARY):
+                raise ConnectionResetError("the client has closed the connection")
+            return message.data.encode() if isinstance(message.data, str) else bytes(message.data)
+
     async def run(self, socket: web.WebSocketResponse) -> None:
         """Always ends with an exception group."""
         self._transport.set_write_buffer_limits(0)  # A drain then lasts until the kernel has all bytes.
+        clock = self._context.arrival_clock
         async with self._tasks:
             while True:
+                if self._message_slots.locked():
+                    self._backlog_time = min(self._backlog_time, clock.get_earliest_time())
                 await self._message_slots.acquire()
-                message = None
-                while message is None:
-                    if self._chain.feed.is_closed:
-                        raise UnavailableError("The chain is no longer served.")
-                    try:
-                        message = await socket.receive(PING_INTERVAL_SECONDS)
-                    except TimeoutError:
-                        self._write_bytes(_encode_frame_header(0, WSMsgType.PING))
-                if message.type not in (WSMsgType.TEXT, WSMsgType.BINARY):
-                    raise ConnectionResetError("the client has closed the connection")
-                data = message.data.encode() if isinstance(message.data, str) else bytes(message.data)
-                deadline = self._context.arrival_clock.get_earliest_time() + POLL_TIMEOUT_SECONDS
+                data = await self._receive_message(socket)
+                deadline = min(self._backlog_time, clock.get_earliest_time()) + POLL_TIMEOUT_SECONDS
                 self._tasks.create_task(self._handle_message(data, deadline))
 
 
