@@ -1,5 +1,6 @@
 """A JSON-RPC node that serves exactly the logs that a test gives it."""
 
+import contextlib
 import hashlib
 import json
 import threading
@@ -220,7 +221,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Type", "application/json")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-        self.wfile.write(body)
+                with contextlib.suppress(ConnectionError):  # The client has given up.
+                    self.wfile.write(body)
 
     def log_message(self, *_):
         pass

@@ -545,6 +545,8 @@ class EndpointPool:
         purpose = request.get_purpose()
         self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, call_weight, purpose)))
         self._leases[ticket] = _Lease(state, grant, call_count * call_weight, purpose)
+        if key.is_log_query and not key.is_background:
+            chain.log_timeouts.record_grant(ticket, state.endpoint.label, now)
         if not key.is_head:
             chain.grant_time = now
             if grant.was_paced and not key.is_background:
