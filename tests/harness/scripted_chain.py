@@ -221,8 +221,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Type", "application/json")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-                with contextlib.suppress(ConnectionError):  # The client has given up.
-                    self.wfile.write(body)
+        with contextlib.suppress(ConnectionError):  # The client has given up.
+            self.wfile.write(body)
 
     def log_message(self, *_):
         pass
