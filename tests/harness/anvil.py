@@ -21,6 +21,8 @@ NPM_PACKAGES = (
     "@uniswap/v3-core@1.0.1",
     "viem@2.58.15",
     "ethers@6.18.0",
+    "@subsquid/portal-client@0.10.0",
+    "@subsquid/http-client@1.10.1",
 )
 NPM_DIRECTORY = Path(__file__).resolve().parents[2] / "build" / "npm"
 ARTIFACT_PATHS = {

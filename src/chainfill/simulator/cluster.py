@@ -25,6 +25,8 @@ from chainfill.simulator.filters import FilterParameters
 from chainfill.simulator.floor import compute_floor
 from chainfill.simulator.log_queries import get_logs
 from chainfill.simulator.new_heads import serve_websocket
+from chainfill.simulator.portal_rendering import KERNEL_HEADER_FIELDS, LOG_FIELDS, render_lines
+from chainfill.simulator.portal_server import PortalExchange, PortalRefusalError
 from chainfill.simulator.receipts_root import compute_root
 from chainfill.simulator.rendering import render_logs
 from chainfill.simulator.rpc_server import Exchange
@@ -81,12 +83,14 @@ def _create_runtimes(
     return runtimes
 
 
-def _load_kernels(chain: Chain) -> None:
+def _load_kernels(chain: Chain, has_portal: bool) -> None:
     """Compile or load every kernel once, before the fork, on state that is then discarded."""
     settings = SimulatedChainSettings(chain.name, chain.chain_id, chain.settings, (ProviderSettings(),))
     backend = _create_runtimes([chain], [settings], 1, time.time())[chain.name].select_backend(0)
     asyncio.run(get_logs(backend, FilterParameters("0x0", "0x0", address=chain.format_address(0))))
     render_logs(chain.seed, chain.schedule, backend.view.generate_block(0), backend.provider.timestamp_form)
+    if has_portal:
+        render_lines(backend, backend.view.generate_block(0), (), KERNEL_HEADER_FIELDS, LOG_FIELDS)
     for full in (False, True):
         describe_block(backend, (backend.view, 1), full)
     logs = compute_columns(chain.seed, backend.view.generate_block(0))
@@ -115,8 +119,15 @@ def _build_application(
         body = await request.read()
         return await Exchange(*endpoints[key]).respond(request, body)
 
+    async def handle_portal(request: web.Request) -> web.StreamResponse:
+        endpoint = endpoints.get((request.match_info["chain"], request.match_info["endpoint"]))
+        if endpoint is None or not endpoint[0].get_provider(endpoint[1]).is_portal:
+            return PortalRefusalError(404, "unknown_dataset", "unknown dataset").response
+        return await PortalExchange(*endpoint).respond(request)
+
     application = web.Application(client_max_size=MAX_REQUEST_BYTES)
     application.add_routes(control_routes)
+    application.router.add_route("*", "/portal/{endpoint}/datasets/{chain}/{resource}", handle_portal)
     for path in ("/", "/rpc/{chain}/{endpoint}", "/rpc/{chain}/{endpoint}/{suffix:.*}", "/v2/{key}"):
         application.router.add_post(path, handle_rpc)
         application.router.add_get(path, handle_rpc, allow_head=False)
@@ -165,7 +176,7 @@ def run_cluster(
     tls_context = None if certificate_path is None else _load_certificate(certificate_path)
     tls_listeners = _open_listeners(host, 0, node_count) if tls_context else []
     chains = [Chain(seed, chain_settings) for chain_settings in settings]
-    _load_kernels(chains[0])
+    _load_kernels(chains[0], any(provider.is_portal for provider in settings[0].providers))
     runtimes = _create_runtimes(
         chains, settings, node_count, time.time() if genesis_time is None else genesis_time
     )

@@ -14,10 +14,16 @@ def _quote_value(value: object) -> str:
     return msgspec.json.encode(value).decode()
 
 
-def format_config(chains: Sequence[Chain], rpc_urls: Mapping[str, Sequence[str]]) -> str:
+def format_config(
+    chains: Sequence[Chain],
+    rpc_urls: Mapping[str, Sequence[str]],
+    portal_urls: Mapping[str, str | None] | None = None,
+) -> str:
     lines = []
     for chain in chains:
         lines += [f"[chains.{chain.name}]", f"chain_id = {chain.chain_id}"]
+        if portal_urls and portal_urls[chain.name]:
+            lines.append(f"portal_url = {_quote_value(portal_urls[chain.name])}")
         lines += [f"rpc_urls = {_quote_value(rpc_urls[chain.name])}", ""]
     factories = get_declared_factories(chains[0].settings)
     sources: list[Kind] = []

@@ -50,13 +50,23 @@ def _encode_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
+def _list_endpoints(runtime: ChainRuntime, is_portal: bool = False) -> list[int]:
+    return [index for index, item in enumerate(runtime.document.providers) if item.is_portal == is_portal]
+
+
 def format_rpc_urls(base_url: str, runtime: ChainRuntime) -> list[str]:
-    return [f"{base_url}/rpc/{runtime.chain.name}/{index}" for index in range(len(runtime.shared.limiters))]
+    return [f"{base_url}/rpc/{runtime.chain.name}/{index}" for index in _list_endpoints(runtime)]
+
+
+def format_portal_url(base_url: str, runtime: ChainRuntime) -> str | None:
+    indexes = _list_endpoints(runtime, is_portal=True)
+    return f"{base_url}/portal/{indexes[0]}/datasets/{runtime.chain.name}" if indexes else None
 
 
 def format_cluster_config(base_url: str, runtimes: Mapping[str, ChainRuntime]) -> str:
     rpc_urls = {name: format_rpc_urls(base_url, runtime) for name, runtime in runtimes.items()}
-    return format_config([runtime.chain for runtime in runtimes.values()], rpc_urls)
+    portal_urls = {name: format_portal_url(base_url, runtime) for name, runtime in runtimes.items()}
+    return format_config([runtime.chain for runtime in runtimes.values()], rpc_urls, portal_urls)
 
 
 @cache
@@ -109,7 +119,7 @@ class ChainControl:
     def _get_endpoint_indexes(self) -> list[int]:
         indexes = list(range(len(self._runtime.shared.limiters)))
         if self._query.endpoint is None:
-            return indexes
+            return _list_endpoints(self._runtime)
         if self._query.endpoint not in indexes:
             raise SimulatorError(f"Unknown endpoint {self._query.endpoint}: the chain has {len(indexes)}")
         return [self._query.endpoint]

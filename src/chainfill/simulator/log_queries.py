@@ -63,7 +63,7 @@ def _resolve_range(backend: Backend, parameters: FilterParameters) -> tuple[Bran
     return backend.view, first_block, last_block
 
 
-def _build_endpoint_filter(backend: Backend, parameters: FilterParameters, shape: FilterShape) -> LogFilter:
+def build_endpoint_filter(backend: Backend, parameters: FilterParameters, shape: FilterShape) -> LogFilter:
     log_filter = build_filter(backend.view.chain, parameters)
     if backend.provider.log_numbering.restarts_log_index:
         log_filter = replace(log_filter, selection=replace(log_filter.selection, restarts_log_index=True))
@@ -212,7 +212,7 @@ async def get_logs(backend: Backend, parameters: FilterParameters) -> RenderedLo
         parameters.count_topics(),
         by_hash=parameters.block_hash is not None,
     )
-    query = _Query(backend, view, _build_endpoint_filter(backend, parameters, shape), first_block, last_block)
+    query = _Query(backend, view, build_endpoint_filter(backend, parameters, shape), first_block, last_block)
     _check_request_caps(query, shape)
     searched_range = _find_searched_range(query, shape.by_hash)
     if searched_range is None:

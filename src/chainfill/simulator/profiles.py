@@ -222,7 +222,20 @@ PERSISTENT_FAULT_PROFILES: dict[str, Overrides] = {
     ),
 }
 
-PROFILES = CHAIN_PROFILES | DIALECT_PROFILES | FAULT_PROFILES | PERSISTENT_FAULT_PROFILES
+PORTAL_PROFILES: dict[str, Overrides] = {
+    "portal": _define_provider(is_portal=True),
+    # The free portal's documented 20 requests in 10 s. The other figures are assumptions.
+    "public-portal": _define_provider(
+        is_portal=True,
+        requests_per_second=2,
+        burst_seconds=10,
+        latency_ms=300,
+        portal_early_end_share=0.01,
+        portal_bytes_per_second=10e6,
+    ),
+}
+
+PROFILES = CHAIN_PROFILES | DIALECT_PROFILES | FAULT_PROFILES | PERSISTENT_FAULT_PROFILES | PORTAL_PROFILES
 
 
 def convert_settings(fields: object, settings_type: type[SettingsT], subject: str) -> SettingsT:
@@ -245,13 +258,14 @@ def _merge_profiles(names: Sequence[str], section: str) -> dict[str, Any]:
 
 
 def _parse_assignments(assignments: Sequence[str]) -> Overrides:
-    overrides: Overrides = {"chain": {}, "provider": {}}
+    overrides: Overrides = {"chain": {}, "provider": {}, "portal": {}}
     for assignment in assignments:
         key, separator, text = assignment.partition("=")
         section, _, field = key.partition(".")
         if not separator or section not in overrides:
             raise SimulatorError(
-                f"Invalid --set {assignment!r}: expected chain.FIELD=VALUE or provider.FIELD=VALUE"
+                f"Invalid --set {assignment!r}: expected chain.FIELD=VALUE or provider.FIELD=VALUE,"
+                " or portal.FIELD=VALUE for a portal"
             )
         try:
             overrides[section][field] = msgspec.json.decode(text)
@@ -291,17 +305,24 @@ def resolve_profiles(
     names = ["small", *_split_names(profiles)]
     overrides = _parse_assignments(assignments)
     endpoint_names = [_split_names(endpoint) for endpoint in endpoints or ["default"]]
+    endpoint_names += [[name] for name in names if name in PORTAL_PROFILES]
+    names = [name for name in names if name not in PORTAL_PROFILES]
     for name in (name for own_names in endpoint_names for name in own_names):
         if "chain" in PROFILES[name]:
             raise SimulatorError(f"Profile {name!r} changes the chain: pass it to --profile, not --endpoint")
-    providers = tuple(
-        convert_settings(
-            _scale_fields(_merge_profiles(names + own_names, "provider"), scale) | overrides["provider"],
-            ProviderSettings,
-            "provider setting",
+
+    def resolve_provider(own_names: list[str]) -> ProviderSettings:
+        """A portal takes none of the settings that are meant for all JSON-RPC endpoints."""
+        is_portal = not PORTAL_PROFILES.keys().isdisjoint(own_names)
+        fields = _scale_fields(
+            _merge_profiles(own_names if is_portal else names + own_names, "provider"), scale
         )
-        for own_names in endpoint_names
-    )
+        fields |= overrides["portal" if is_portal else "provider"]
+        return convert_settings(fields, ProviderSettings, "provider setting")
+
+    providers = tuple(map(resolve_provider, endpoint_names))
+    if all(provider.is_portal for provider in providers):
+        raise SimulatorError("A portal needs a JSON-RPC endpoint beside it: pass it to --profile")
     chain_fields = _scale_fields(_merge_profiles(names, "chain"), scale) | overrides["chain"]
     convert_settings(chain_fields, ChainSettings, "chain setting")
     return tuple(

@@ -13,7 +13,8 @@ def damage_receipts(backend: Backend, receipts: list[dict[str, Any]]) -> list[di
         return receipts
     if provider.receipt_damage == "no_logs":
         return [receipt | {"logs": []} for receipt in receipts]
-    index = random.randrange(len(receipts))
+    indexes = [index for index, receipt in enumerate(receipts) if msgspec.json.decode(receipt["logs"])]
+    index = random.choice(indexes or range(len(receipts)))
     if provider.receipt_damage == "missing_receipt":
         del receipts[index]
     elif logs := msgspec.json.decode(receipts[index]["logs"]):

@@ -161,20 +161,13 @@ class Exchange:
             return await self._answer_batch(calls)
         return await self._answer_call(calls, self._backend, is_charged=False)
 
-    def _draw_latency(self) -> float:
-        provider, random = self._provider, self._backend.runtime.random
-        milliseconds = provider.latency_ms * random.uniform(0.75, 1.25)
-        if random.random() < provider.tail_share:
-            milliseconds += provider.tail_latency_ms * random.uniform(0.5, 1.5)
-        return milliseconds / 1000
-
     async def respond(self, request: web.Request, body: bytes) -> web.StreamResponse:
         backend, provider = self._backend, self._provider
         backend.increment_counter("http_requests")
         loop = asyncio.get_running_loop()
-        due_time = loop.time() + self._draw_latency()
+        due_time = loop.time() + draw_latency(backend)
         if backend.draw_fault(provider.outage == "reset"):
-            return _abort_connection(request)
+            return abort_connection(request)
         is_silent = backend.draw_fault(1 if provider.outage == "silent" else provider.silent_share)
         if is_silent and (provider.outage == "silent" or backend.runtime.random.random() < 0.5):
             await asyncio.sleep(SILENCE_SECONDS)
@@ -222,7 +215,15 @@ class Exchange:
 _CALL_DECODER = msgspec.json.Decoder(Call | list[Call])
 
 
-def _abort_connection(request: web.Request) -> web.StreamResponse:
+def draw_latency(backend: Backend) -> float:
+    provider, random = backend.provider, backend.runtime.random
+    milliseconds = provider.latency_ms * random.uniform(0.75, 1.25)
+    if random.random() < provider.tail_share:
+        milliseconds += provider.tail_latency_ms * random.uniform(0.5, 1.5)
+    return milliseconds / 1000
+
+
+def abort_connection(request: web.Request) -> web.StreamResponse:
     if request.transport is not None:
         request.transport.abort()
     return web.Response()

@@ -337,6 +337,22 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     spurious_bloom_transaction: bool = False
     """Such a block ends with a reverted transaction."""
 
+    is_portal: bool = False
+    """The endpoint serves SQD Portal's finalized stream, and the written config has it as `portal_url`."""
+    portal_api_key: str | None = None
+    portal_chunk_blocks: PositiveCount = 20_000
+    portal_max_chunks: PositiveCount | None = None
+    """A stream ends after this many chunks."""
+    portal_early_end_share: Share = 0
+    """Share of the chunks after which a stream ends, with a valid encoding."""
+    portal_overloaded_share: Share = 0
+    portal_missing_blocks: tuple[Count, Count] | None = None
+    """The first and the last block of a gap in its history, where it answers HTTP 204."""
+    portal_no_data_seconds: Duration = 5
+    """The delay of HTTP 204."""
+    portal_bytes_per_second: Annotated[float, Meta(gt=0)] | None = None
+    """Of each stream, after compression."""
+
     def get_weight(self, method: str) -> float:
         return self.method_weights.get(method, self.method_weights.get("default", 1))
 
