@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 import msgspec
 
 from chainfill.model.chain_profile import ChainProfile
-from chainfill.model.config.model import ChainConfig
+from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
     CallReport,
@@ -19,6 +19,7 @@ from chainfill.rpc.endpoints.permits import (
     build_release_report,
 )
 from chainfill.rpc.endpoints.pool import EndpointPool
+from chainfill.rpc.endpoints.rate_limiter import RateLimiter
 from chainfill.rpc.endpoints.reachability import LEADER_PROCESS, Reachability
 
 MIN_TIMER_DELAY = 0.002
@@ -39,6 +40,19 @@ class LocalPermitSource:
         self._dispatch_handle: asyncio.Handle | None = None
         self._is_dispatch_imminent = False
         self._is_closed = False
+
+    def add_chain(self, config: ChainConfig, saved_state: bytes | None) -> None:
+        self._pool.add_chain(config, saved_state, self._loop.time())
+        self.reachability[config.definition.name] = Reachability()
+
+    def remove_chain(self, chain: str) -> None:
+        """Its requests must have been cancelled."""
+        self._pool.remove_chain(chain)
+        del self.reachability[chain]
+        self.head_listeners.pop(chain, None)
+
+    def find_account_limiter(self, endpoint: Endpoint) -> RateLimiter | None:
+        return self._pool.find_account_limiter(endpoint)
 
     async def acquire(self, request: PermitRequest) -> Permit:
         while pause_seconds := self.get_node_pause_seconds(request.chain, LEADER_PROCESS):
@@ -151,8 +165,8 @@ class LocalPermitSource:
     def describe_endpoints(self, chain: str) -> list[EndpointStatus]:
         return self._pool.describe_endpoints(chain)
 
-    def export_state(self) -> bytes:
-        return self._pool.export_state()
+    def export_state(self, chain: str | None = None) -> bytes:
+        return self._pool.export_state(chain)
 
     def import_state(self, data: bytes) -> None:
         self._pool.import_state(data, self._loop.time())

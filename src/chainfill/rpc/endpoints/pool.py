@@ -18,7 +18,7 @@ from typing import NamedTuple
 import msgspec
 
 from chainfill.model.chain_profile import ChainProfile, merge_profiles
-from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig, Endpoint
 from chainfill.rpc.endpoints.admission_state import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.limits import CapValues
 from chainfill.rpc.endpoints.log_timeouts import LogTimeouts
@@ -175,6 +175,10 @@ def _create_chain(name: str, config: ChainConfig, limiters: dict[str, RateLimite
     )
 
 
+def _has_chain_prefix(saved_key: str, prefix: str) -> bool:
+    return saved_key.removeprefix(REMOVED_KEY_PREFIX).startswith(prefix)
+
+
 def _describe_missing_history(state: EndpointState) -> str:
     finding = state.history_finding
     assert finding is not None
@@ -197,6 +201,36 @@ class EndpointPool:
         self._requeue_time = -math.inf
         # A random start keeps reports about a former leader's permits from matching ours.
         self._tickets = itertools.count(1 + secrets.randbits(48))
+
+    def add_chain(self, config: ChainConfig, saved_state: bytes | None, now: float) -> None:
+        """`saved_state` may have other chains too. An account keeps the limiter that its chains are using."""
+        name, prefix = config.definition.name, f"{config.definition.key} "
+        chain = _create_chain(name, config, {})
+        decoded = msgspec.msgpack.decode(saved_state, type=dict[str, _SavedEndpoint]) if saved_state else {}
+        saved = {key: item for key, item in decoded.items() if _has_chain_prefix(key, prefix)}
+        chain.import_state(saved, now)
+        for state in chain.endpoints:
+            state.limiter = self.find_account_limiter(state.endpoint) or state.limiter
+        self._chains[name] = chain
+        self._import_removed_endpoints(saved)
+
+    def remove_chain(self, chain_name: str) -> None:
+        """Its requests must have been cancelled."""
+        prefix = f"{self._chains.pop(chain_name).config.definition.key} "
+        self._removed_endpoints = {
+            key: item for key, item in self._removed_endpoints.items() if not _has_chain_prefix(key, prefix)
+        }
+
+    def find_account_limiter(self, endpoint: Endpoint) -> RateLimiter | None:
+        """Return the limiter of an endpoint with the same account and configured rate."""
+        limiters = (
+            state.limiter
+            for chain in self._chains.values()
+            for state in chain.endpoints
+            if state.endpoint.account == endpoint.account
+            and state.endpoint.max_requests_per_second == endpoint.max_requests_per_second
+        )
+        return next(limiters, None) if endpoint.account else None
 
     def enqueue(self, request: PermitRequest, now: float) -> int:
         """Return the ticket, which becomes the `permit_id`."""
@@ -388,7 +422,10 @@ class EndpointPool:
         """Return a stall reason that holds only while the chain needs logs."""
         return self._chains[chain_name].log_timeouts.get_stall_reason(now)
 
-    def export_state(self) -> bytes:
+    def export_state(self, chain_name: str | None = None) -> bytes:
+        """The default is the state of all chains."""
+        chains = self._chains.values() if chain_name is None else [self._chains[chain_name]]
+        prefix = "" if chain_name is None else f"{self._chains[chain_name].config.definition.key} "
         return msgspec.msgpack.encode(
             {
                 chain.get_saved_key(state): _SavedEndpoint(
@@ -399,10 +436,10 @@ class EndpointPool:
                     state.mismatch,
                     {chain.config.definition.chain_id: state.profile} if state.profile else {},
                 )
-                for chain in self._chains.values()
+                for chain in chains
                 for state in chain.endpoints
             }
-            | self._removed_endpoints
+            | {key: item for key, item in self._removed_endpoints.items() if _has_chain_prefix(key, prefix)}
         )
 
     def import_state(self, data: bytes, now: float) -> None:

@@ -79,6 +79,10 @@ class RateLimiter:
     def has_limit(self) -> bool:
         return self.estimated_limit is not None or self.max_rate < MAX_RATE
 
+    @property
+    def granted_weight(self) -> float:
+        return self._sequence
+
     def get_ready_time(self, is_head: bool) -> float:
         """A head call does not wait for the debt of a backfill batch, but adds to it."""
         return max(self._resume_time, self._next_head_time if is_head else self._next_time)
@@ -122,6 +126,11 @@ class RateLimiter:
         if max_rate is not None and max_rate < self.max_rate:
             self.max_rate, self.window = max_rate, CallWindow(max_rate)
             self.rate = min(self.rate, max_rate)
+
+    def set_lent_rate(self, max_rate: float) -> None:
+        """Replace the configured limit with this process's share of it."""
+        self.max_rate, self.window.max_call_count = max_rate, max(1, math.floor(max_rate))
+        self.rate = max_rate if self.estimated_limit is None else min(self.rate, max_rate)
 
     def restore(self, estimated_limit: float | None, rate: float) -> None:
         """Continue from an earlier leader's figures. Its slow start may have been ahead of the refusals."""
