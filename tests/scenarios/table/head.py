@@ -10,6 +10,7 @@ from tests.scenarios.faults import (
     ZERO_BLOOMS,
     Alter,
     Backend,
+    Cycle,
     Delay,
     During,
     EditHeaders,
@@ -21,6 +22,7 @@ from tests.scenarios.faults import (
     Route,
     Since,
     Stage,
+    Times,
     cap_silently,
     lose_logs,
 )
@@ -37,6 +39,8 @@ OWN_CHAIN = replace(HEAD_CHAIN, other=())
 LOGLESS_CHAIN = replace(OWN_CHAIN, logless=range(321))
 FAST_CHAIN = Chain(400, own=[*range(1, 401)] * 6, other=(), block_seconds=0.125, finality_depth=64)
 LONG_CHAIN = Chain(360, own=[*range(1, 361)] * 3, other=(), finality_depth=64)
+SYSTEM_CHAIN = replace(OWN_CHAIN, system=range(250, 321, 3), finality_depth=64)
+ALTERED_NEW_LOGS = Alter(lambda log, _: log.block > 300 and log.index == 1, {"data": ZERO_HASH}, Route.DATA)
 
 
 def follow(name, expected, faults, chain=OWN_CHAIN, **options):
@@ -341,5 +345,61 @@ ROWS = [
         [EditHeaders({"receiptsRoot": format_hash(3, 0)}, lambda call: call.block >= LATE_BLOCK)],
         variants=WITH_ROOT,
         chain_options={"receipts_root": False},
+    ),
+    Scenario(
+        "address_filters_omit_the_system_logs_of_the_first_read",
+        EXACT,
+        [
+            Omit(lambda log, call: log.is_system and call.addresses),
+            During(Stage.BACKFILL, Delay(1, Route.HEADER, lambda call: call.block < 200), seconds=5),
+        ],
+        replace(SYSTEM_CHAIN, system=range(1, 321, 3)),
+    ),
+    Scenario(
+        "first_read_of_system_logs_is_empty",
+        EXACT,
+        [Times(3, lambda call: call.route == Route.RANGE and 320 in call.blocks, Reply([], Route.RANGE))],
+        replace(SYSTEM_CHAIN, system=range(260, 321, 3)),
+    ),
+    *(
+        follow(
+            f"first_system_log_{name}_meets_empty_responses",
+            EXACT,
+            [Since(Stage.HEAD, Cycle([True, True, False], Reply([], Route.LOGS), route=Route.HASH))],
+            replace(OWN_CHAIN, own=own, other=range(321), system=[306, 307, 311]),
+        )
+        for name, own in (("beside_events", OWN_CHAIN.own), ("without_events", range(1, 304)))
+    ),
+    follow(
+        "system_logs_are_known_from_another_endpoint",
+        EXACT,
+        [Since(Stage.HEAD, Delay(2, Route.BLOCKS))],
+        replace(SYSTEM_CHAIN, own=range(1, 250), other=range(321)),
+        other_endpoints=[
+            Endpoint(
+                During(Stage.BACKFILL, Delay(2, Route.BLOCKS)),
+                Since(Stage.HEAD, until_block(LATE_BLOCK + 3, Reply([], Route.LOGS))),
+            )
+        ],
+    ),
+    *(
+        follow(
+            f"fast_endpoint_without_receipts_alters_logs_beside_a_{name}_one",
+            expected,
+            [NO_RECEIPTS, ALTERED_NEW_LOGS],
+            other_endpoints=[Endpoint(fault)],
+            variants=WITH_ROOT,
+        )
+        for name, fault, expected in (
+            ("slower", Delay(0.15, Route.BLOCKS), EXACT),
+            ("much_slower", Delay(1.5, Route.RECEIPTS), RECHECKED),
+        )
+    ),
+    follow(
+        "endpoint_with_receipts_hangs_beside_one_without",
+        EXACT,
+        [NO_RECEIPTS],
+        other_endpoints=[Endpoint(Since(Stage.HEAD, Delay(100, Route.BLOCKS)))],
+        max_lag_blocks=4,
     ),
 ]

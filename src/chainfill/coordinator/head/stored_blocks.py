@@ -1,7 +1,6 @@
 """Reads stored blocks again by their hashes, for rechecks and for repairs of unfinalized records."""
 
 import asyncio
-import contextlib
 from dataclasses import replace
 
 from chainfill.coordinator.head.prefetcher import build_request
@@ -9,7 +8,7 @@ from chainfill.ingest.head.reader import HeadLogs, HeadReader
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.rpc.client import ChainClient
-from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_comparison import merge_responses
 
 OTHER_ENDPOINT_TIMEOUT = 10.0
@@ -42,8 +41,8 @@ class StoredBlockReader:
             elif best.level != read.level:
                 best = max(best, read, key=lambda item: item.level)
             else:
-                with contextlib.suppress(InvalidResponseError):
-                    best = replace(best, logs=merge_responses(best.logs, read.logs))
+                # This raises if the endpoints contradict each other, since nothing shows which is right.
+                best = replace(best, logs=merge_responses(best.logs, read.logs))
         if best is None:
             raise error
         return best
@@ -58,5 +57,6 @@ class StoredBlockReader:
         ]
         if len(headers) < len(found):
             return None
-        request = replace(build_request(self._state, definition, headers), max_log_count=float("inf"))
+        request = build_request(self._state, definition, headers)
+        request = replace(request, max_log_count=float("inf"), waits_for_receipts=True)
         return await self._reader.fetch_endpoint_logs(request, endpoint_index)

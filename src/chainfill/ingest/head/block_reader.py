@@ -12,6 +12,7 @@ See journal/proving-new-blocks.md.
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
 from collections.abc import Sequence
@@ -23,6 +24,7 @@ from msgspec import structs
 from chainfill.ingest.blocks.block_logs import is_filter_allowed, renumber_receipt_logs
 from chainfill.ingest.blocks.block_query import check_block_hash_support, has_omitted_logs, has_system_logs
 from chainfill.ingest.blocks.range_evidence import may_have_logs
+from chainfill.ingest.head.empty_responses import EmptyResponses
 from chainfill.ingest.head.evidence import UNREAD, BlockEvidence, EvidenceReader, get_transaction_keys
 from chainfill.ingest.head.log_queries import CheckedQueries, QueriedLogs
 from chainfill.ingest.head.plain_queries import query_blocks
@@ -56,6 +58,8 @@ class HeadRequest:
     required_level: AssuranceLevel = AssuranceLevel.FETCHED
     finalized_block: int = -1
     max_log_count: float = math.inf
+    waits_for_receipts: bool = False
+    """However slowly they arrive. No new block waits for this read."""
 
 
 @dataclass
@@ -68,6 +72,10 @@ class HeadLogs:
     """Also for proven blocks, if `eth_getLogs` may yet gain logs outside their root."""
     defective_blocks: list[int] = field(default_factory=list)
     """They have a rare `Defect`, so they may gain logs long after their recheck."""
+    needed_receipts: bool = False
+    """Otherwise the headers have ruled out all matching logs."""
+    lacks_receipts: bool = False
+    """A block that may have logs has no complete receipts."""
 
     @property
     def level(self) -> AssuranceLevel:
@@ -101,6 +109,7 @@ class BlockReader:
         self._unproven = UnprovenBlocks(client, self._evidence, self.rules)
         self._queries = CheckedQueries(client)
         self._pace = ReceiptPace()
+        self._empty_responses = EmptyResponses()
         self._has_compared_numbering = False
         self._has_other_numbering = False
         """The receipts and `eth_getLogs` have numbered a block differently."""
@@ -113,6 +122,7 @@ class BlockReader:
         """Raises `RpcError`."""
         client, headers = self._client, request.headers
         profile, now = await get_profile(client), time.monotonic()
+        client.has_system_logs |= profile.has_logs_outside_root
         self.rules.record_head(max(client.limits.lowest_head, headers[-1].number), now)
         self._pace.record_head(max(client.limits.lowest_head, headers[-1].number), now)
         result, early = await self._read_blocks(_Read(request, profile))
@@ -129,7 +139,7 @@ class BlockReader:
     async def _read_blocks(self, read: _Read) -> tuple[HeadLogs, list[BlockHeader]]:
         """Also return the blocks that need a second read if they are new."""
         request = read.request
-        may_degrade = request.required_level < AssuranceLevel.PROVEN
+        may_degrade = request.required_level < AssuranceLevel.PROVEN and not request.waits_for_receipts
         read.is_slow = may_degrade and self._pace.is_suspended(read.start_time)
         candidates = read.add_blocks([item for item in request.headers if self._may_have_logs(item, read)])
         if read.is_slow:
@@ -137,6 +147,7 @@ class BlockReader:
             await asyncio.gather(self._query_with_checks(read), *last_read)
         else:
             await self._read_receipts_and_logs(read, candidates, may_degrade)
+            await self._repeat_short_query(read)
         if read.queried is not None:
             # A block may have logs although its bloom rules them out.
             numbers = np.unique(read.queried.logs.block_number).tolist() + read.queried.empty_blocks
@@ -187,7 +198,7 @@ class BlockReader:
     async def _query_logs(self, read: _Read, receipts: asyncio.Task[None]) -> None:
         """Send `eth_getLogs` where the receipts may lack logs. Raises `RpcError`."""
         client, request, profile = self._client, read.request, read.profile
-        needs_checks = client.has_system_logs or profile.has_logs_outside_root or not self._has_receipts
+        needs_checks = client.has_system_logs or not self._has_receipts
         is_optional = profile.receipt_encoding is not None and not self._has_other_numbering
         if needs_checks or client.limits.admission.workaround.reads_blocks:
             return await self._query_with_checks(read)
@@ -203,12 +214,33 @@ class BlockReader:
             discard_task(query)
         if logs is None and is_optional:
             read.has_failed_query = True
-        elif logs is None or has_system_logs(logs, request.headers):
-            client.has_system_logs |= logs is not None
+        elif logs is None:
             await self._query_with_checks(read)
         else:
             read.queried = QueriedLogs(logs, is_checked=False)
         return None
+
+    async def _repeat_short_query(self, read: _Read) -> None:
+        """Replace an unchecked response that may lack logs outside the receipts. Raises `RpcError`."""
+        client, request, queried = self._client, read.request, read.queried
+        if queried is None or queried.is_checked:
+            return
+        witness_block = max((number for number, block in read.blocks.items() if block.logs), default=-1)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(OPTIONAL_QUERY_SECONDS + 4 * client.latency):
+                for repeat_count in itertools.count():
+                    last_block = int(queried.logs.block_number.max(initial=-1))
+                    if client.has_system_logs or not self._empty_responses.needs_repeat(
+                        last_block, witness_block, repeat_count, has_omitted_logs(client)
+                    ):
+                        break
+                    queried.logs = await self._query_without_checks(request) or queried.logs
+        # A concurrent read may have found the first such log.
+        client.has_system_logs |= has_system_logs(queried.logs, request.headers)
+        if client.has_system_logs:
+            await self._query_with_checks(read)
+        else:
+            read.has_failed_query = self._empty_responses.is_in_doubt and not queried.logs
 
     async def _query_without_checks(self, request: HeadRequest) -> LogBatch | None:
         with contextlib.suppress(RpcError):
@@ -311,9 +343,12 @@ class BlockReader:
             logs = merge_responses(queried, logs)
             if is_partial and (reason or self._has_other_numbering or not self._has_compared_numbering):
                 logs = await self._renumber_added_logs(read.request, queried, logs)
-        may_gain_logs |= client.has_system_logs or read.profile.has_logs_outside_root
+        may_gain_logs |= client.has_system_logs
         defective = [block.header.number for block in blocks if self._unproven.is_rare(block.defect)]
-        return HeadLogs(logs, reason, may_gain_logs or reason is not None, defective)
+        lacks_receipts = not all(block.is_complete for block in blocks if block.header.has_transactions)
+        needed_receipts = any(block.header.has_transactions for block in blocks)
+        needs_recheck = may_gain_logs or reason is not None
+        return HeadLogs(logs, reason, needs_recheck, defective, needed_receipts, lacks_receipts)
 
     def _drop_disproved_logs(self, read: _Read, queried: LogBatch, receipt_logs: LogBatch) -> LogBatch:
         """A root has all logs of its transactions. Any other log of its block shows logs outside the root."""

@@ -12,6 +12,7 @@ __all__ = ["HeadLogs", "HeadReader", "HeadRequest"]
 class HeadReader:
     def __init__(self, client: ChainClient) -> None:
         clients = [client.get_head_client(index) for index in range(len(client.chain.endpoints))]
+        self._clients = clients
         self._readers = list(map(BlockReader, clients))
         self._fallback = HeadFallback(clients)
 
@@ -27,4 +28,6 @@ class HeadReader:
         )
 
     async def fetch_endpoint_logs(self, request: HeadRequest, endpoint_index: int) -> HeadLogs:
+        has_system_logs = any(client.has_system_logs for client in self._clients)
+        self._clients[endpoint_index].has_system_logs = has_system_logs  # It is a trait of the chain.
         return await self._readers[endpoint_index].fetch_logs(request)
