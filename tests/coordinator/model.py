@@ -17,7 +17,6 @@ from chainfill.coordinator.head.commands import (
     FetchHeaders,
     FetchHeadersByHash,
     IndexBlocks,
-    IndexedBlocks,
     Observation,
     ProbeBlock,
 )
@@ -35,7 +34,7 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RowCount,
 )
-from chainfill.metastore.operations import FetchContext, Reorg, list_unclippable_records
+from chainfill.metastore.operations import Append, FetchContext, Reorg, list_unclippable_records
 from chainfill.metastore.preconditions import PendingEntry, Rejection, build_entry
 from chainfill.model.config import parse_config
 from chainfill.protocol import CommitRequest, TaskStatus
@@ -447,9 +446,8 @@ class World:
                     add_children(children, select_logs(logs, RecordKind.CHILDREN, mask, children))
                 blocks = [self.chain.by_hash[header.hash] for header in headers]
                 stages = list_stages(gap)
-                return IndexedBlocks(
-                    [self.index_blocks(definition, *stage, blocks, children, True) for stage in stages]
-                )
+                records = [self.index_blocks(definition, *stage, blocks, children, True) for stage in stages]
+                return [Append(item, self.build_context(definition, item), is_head=True) for item in records]
             case Commit(operations):
                 if isinstance(reorg := operations[0], Reorg):
                     records = list_unclippable_records(self.state, reorg.ancestor.number)

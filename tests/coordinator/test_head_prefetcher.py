@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager, closing
 import pytest
 
 from chainfill.coordinator.head.poll_schedule import PollSchedule
-from chainfill.coordinator.head.prefetcher import HeadPrefetcher
+from chainfill.coordinator.head.prefetcher import BlockLogs, HeadPrefetcher, build_request
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId, SetBase
 from chainfill.rpc.errors import RpcError
@@ -24,13 +24,21 @@ def simulator(module_testbed):
     return module_testbed.start_simulator("small", {"chain.block_time": 0, "chain.live_creation_interval": 0})
 
 
+def bind_reader(client):
+    async def fetch_logs(definition, headers, index):
+        request = build_request(ChainState(), definition, headers)
+        return BlockLogs((await get_head_reader(client).fetch_logs(request, index)).logs, [])
+
+    return fetch_logs
+
+
 @asynccontextmanager
 async def open_prefetcher(simulator):
     async with open_driver(simulator) as driver:
         tip = await driver.client.get_header(driver.head_block - TIP_DEPTH, 0)
         state = ChainState()
         state.apply(1, [SetBase(BlockId(tip.number, tip.hash))])
-        with closing(HeadPrefetcher(state, driver.client, get_head_reader(driver.client))) as prefetcher:
+        with closing(HeadPrefetcher(state, driver.client, bind_reader(driver.client))) as prefetcher:
             yield driver, prefetcher
 
 
@@ -98,7 +106,7 @@ async def test_poll_waits_until_its_head_is_served_by_number():
         head = await client.get_header("latest", 0)
         provider.head_block = 96
         asyncio.get_running_loop().call_later(0.5, setattr, provider, "head_block", 100)
-        with closing(HeadPrefetcher(ChainState(), client, get_head_reader(client))) as prefetcher:
+        with closing(HeadPrefetcher(ChainState(), client, bind_reader(client))) as prefetcher:
             prefetcher.add_head(head, 0)
             assert None not in await prefetcher.fetch_ancestors(range(95, 100), head, 0)
 

@@ -6,9 +6,8 @@ from typing import Any, TypeVar
 
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.scheduling.gaps import Gap
-from chainfill.metastore.manifest import BlockId, ManifestEntry
+from chainfill.metastore.manifest import BlockId
 from chainfill.metastore.operations import Operation
-from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
@@ -113,18 +112,11 @@ class FindMatchingLog:
 
 @dataclass(frozen=True)
 class IndexBlocks:
-    """Result: `IndexedBlocks`."""
+    """Result: the operations that append their records."""
 
     definition: ChainDefinition
     gap: Gap
     headers: list[BlockHeader]
-
-
-@dataclass(frozen=True)
-class IndexedBlocks:
-    records: list[ManifestEntry]
-    level: AssuranceLevel = AssuranceLevel.FETCHED
-    needs_recheck: bool = True
 
 
 @dataclass(frozen=True)

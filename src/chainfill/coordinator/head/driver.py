@@ -20,7 +20,6 @@ from chainfill.coordinator.head.commands import (
     FetchHeadersByHash,
     FindMatchingLog,
     IndexBlocks,
-    IndexedBlocks,
     MatchRow,
     Observation,
     ProbeBlock,
@@ -32,8 +31,7 @@ from chainfill.coordinator.head.commands import (
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import MAX_LIVE_BLOCKS_PER_STEP, HeadFollower
 from chainfill.coordinator.head.hang_detection import wait_unless_hanging
-from chainfill.coordinator.head.indexer import build_head_records
-from chainfill.coordinator.head.inline_budget import InlineBudget
+from chainfill.coordinator.head.indexer import BlockIndexer, StaleDecisionError
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.poll_schedule import (
     MAX_LIVE_POLL_SECONDS,
@@ -42,16 +40,13 @@ from chainfill.coordinator.head.poll_schedule import (
     get_backfill_interval,
 )
 from chainfill.coordinator.head.prefetcher import HeadPrefetcher
-from chainfill.coordinator.head.rechecker import HeadRechecker
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
 from chainfill.coordinator.head.row_hashes import has_matching_log, is_row_of_header, read_last_row
-from chainfill.coordinator.head.stored_blocks import StoredBlockReader
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
-from chainfill.ingest.head.reader import HeadReader
-from chainfill.metastore.chain_state import ChainState, count_blob_bytes
+from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId, DiscardFetches, RecordKind, ReportHead
-from chainfill.metastore.operations import Reorg
+from chainfill.metastore.operations import Operation, Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import MAX_BLOCK, ChainConfig, ChainDefinition
@@ -61,7 +56,7 @@ from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.permits import ReportedHead
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
-from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex
 
 logger = logging.getLogger(__name__)
@@ -79,10 +74,6 @@ STALL_SECONDS = 5.0
 LIVE_SILENCE_SECONDS = 10.0
 BACKFILL_SILENCE_SECONDS = 28.0
 """Without a head for this long the leader names the cause, just before the API servers would guess it."""
-
-
-class StaleDecisionError(Exception):
-    """A rollback was committed while the follower was waiting for a provider."""
 
 
 class HeadDriver:
@@ -125,13 +116,9 @@ class HeadDriver:
         self._report_time = time.monotonic()
         """Of the last step that has committed an endpoint's head."""
         self._poll_request_time = float("-inf")
-        self._reader = HeadReader(self._client)
-        self._prefetcher = HeadPrefetcher(self._state, self._client, self._reader)
-        self._stored_blocks = StoredBlockReader(self._state, self._client, self._reader)
-        self._rechecker = HeadRechecker(
-            self._state, committer, self._client, blobs, children, self._stored_blocks.fetch_logs
-        )
-        self._unproven_reason: str | None = None
+        self.indexer = BlockIndexer(replica, committer, self._client, children, blobs)
+        self.get_assurance_warning = self.indexer.get_assurance_warning
+        self._prefetcher = HeadPrefetcher(self._state, self._client, self.indexer.fetch_logs)
         self._schedules = [PollSchedule() for _ in chain.endpoints]
         self._identified_endpoints: set[int] = set()
         """The indexes of those whose last reported chain id is the right one."""
@@ -140,7 +127,6 @@ class HeadDriver:
         self._chain_id_check: asyncio.Task[None] | None = None
         self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
         """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
-        self._inline_budget = InlineBudget()
         self._was_following = True
         self._has_finality_warning = False
 
@@ -179,12 +165,7 @@ class HeadDriver:
     async def fetch_stored_logs(
         self, definition: ChainDefinition, first_block: int, last_block: int
     ) -> LogBatch:
-        return (await self._stored_blocks.fetch_logs(definition, first_block, last_block)).logs
-
-    def get_assurance_warning(self) -> str | None:
-        """Explain why the newest blocks were served without a proof, if they were."""
-        reason = self._unproven_reason
-        return reason and f"new blocks are saved at the level `fetched`, and rechecked soon: {reason}"
+        return (await self.indexer.stored_blocks.fetch_logs(definition, first_block, last_block)).logs
 
     async def run(self) -> None:
         with contextlib.closing(self._prefetcher):
@@ -193,8 +174,7 @@ class HeadDriver:
                     group.create_task(self._start_polls(group, endpoint_index))
                 group.create_task(self.network_guard.run())
                 group.create_task(self.record_verifier.run())
-                group.create_task(self._rechecker.run())
-                group.create_task(self._preload_children())
+                group.create_task(self.indexer.run())
                 group.create_task(AncestorFetcher(self._replica, self._committer, self._client).run())
 
     def _has_backlog(self) -> bool:
@@ -687,10 +667,7 @@ class HeadDriver:
                 assert observation.head is not None
                 return await self._prefetcher.fetch_ancestors(blocks, observation.head, endpoint_index)
             case IndexBlocks():
-                try:
-                    return await self._index_blocks(command, observation)
-                except ObjectStoreError as error:
-                    raise RpcError(f"the object store failed: {error}") from error
+                return await self._index_blocks(command, observation)
             case Commit(operations):
                 if isinstance(operations[0], Reorg):
                     operations[0] = await add_reorg_prefixes(self._state, self._blobs, operations[0])
@@ -700,47 +677,15 @@ class HeadDriver:
                 ):
                     raise StaleDecisionError
                 if isinstance(operations[0], Reorg):
-                    self._reader.forget_heads()
+                    self.indexer.reader.forget_heads()
                 if any(isinstance(operation, ReportHead) for operation in operations):
                     self._report_time = time.monotonic()
                 return None
 
-    async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> IndexedBlocks:
-        state, definition, gap = self._state, command.definition, command.gap
+    async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> list[Operation]:
+        definition, gap = command.definition, command.gap
         start_time = time.monotonic()
         logs = await self._prefetcher.fetch_logs(definition, command.headers, observation.endpoint_index)
         seconds = self._schedules[observation.endpoint_index].subtract_latency(time.monotonic() - start_time)
         self._follower.record_log_fetch(len(command.headers), len(logs.logs), seconds)
-        await self._load_children()
-        if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
-            raise StaleDecisionError
-        max_inline_bytes = self._inline_budget.get_max_blob_bytes(state.inline_bytes, time.monotonic())
-        last_block_hash = command.headers[-1].hash
-        builders = build_head_records(
-            self._children, definition, gap, logs, last_block_hash, max_inline_bytes
-        )
-        records = [
-            await builder.save(self._blobs, state.objects.namespace, state.object_generation)
-            for builder in builders
-        ]
-        self._inline_budget.record_bytes(sum(map(count_blob_bytes, records)), time.monotonic())
-        for number in (number for read in logs.reads for number in read.defective_blocks):
-            self._rechecker.schedule.watch_blocks(range(number, number + 1), True, time.monotonic())
-        self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
-        level = min(read.level for read in logs.reads)
-        return IndexedBlocks(records, level, any(read.needs_recheck for read in logs.reads))
-
-    async def _load_children(self) -> None:
-        try:
-            for definition in self._state.definitions:
-                await self._children.synchronize(self._state.build_child_snapshot(definition))
-        except (MissingObjectError, CorruptObjectError) as error:
-            await self._replica.report_corrupt_object(error.key)
-            raise
-
-    async def _preload_children(self) -> None:
-        """Load children during the backfill, so that the first head block doesn't wait for them."""
-        while True:
-            await asyncio.sleep(1)
-            with contextlib.suppress(ObjectStoreError):
-                await self._load_children()
+        return await self.indexer.build_operations(definition, gap, command.headers[-1].hash, logs)

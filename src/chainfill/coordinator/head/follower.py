@@ -35,7 +35,6 @@ from chainfill.coordinator.head.commands import (
     FetchHeaders,
     InconsistentEndpointError,
     IndexBlocks,
-    IndexedBlocks,
     Observation,
     Steps,
     fetch_headers,
@@ -58,12 +57,10 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RejectLogs,
     ReportHead,
-    SetAssurance,
     SetBase,
     SetEndBlock,
 )
-from chainfill.metastore.operations import Append, Assure, FetchContext, Finalize, Operation
-from chainfill.model.assurance import AssuranceLevel
+from chainfill.metastore.operations import Finalize, Operation
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
@@ -520,7 +517,6 @@ class HeadFollower:
         self, definition: ChainDefinition, gap: Gap, new_headers: list[BlockHeader]
     ) -> Steps[list[Operation]]:
         state = self._state
-        context = FetchContext(definition.version, state.branch_epoch, gap.last_block)
         numbers = range(gap.first_block, gap.last_block + 1)
         known = {
             header.number: header
@@ -531,18 +527,9 @@ class HeadFollower:
         known |= yield from self._fetch_stored_headers([number for number in numbers if number not in known])
         headers = [known[number] for number in numbers]
         try:
-            indexed: IndexedBlocks = yield IndexBlocks(definition, gap, headers)
+            operations: list[Operation] = yield IndexBlocks(definition, gap, headers)
         except RpcError as error:
             raise UnverifiedLogsError(str(error)) from error
-        records, level = indexed.records, indexed.level
-        operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]
-        for record in records if indexed.needs_recheck and level > AssuranceLevel.FETCHED else ():
-            fingerprints, blocks = (
-                tuple(filter(None, record.sources)),
-                (record.first_block, record.last_block),
-            )
-            due = SetAssurance(fingerprints, *blocks, AssuranceLevel.FETCHED, (record.kind,))
-            operations.append(Assure(due, state.sequence))
         return operations
 
     def _fetch_stored_headers(self, numbers: list[int]) -> Steps[dict[int, BlockHeader]]:

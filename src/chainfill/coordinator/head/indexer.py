@@ -1,14 +1,120 @@
-"""Turns the logs of unfinalized blocks into records."""
+"""Reads the logs of the blocks that the follower selects, and turns them into records."""
 
-from chainfill.coordinator.head.prefetcher import BlockLogs
+import asyncio
+import contextlib
+import time
+from collections.abc import Sequence
+
+from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.head.inline_budget import InlineBudget
+from chainfill.coordinator.head.prefetcher import BlockLogs, build_request
+from chainfill.coordinator.head.rechecker import HeadRechecker
+from chainfill.coordinator.head.stored_blocks import StoredBlockReader
 from chainfill.coordinator.scheduling.gaps import Gap
+from chainfill.ingest.head.reader import HeadReader
+from chainfill.metastore.chain_state import count_blob_bytes
 from chainfill.metastore.coverage import split_by_depth
-from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.manifest import RecordKind, SetAssurance
+from chainfill.metastore.operations import Append, Assure, FetchContext, Operation
+from chainfill.metastore.replica import ChainReplica
+from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
+from chainfill.rpc.client import BlockHeader, ChainClient
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.invalid_logs import InvalidLogScope
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_builder import RecordBuilder, list_fingerprints
+
+
+class StaleDecisionError(Exception):
+    """A rollback or a reset of children was committed meanwhile."""
+
+
+class BlockIndexer:
+    def __init__(
+        self,
+        replica: ChainReplica,
+        committer: Committer,
+        client: ChainClient,
+        children: ChildIndex,
+        blobs: BlobStore,
+    ) -> None:
+        self._replica = replica
+        self._state = replica.state
+        self._children = children
+        self._blobs = blobs
+        self.reader = HeadReader(client)
+        self.stored_blocks = StoredBlockReader(self._state, client, self.reader)
+        self._rechecker = HeadRechecker(
+            self._state, committer, client, blobs, children, self.stored_blocks.fetch_logs
+        )
+        self._inline_budget = InlineBudget()
+        self._unproven_reason: str | None = None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._rechecker.run())
+            while True:  # Children are loaded during the backfill, so that the first head block doesn't wait.
+                await asyncio.sleep(1)
+                with contextlib.suppress(ObjectStoreError):
+                    await self._load_children()
+
+    def get_assurance_warning(self) -> str | None:
+        """Explain why the newest blocks were served without a proof, if they were."""
+        reason = self._unproven_reason
+        return reason and f"new blocks are saved at the level `fetched`, and rechecked soon: {reason}"
+
+    async def fetch_logs(
+        self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
+    ) -> BlockLogs:
+        """Read consecutive blocks. Reads overlap, and may be cancelled. Raises `RpcError`."""
+        scope = InvalidLogScope(definition.sources, {})
+        with scope.activate():
+            request = build_request(self._state, definition, headers)
+            read = await self.reader.fetch_logs(request, endpoint_index)
+        return BlockLogs(read.logs, [scope], [read])
+
+    async def build_operations(
+        self, definition: ChainDefinition, gap: Gap, last_block_hash: bytes, logs: BlockLogs
+    ) -> list[Operation]:
+        """Save the records of `gap`. One call runs at a time, in block order. Raises `RpcError`."""
+        state = self._state
+        context = FetchContext(definition.version, state.branch_epoch, gap.last_block)
+        try:
+            await self._load_children()
+            if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
+                raise StaleDecisionError
+            max_bytes = self._inline_budget.get_max_blob_bytes(state.inline_bytes, time.monotonic())
+            builders = build_head_records(self._children, definition, gap, logs, last_block_hash, max_bytes)
+            records = [
+                await builder.save(self._blobs, state.objects.namespace, state.object_generation)
+                for builder in builders
+            ]
+        except ObjectStoreError as error:
+            raise RpcError(f"the object store failed: {error}") from error
+        self._inline_budget.record_bytes(sum(map(count_blob_bytes, records)), time.monotonic())
+        for number in (number for read in logs.reads for number in read.defective_blocks):
+            self._rechecker.schedule.watch_blocks(range(number, number + 1), True, time.monotonic())
+        self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
+        level = min(read.level for read in logs.reads)
+        operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]
+        if level > AssuranceLevel.FETCHED and any(read.needs_recheck for read in logs.reads):
+            for record in records:
+                sources, blocks = tuple(filter(None, record.sources)), (record.first_block, record.last_block)
+                due = SetAssurance(sources, *blocks, AssuranceLevel.FETCHED, (record.kind,))
+                operations.append(Assure(due, state.sequence))
+        return operations
+
+    async def _load_children(self) -> None:
+        try:
+            for definition in self._state.definitions:
+                await self._children.synchronize(self._state.build_child_snapshot(definition))
+        except (MissingObjectError, CorruptObjectError) as error:
+            await self._replica.report_corrupt_object(error.key)
+            raise
 
 
 def build_head_records(

@@ -7,11 +7,11 @@ hash, and a header is reused only if it links to the poll's head.
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from itertools import groupby, pairwise
 from typing import Any, NamedTuple, TypeVar
 
-from chainfill.ingest.head.reader import HeadLogs, HeadReader, HeadRequest
+from chainfill.ingest.head.reader import HeadLogs, HeadRequest
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
@@ -42,6 +42,9 @@ class BlockLogs(NamedTuple):
     """They may also have neighboring blocks."""
 
 
+FetchLogs = Callable[[ChainDefinition, Sequence[BlockHeader], int], Coroutine[Any, Any, BlockLogs]]
+
+
 def build_request(
     state: ChainState, definition: ChainDefinition, headers: Sequence[BlockHeader]
 ) -> HeadRequest:
@@ -52,10 +55,10 @@ def build_request(
 
 
 class HeadPrefetcher:
-    def __init__(self, state: ChainState, client: ChainClient, reader: HeadReader) -> None:
+    def __init__(self, state: ChainState, client: ChainClient, fetch_logs: FetchLogs) -> None:
         self._state = state
         self._client = client
-        self._reader = reader
+        self._fetch_logs = fetch_logs
         self._headers: dict[tuple[int, int], asyncio.Future[dict[int, BlockHeader | None]]] = {}
         """By endpoint index and block number, the last request that included the block."""
         self._log_tasks: dict[_LogKey, asyncio.Task[BlockLogs]] = {}
@@ -157,16 +160,6 @@ class HeadPrefetcher:
         futures = [(number, self._headers[endpoint_index, number]) for number in numbers]
         return [(await future)[number] for number, future in futures]
 
-    async def _run_log_task(
-        self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
-    ) -> BlockLogs:
-        scope = InvalidLogScope(definition.sources, {})
-        with scope.activate():
-            read = await self._reader.fetch_logs(
-                build_request(self._state, definition, headers), endpoint_index
-            )
-        return BlockLogs(read.logs, [scope], [read])
-
     def _request_logs(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
     ) -> list[asyncio.Task[BlockLogs]]:
@@ -178,7 +171,7 @@ class HeadPrefetcher:
         for is_requested, group in groupby(headers, key=lambda header: get_key(header) in self._log_tasks):
             if not is_requested:
                 run = list(group)
-                task = self.start_task(self._run_log_task(definition, run, endpoint_index))
+                task = self.start_task(self._fetch_logs(definition, run, endpoint_index))
                 self._log_tasks.update(dict.fromkeys(map(get_key, run), task))
         return [self._log_tasks[get_key(header)] for header in headers]
 
