@@ -28,6 +28,6 @@ The leader reads the added records once, and at most 8 windows of about 8,192 ro
 
 After three repairs, a sample that is still out of order stalls the switch, and one that only has other indexes is accepted.
 
-**Still open.** It is a sample: a record that two numberings have filled can pass. Sources that backfill together in separate tasks, and a record that is repaired alone, are not compared.
+It is only a sample, and covers neither sources that backfill in separate tasks nor a record that is repaired alone. [Verification compares every block](verifying-log-indexes.md).
 
 **Tests.** `tests/ingest/test_block_numbering.py` and `tests/end_to_end/test_mixed_numbering.py`.

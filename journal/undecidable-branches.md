@@ -36,7 +36,10 @@ Logs, receipts and roots fit the headers in both. Hashes are opaque, so the only
 probability about p²(1 - p)^16. That is calculated, and at most 0.2%, at p = 1/9. Until the recheck reaches them, the fork's events are readable.
 **Remedy:** add a second endpoint. If one of the two is honest, the recheck repairs the fork.
 
-**Open bug.** The block check does read every header, but compares no parent hash. So with this one URL, the fork's blocks pass as `proven`.
+The block check reads every header, and compares the parent hashes (`ingest/blocks/old_forks.py`). If block s + 1 names another parent, the endpoint has that parent under its hash, and 8 more reads show the same two headers,
+the fork's blocks are refused until an endpoint serves the linked ones. They are not repaired by hash, since the next read by number would restore the fork. A parent that the endpoint does not know is the pair of a chain whose hashes do not link.
+The check ascends, so a fork counts as `proven` from its first block until the check has reached its last. A backfill from receipts checks 32 links ahead. For any such depth a longer fork answers alike, and only
+serving nothing until the last header would exclude it.
 
 ## 3. A lagging node grows along an abandoned branch
 

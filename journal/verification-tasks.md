@@ -29,6 +29,15 @@ The backfill mixes endpoints within a record, and hedges mix them within a range
 
 The block check is the same thing with another method, so one planner leases both.
 
+### An endpoint that does not answer
+
+- The first endpoint is honest, and the second is down, or reads one block a second.
+- The first omits a log from every query, and the second, which is honest, is down or as slow.
+
+Until the second one has read that block, all responses are equal. Waiting for it lets one dead URL stop `rechecked_block`, and under `required_assurance` the watermark, for good. So the level waits about 30 s, and then
+`verification_warning` names the endpoint and the block from which the level rests on the others. The endpoint still reads everything once it can. With 150 ms of latency it is awaited: 7 kinds of wrong logs
+in history were all repaired before `rechecked_block` reached them (one run each).
+
 ## Why the recheck has its own reader
 
 The backfill's reader overlaps its responses and confirms its gaps, since it has nothing to compare with. A recheck knows every stored count, and the comparison is its proof.
@@ -51,7 +60,7 @@ It must also give up on a range, which that reader never does. Calls of `eth_get
 - **Not solved: `many-children` costs 1.38.** With 180,000 children, the last partial response of each address list in each task costs more than the 28% of other logs in a scan.
   Tasks of up to 3M rows gave 1.31 for 70 MiB more, and were not kept. A task for a few lists over many blocks would avoid both.
 
-A task holds 24 bytes for each stored log, a hash and its block, and no rows. The filters of a plan therefore need no merging.
+A task holds 32 bytes for each stored log, a hash and its block, and no rows. The filters of a plan therefore need no merging.
 
 ## Repairs
 

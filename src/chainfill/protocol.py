@@ -112,6 +112,8 @@ class VerificationTask(Struct, frozen=True):
     calls_per_second: float | None = None
     settled_logs: dict[int, PackedLogs | None] = {}
     """By the number of each block that is marked as wrong. None if an earlier leader had them."""
+    marked_run_ends: tuple[int, ...] = ()
+    """The last block of each run of marked blocks. The next block's parent hash shows if it is a fork."""
     disputed_blocks: dict[int, int] = {}
     """As in the report. Without a proof, fewer endpoints cannot settle them."""
     excess_rates: dict[str, tuple[float, float]] = {}

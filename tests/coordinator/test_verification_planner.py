@@ -148,6 +148,17 @@ def test_weak_dead_or_pruned_endpoint_does_not_stall_the_recheck(speed, history_
     assert world.compared_counts[1] == LAST_BLOCK + 1 - history_start
 
 
+@pytest.mark.parametrize("speed", [SLOW, DEAD])
+def test_status_names_the_blocks_that_a_weak_endpoint_has_not_read(speed):
+    world = World([FAST, speed])
+    world.run_for(START_DELAY_SECONDS + 25)
+    warning = build_warning(world.state, world.planner, world.chain.endpoints)
+    assert f"other endpoints from block {world.compared_counts[1]} on, since host1 is slow" in warning
+    world.speeds[1] = FAST
+    world.run_for(1_000)
+    assert build_warning(world.state, world.planner, world.chain.endpoints) is None
+
+
 def test_dead_endpoint_costs_ever_fewer_tasks():
     world = World([FAST, DEAD])
     world.run_for(5_000)

@@ -1,5 +1,7 @@
 """Sources that are fetched at different times may get the logs of one transaction in two numberings."""
 
+import itertools
+
 import pytest
 
 from tests.end_to_end.test_apply import apply_config
@@ -17,13 +19,17 @@ def start_node(testbed, numbers_per_transaction, shared_block):
     node = testbed.start_scripted_chain(head_block=100, finality_depth=10)
     for block_number in range(1, 90, 2):
         node.add_log(block_number, build_ping(TOKENS[block_number % 4 // 2]))
-    for transaction_index, addresses in enumerate([[TOKENS[2]] * 3, TOKENS[:2]]):
-        logs = [node.add_log(shared_block, build_ping(address)) for address in addresses]
+    add_shared_transaction(node, shared_block, numbers_per_transaction)
+    return node
+
+
+def add_shared_transaction(node, block_number, numbers_per_transaction, earlier_log_count=3):
+    for transaction_index, addresses in enumerate([[TOKENS[2]] * earlier_log_count, TOKENS[:2]]):
+        logs = [node.add_log(block_number, build_ping(address)) for address in addresses]
         for index, log in enumerate(logs):
             log.update(transactionHash=logs[0]["transactionHash"], transactionIndex=hex(transaction_index))
             if numbers_per_transaction:
                 log["logIndex"] = hex(index)
-    return node
 
 
 def list_positions(events):
@@ -76,6 +82,24 @@ def test_endpoints_that_differ_give_a_block_one_numbering(testbed):
 
     positions = list_positions(indexer.api.list_events(timeout=20))
     assert positions in [list_node_positions(node, TOKENS[:2]) for node in nodes]
+
+
+@pytest.mark.parametrize("numberings", [(False, True), (True, False)])
+def test_recheck_gives_one_numbering_to_a_block_that_the_sample_has_missed(testbed, numberings):
+    old_node, new_node = (start_node(testbed, item, 30) for item in numberings)
+    for node, block_number in itertools.product((old_node, new_node), (10, 60, 70)):
+        add_shared_transaction(node, block_number, False, 5)  # The sample prefers their higher indexes.
+    sources = FIRST_SOURCE + format_source("Second", TOKENS[1:2])
+    indexer = testbed.start_indexer(testbed.write_config(old_node.format_config("main") + FIRST_SOURCE))
+    indexer.wait_for_head()
+    apply_config(testbed, indexer, new_node.format_config("main") + sources, "--wait")
+    expected = [list_node_positions(node, TOKENS[:2]) for node in (old_node, new_node)]
+    assert list_positions(indexer.api.list_events(timeout=20)) not in expected
+
+    options = 'required_assurance = "rechecked"\n'
+    apply_config(testbed, indexer, new_node.format_config("main") + options + sources, "--wait")
+
+    assert list_positions(indexer.api.list_events(timeout=20)) in expected
 
 
 def test_numbering_that_no_repair_can_unify_stalls_the_switch(testbed):

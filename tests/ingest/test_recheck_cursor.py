@@ -24,7 +24,7 @@ def generate_logs(seed, count=20_000):
 
 
 def hash_logs(logs):
-    return LogHashes(*np.array(logs, np.int64).reshape(-1, 2).T)
+    return LogHashes(*np.array(logs, np.int64).reshape(-1, 2).T, np.zeros(len(logs), np.int64))
 
 
 def run_cursor(stored, truth, answer=lambda logs, _query: logs, limits=LIMITS):

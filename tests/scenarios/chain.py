@@ -131,7 +131,12 @@ class ChainData:
         self._log_blocks = [log.block for log in self.logs]
         self._busy_blocks = sorted({*self._log_blocks, *self._logless, *self._failed})
         self.events = [
-            (log.block, log.transaction_hash, CHILD if log.address == FACTORY else str(log.row))
+            (
+                log.block,
+                log.transaction_hash,
+                CHILD if log.address == FACTORY else str(log.row),
+                (log.transaction_index, log.index),
+            )
             for log in self.logs
             if log.address in (OWN, SECOND, FACTORY, CHILD) and log.topics
         ]

@@ -69,8 +69,10 @@ def format_config(scenario, entries):
 
 
 class Observer:
-    def __init__(self, session, url, events):
-        self._session, self._url, self._events = session, url, events
+    def __init__(self, session, url, events, compares_indexes):
+        self._session, self._url, self._compares_indexes = session, url, compares_indexes
+        self._fields = slice(None if compares_indexes else -1)
+        self._events = [event[self._fields] for event in events]
         self._read_version = None
         self.status = {}
         self.watermark = -1
@@ -94,7 +96,12 @@ class Observer:
         events, parameters = [], {"to_block": watermark, "limit": 10_000, "timeout": 0}
         while (page := await self._get_json("/events", **parameters)) is not None:
             events += (
-                (event["block_number"], event["transaction_hash"], *(event["args"] or {}).values())
+                (
+                    event["block_number"],
+                    event["transaction_hash"],
+                    *(event["args"] or {}).values(),
+                    (event["transaction_index"], event["log_index"]),
+                )[self._fields]
                 for event in page["events"]
             )
             if page["next_cursor"] is None:
@@ -112,7 +119,8 @@ class Observer:
                 return
             self._read_version, self.watermark = version, -1 if watermark is None else watermark
             self._compare_events(served)
-        if self.wrong_blocks and self.wrong_blocks[0] <= (status.get("proven_block") or -1):
+        proven_block = -1 if self._compares_indexes else status.get("proven_block") or -1  # No root has them.
+        if self.wrong_blocks and self.wrong_blocks[0] <= proven_block:
             self.overstatement = f"proven_block is {status['proven_block']}, {self.describe_read()}"
 
     def _compare_events(self, served):
@@ -267,7 +275,7 @@ class ScenarioRun:
             events = [event for event in self._data.events if event[0] >= self._scenario.start_block]
             assert events, "the chain has no event"
             url = f"http://127.0.0.1:{self._ports.first_port}/v1/chains/test"
-            self._observer = Observer(session, url, events)
+            self._observer = Observer(session, url, events, self._scenario.compares_indexes)
             return self._build_result(await self._run_stages())
 
     def _build_result(self, outcome):

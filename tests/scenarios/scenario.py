@@ -81,6 +81,8 @@ class Scenario:
     """A watermark that trails those by more counts as a stall."""
     is_recheck_possible: bool = True
     """False if no endpoint has all saved blocks any longer."""
+    compares_indexes: bool = False
+    """Whether `transaction_index` and `log_index` must be the true ones. Otherwise only their order must."""
     timeout_seconds: float = 300
     """Of virtual time, for each stage."""
     max_call_count: int = 60_000

@@ -1,7 +1,7 @@
 """Compares two reads of the same blocks, as multisets of transaction hash and content.
 
-Positions are left out, since honest routes differ in them. On some chains block hashes do too. Timestamps
-are compared separately, since a route may lack them.
+Positions are compared separately, since honest routes differ in them, and so are timestamps, since a route
+may lack them. On some chains block hashes differ too.
 """
 
 from collections.abc import Sequence
@@ -35,17 +35,18 @@ class LogHashes(NamedTuple):
 
     block_number: NDArray[np.int64]
     value: NDArray[np.int64]
+    position: NDArray[np.int64]
+    """`transactionIndex` and `logIndex` in one number, or 0 if they are not to be compared."""
 
     @staticmethod
     def merge(parts: Sequence["LogHashes"]) -> "LogHashes":
         """Return the rows of all `parts`, in block order."""
-        empty = np.empty(0, np.int64)
-        blocks = np.concatenate([empty, *(part.block_number for part in parts)])
-        merged = LogHashes(blocks, np.concatenate([empty, *(part.value for part in parts)]))
+        merged = LogHashes(*map(np.concatenate, zip(np.empty((3, 0), np.int64), *parts, strict=True)))
+        blocks = merged.block_number
         return merged.take(blocks.argsort(kind="stable")) if (blocks[1:] < blocks[:-1]).any() else merged
 
     def take(self, rows: NDArray[np.bool_] | NDArray[np.int64] | slice) -> "LogHashes":
-        return LogHashes(self.block_number[rows], self.value[rows])
+        return LogHashes(*(column[rows] for column in self))
 
     def slice_blocks(self, first_block: int, last_block: int) -> "LogHashes":
         """The rows must be in block order."""
@@ -126,11 +127,14 @@ def _hash_rows(logs: bytes, seed: int, block_hash_size: int, output: NDArray[np.
         output[row] = _mix_bytes(state, data + start, load64(offsets + 8 * row + 8) - start)
 
 
-def hash_logs(logs: LogBatch, seed: int = 0, includes_block_hash: bool = False) -> LogHashes:
+def hash_logs(
+    logs: LogBatch, seed: int = 0, includes_block_hash: bool = False, includes_position: bool = False
+) -> LogHashes:
     """The result does not keep `logs` alive. Equal logs match only under the same `seed`."""
     values = np.empty(len(logs), np.int64)
     _hash_rows(logs.descriptor, seed, WORD_SIZE * includes_block_hash, values)
-    return LogHashes(logs.block_number.copy(), values)
+    positions = logs.transaction_index.astype(np.int64) << 32 | logs.log_index
+    return LogHashes(logs.block_number.copy(), values, positions * includes_position)
 
 
 def compare_hashes(stored: LogHashes, fetched: LogHashes) -> BlockDifferences:
@@ -143,6 +147,14 @@ def compare_hashes(stored: LogHashes, fetched: LogHashes) -> BlockDifferences:
     return BlockDifferences(
         np.unique(blocks[balances < 0]).tolist(), np.unique(blocks[balances > 0]).tolist()
     )
+
+
+def find_renumbered_blocks(stored: LogHashes, fetched: LogHashes) -> list[int]:
+    """Return the ascending blocks that have the same logs in both, but not at the same positions."""
+    if np.array_equal(stored.value, fetched.value) and np.array_equal(stored.position, fetched.position):
+        return []
+    numbered = (item._replace(value=item.value + item.position * _MULTIPLIER) for item in (stored, fetched))
+    return sorted(set(compare_hashes(*numbered).extra_blocks).difference(*compare_hashes(stored, fetched)))
 
 
 def find_differing_blocks(stored: LogBatch, fetched: LogBatch) -> BlockDifferences:

@@ -5,13 +5,15 @@ from tests.scenarios.table import (
     catch_up,
     head,
     honest,
+    numbering,
+    old_forks,
     omissions,
     pruning,
     reported,
     verification,
 )
 
-_MODULES = (reported, honest, pruning, omissions, caps, catch_up, head, verification)
+_MODULES = (reported, honest, pruning, omissions, caps, catch_up, head, verification, numbering, old_forks)
 _CASES = [
     (f"{module.__name__.rpartition('.')[2]}/{row.name}/{variant}", (row, variant))
     for module in _MODULES

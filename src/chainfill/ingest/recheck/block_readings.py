@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from chainfill.ingest.blocks.old_forks import read_header
 from chainfill.ingest.sources.receipts.reader import VerifiedBlock, fetch_verified_blocks
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
@@ -34,12 +35,6 @@ async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], numb
         return BlockRoutes(None, by_range)
     [by_hash] = await query_by_hash(client, filters, [header])
     return BlockRoutes(header, by_range, by_hash, *await fetch_verified_blocks(client, [header]))
-
-
-async def read_header(client: EndpointClient, number: int) -> BlockHeader | None:
-    with contextlib.suppress(RpcError):
-        return (await client.get_headers([number], raises_if_pruned=False))[0]
-    return None
 
 
 async def query_by_range(

@@ -24,7 +24,7 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
-from chainfill.verification.comparison import LogHashes, compare_hashes
+from chainfill.verification.comparison import LogHashes, compare_hashes, find_renumbered_blocks
 
 WIDTH_GROWTH = 1.5
 BLOCK_ATTEMPTS = 3
@@ -76,6 +76,9 @@ class RecheckCursor:
 
     def is_finished(self, query: BlockRange) -> bool:
         return not self._finished.list_gaps(*query)
+
+    def list_renumbered_blocks(self, query: BlockRange, fetched: LogHashes) -> list[int]:
+        return find_renumbered_blocks(self._stored.slice_blocks(*query), fetched)
 
     def count_unfinished_logs(self) -> int:
         return self._count_logs(self.next_block, MAX_BLOCK)

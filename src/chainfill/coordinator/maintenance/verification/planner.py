@@ -129,12 +129,17 @@ class VerificationPlanner:
         endpoints = self._load.endpoints
         return endpoints[own_pass.endpoint_index].limits.history_start if endpoints else 0
 
+    def find_uncompared_block(self, own_pass: Pass, definition: ChainDefinition) -> int:
+        pruned_blocks = self._get_pruned_blocks(own_pass)
+        return find_lowest_unclaimed(self._list_timelines(definition, own_pass.name, [pruned_blocks]))
+
     def get_compared_block(self, own_pass: Pass) -> int | None:
         """Return the block through which `own_pass` has nothing left to do."""
         if (definition := self._state.definition) is None or not self._is_enabled(own_pass, definition):
             return None
-        timelines = self._list_timelines(definition, own_pass.name, [self._get_pruned_blocks(own_pass)])
-        block_number = min(find_lowest_unclaimed(timelines) - 1, self.get_last_block(definition))
+        block_number = min(
+            self.find_uncompared_block(own_pass, definition) - 1, self.get_last_block(definition)
+        )
         return block_number if block_number >= min(item.start_block for item in definition.sources) else None
 
     def lease_task(self) -> VerificationTask | None:
@@ -220,13 +225,18 @@ class VerificationPlanner:
             )
             lease.own_pass.record_report(report, is_proof_required, self._now)
 
-    def decide_promotions(self) -> list[Operation]:
+    def list_weak_rechecks(self) -> list[Pass]:
+        """The level does not wait for them."""
         highest_speed = max((item.blocks_per_second for item in self.rechecks), default=0.0)
         most_blocks = max((item.block_count for item in self.rechecks), default=0)
+        return [item for item in self.rechecks if item.is_weak(most_blocks - item.block_count, highest_speed)]
+
+    def decide_promotions(self) -> list[Operation]:
+        weak = self.list_weak_rechecks()
         awaited = [
             (item.name, [self._get_pruned_blocks(item), *item.lacked_blocks])
             for item in self.rechecks
-            if not item.is_weak(most_blocks - item.block_count, highest_speed)
+            if item not in weak
         ]
         undecided = [blocks for item in self.rechecks for blocks in item.undecided]
         promotions = list_promotions(self._state, [item.name for item in self.rechecks], awaited, undecided)
@@ -386,7 +396,11 @@ class VerificationPlanner:
         known = self.wrong_blocks.get_settled_logs(definition.version, numbers[0], last_block)
         settled_logs = {number: known.get(number) for number in numbers if number <= last_block}
         gap = Gap(numbers[0], last_block, 0, 0)
-        return self._add_lease(definition, gap, None, indexes[0], False, settled_logs=settled_logs).task
+        marked = self._state.assurance.collect_blocks(WRONG_MARK, definition.sources)
+        run_ends = tuple({marked.find_first_missing(number) - 1 for number in settled_logs})
+        return self._add_lease(
+            definition, gap, None, indexes[0], False, settled_logs=settled_logs, marked_run_ends=run_ends
+        ).task
 
     def _list_endpoints(
         self, first_block: int, last_block: int, includes_unhealthy: bool = False

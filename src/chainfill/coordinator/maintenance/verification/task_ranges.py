@@ -8,7 +8,7 @@ from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import ChainDefinition
 
 MAX_ROW_COUNT = 1 << 20
-"""A recheck holds 24 bytes for each."""
+"""A recheck holds 32 bytes for each."""
 MAX_RECORD_COUNT = 1024
 MAX_INLINE_BYTES = 4 << 20
 

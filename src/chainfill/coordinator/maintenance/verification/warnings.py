@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from chainfill.coordinator.maintenance.verification.passes import Pass
 from chainfill.coordinator.maintenance.verification.planner import VerificationPlanner
-from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, UNDECIDED_MARK
+from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, RECHECKED_MARK, UNDECIDED_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainDefinition, Endpoint
@@ -30,7 +30,7 @@ def explain_stall(
 def build_warning(
     state: ChainState, planner: VerificationPlanner, endpoints: Sequence[Endpoint]
 ) -> str | None:
-    """Return the first block that is undecided, or else why the recheck does not advance."""
+    """Return the first block that is undecided, or else why the recheck does not advance on each endpoint."""
     if (definition := state.definition) is None:
         return None
     proven = state.assurance.collect_blocks(PROVEN_MARK, definition.sources)
@@ -40,7 +40,28 @@ def build_warning(
                 f"block {gaps[0][0]} may be wrong: {item.undecided_reason}. "
                 "Add an endpoint with its receipts to rpc_urls, or remove the faulty one"
             )
-    return _explain_missing_level(state, planner, endpoints, definition, AssuranceLevel.RECHECKED)
+    level = AssuranceLevel.RECHECKED
+    return _explain_missing_level(state, planner, endpoints, definition, level) or _explain_unread_blocks(
+        state, planner, endpoints, definition
+    )
+
+
+def _explain_unread_blocks(
+    state: ChainState,
+    planner: VerificationPlanner,
+    endpoints: Sequence[Endpoint],
+    definition: ChainDefinition,
+) -> str | None:
+    """Nothing tells whether the endpoint that the level has not awaited is the honest one."""
+    rechecked_block = state.assurance.get_prefix_end(RECHECKED_MARK, definition.sources)
+    for item in planner.list_weak_rechecks() if len(endpoints) > 1 else ():
+        number = planner.find_uncompared_block(item, definition)
+        if number <= min(rechecked_block, planner.get_last_block(definition)):
+            return (
+                f"rechecked_block rests on the other endpoints from block {number} on, since "
+                f"{endpoints[item.endpoint_index].label} is slow or unavailable and has not read it yet"
+            )
+    return None
 
 
 def _explain_missing_level(

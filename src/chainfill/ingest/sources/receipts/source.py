@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from chainfill.ingest.log_source import FetchedRange
 from chainfill.ingest.source_filters import build_source_filters
+from chainfill.ingest.sources.receipts.links import LINK_DEPTH, Fork, LinkCheck
 from chainfill.ingest.sources.receipts.windows import FinishedBlock, Window, WindowReader
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.logs import LogBatch
@@ -28,6 +29,8 @@ MIN_WINDOW_BLOCKS = 4
 MIN_SPLIT_BLOCKS = 256
 SIZE_DECAY = 0.9
 CALLS_PER_TASK = 4.0
+
+_Reads = deque[tuple[Window, asyncio.Task[None]]]
 
 
 class ReceiptsHint(Struct):
@@ -72,6 +75,7 @@ class ReceiptsSource:
             )
         ]
         self._topic_filter = LogFilter(unite_filters(filters).topics, None) if creation_only else None
+        self._links = LinkCheck(client, first_block)
         self._reader = WindowReader(client, filters, self._select_rows, required_level, first_block)
 
     def __aiter__(self) -> AsyncGenerator[FetchedRange, None]:
@@ -106,7 +110,7 @@ class ReceiptsSource:
         return upper_half
 
     async def _fetch_ranges(self) -> AsyncGenerator[FetchedRange, None]:
-        reads: deque[tuple[Window, asyncio.Task[None]]] = deque()
+        reads: _Reads = deque()
         try:
             with StallTracker(self._client.report) as stall:
                 while self._next_block <= self.last_block:
@@ -115,6 +119,14 @@ class ReceiptsSource:
                         reads.append((window, asyncio.create_task(self._reader.read_window(window))))
                     window, task = reads[0]
                     await asyncio.shield(task)
+                    if fork := await self._find_fork(reads):
+                        endpoint, number = self._client.chain.endpoints[fork.endpoint_index], fork.first_block
+                        stall.record_failure(endpoint, number, number, fork.reason)
+                        await _cancel_reads(reads)
+                        self._next_window_block = self._next_block
+                        self._links = LinkCheck(self._client, self._next_block)
+                        await wait_before_retry(stall.failure_count)
+                        continue
                     self._bytes_per_block = max(window.peak_bytes, SIZE_DECAY * self._bytes_per_block)
                     if blocks := window.take_finished_prefix(self.last_block):
                         stall.reset()
@@ -129,9 +141,17 @@ class ReceiptsSource:
                     await wait_before_retry(stall.failure_count)
                     await self._reader.retry_window(window)
         finally:
-            for _, task in reads:
-                task.cancel()
-            await asyncio.gather(*(task for _, task in reads), return_exceptions=True)
+            await _cancel_reads(reads)
+
+    async def _find_fork(self, reads: _Reads) -> Fork | None:
+        last_block, known = min(reads[0][0].numbers[-1], self.last_block), {}
+        for window, task in reads:
+            if window.numbers[0] <= last_block + LINK_DEPTH:
+                await asyncio.shield(task)
+                known.update(window.headers)
+        # The end of the task is checked at once, since each read beyond the read-ahead costs a round trip.
+        is_near_end = last_block + LINK_DEPTH > self.last_block
+        return await self._links.find_fork(self.last_block if is_near_end else last_block, known)
 
     def _choose_window(self) -> range:
         """Return the next blocks to request, or none while the read-ahead is full."""
@@ -165,3 +185,10 @@ class ReceiptsSource:
             None if last_header.is_skipped else last_header.hash,
             blocks[0].level,
         )
+
+
+async def _cancel_reads(reads: _Reads) -> None:
+    for _, task in reads:
+        task.cancel()
+    await asyncio.gather(*(task for _, task in reads), return_exceptions=True)
+    reads.clear()

@@ -5,7 +5,8 @@ import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from chainfill.ingest.recheck.block_readings import query_by_hash, query_by_range, read_header
+from chainfill.ingest.blocks.old_forks import FORK_REASON, ForkSearch, read_header
+from chainfill.ingest.recheck.block_readings import query_by_hash, query_by_range
 from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask
@@ -15,14 +16,14 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import build_head_filter
 from chainfill.rpc.request_context import wait_before_retry
 from chainfill.verification.blocks import can_exclude
-from chainfill.verification.comparison import compare_hashes
+from chainfill.verification.comparison import compare_hashes, find_renumbered_blocks
 from chainfill.verification.settlement import Reading, Undecided
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable, Verdict
 from chainfill.worker.tasks.runner import TaskError
 from chainfill.worker.tasks.verification.findings import Findings
 from chainfill.worker.tasks.verification.pruned_sources import PrunedSourceCheck
 from chainfill.worker.tasks.verification.settler import EARLIER_READ
-from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions, list_block_hashes
+from chainfill.worker.tasks.verification.stored_rows import StoredRows, list_block_hashes
 
 BLOCKS_PER_CALL_RATE = 0.1
 """A window then takes the calls of about a quarter of a second."""
@@ -57,6 +58,8 @@ class BlockCheck:
         self._client = client
         self._pruned_sources = pruned_sources
         self._bloom_filter = build_head_filter(client.sources)
+        self._forks = ForkSearch(client)
+        self._last_headers: list[BlockHeader] = []
 
     async def run(self) -> None:
         """Raises `TaskError` if the endpoint serves none of the blocks at present."""
@@ -94,6 +97,8 @@ class BlockCheck:
                 self._refuse_unserved_log(
                     blocks[number], [rows.slice_blocks(number, number) for rows in partitions]
                 )
+        await self._findings.settle_renumbered_blocks()
+        await self._check_links([blocks[number].header for number in window if number in blocks], window)
         for number, block in blocks.items():
             if (
                 isinstance(block.verdict, Unavailable)
@@ -101,6 +106,18 @@ class BlockCheck:
                 and number not in shown
             ):
                 await self._pruned_sources.check_block(block.header, block.receipt_logs, block.queried_logs)
+
+    async def _check_links(self, headers: list[BlockHeader], window: range) -> None:
+        headers = self._last_headers + headers
+        self._last_headers = headers[-1:]
+        if window[-1] == self._task.last_block:
+            headers += filter(None, [await read_header(self._client, window.stop)])
+        try:
+            numbers = await self._forks.find_fork(headers)
+        except RpcError as error:
+            raise TaskError(str(error)) from error
+        if numbers:
+            self._findings.refuse_blocks(numbers, FORK_REASON)
 
     def _refuse_unserved_log(self, block: _CheckedBlock, stored: list[LogBatch]) -> None:
         """The root shows that the block's receipts are wrong, and the bloom that a source is affected."""
@@ -160,12 +177,12 @@ class BlockCheck:
 
     def _compare_block(self, block: _CheckedBlock, stored: list[LogBatch]) -> list[Reading] | None:
         """Return its reads if the block has to be settled. Only the root refutes a stored log."""
-        verdict, stored_hashes = block.verdict, hash_partitions(stored)
+        verdict, stored_hashes = block.verdict, self._stored.hash_partitions(stored)
         reads = [block.receipt_logs, *([] if block.queried_logs is None else [block.queried_logs])]
-        differences = [
-            compare_hashes(stored_hashes, hash_partitions(self._stored.select_expected_rows(logs)))
-            for logs in reads
+        read_hashes = [
+            self._stored.hash_partitions(self._stored.select_expected_rows(logs)) for logs in reads
         ]
+        differences = [compare_hashes(stored_hashes, hashes) for hashes in read_hashes]
         is_confirmed = not all(map(any, differences[0 if isinstance(verdict, Proven | Consistent) else 1 :]))
         if isinstance(verdict, Mismatch):
             return []
@@ -175,6 +192,9 @@ class BlockCheck:
             or not {block.header.hash, *list_block_hashes(reads)}.issuperset(list_block_hashes(stored))
         ):
             return [Reading(self._task.endpoint_index, logs, EARLIER_READ) for logs in reads if logs]
+        if any(stored):
+            # This also stands for the endpoint's recheck, so the numbering of its query counts.
+            self._findings.record_numbering(1, find_renumbered_blocks(stored_hashes, read_hashes[-1]))
         if isinstance(verdict, Proven):
             self._findings.proven.add(block.header.number, block.header.number)
         else:

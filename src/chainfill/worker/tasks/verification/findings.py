@@ -1,6 +1,7 @@
 """What a verification task has found and not reported yet."""
 
 import asyncio
+from collections import deque
 from collections.abc import Mapping, Sequence
 
 from chainfill.metastore.coverage import BlockSet
@@ -11,6 +12,9 @@ from chainfill.verification.settlement import Reading, Undecided
 from chainfill.worker.tasks.verification.settler import BlockSettler, Outcome
 
 MAX_CONCURRENT_SETTLEMENTS = 8
+SYSTEMATIC_BLOCK_COUNT = 8
+SYSTEMATIC_SHARE = 1 / 4
+"""An endpoint that differs in the indexes of this many blocks, and this share, has a numbering of its own."""
 
 
 class Findings:
@@ -29,6 +33,8 @@ class Findings:
         self._task = task
         self._first_unreported_block = task.first_block
         self._open_blocks: list[int] = []
+        self._renumbered_blocks: deque[int] = deque()
+        self._numbered_count = self._renumbered_count = self._kept_count = 0
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_SETTLEMENTS)
 
     async def settle_blocks(self, shown: Mapping[int, Sequence[Reading]]) -> list[Outcome | Undecided]:
@@ -37,6 +43,31 @@ class Findings:
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(self._settle_block(*item)) for item in shown.items()]
         return [task.result() for task in tasks]
+
+    def record_numbering(self, block_count: int, renumbered_blocks: Sequence[int]) -> None:
+        """`block_count` blocks with events were compared. Call it before `next_block` passes them."""
+        self._numbered_count += block_count
+        self._renumbered_count += len(renumbered_blocks)
+        self._renumbered_blocks += renumbered_blocks
+        self.settler.has_other_numbering = self._renumbered_count >= max(
+            SYSTEMATIC_BLOCK_COUNT, SYSTEMATIC_SHARE * self._numbered_count
+        )
+
+    async def settle_renumbered_blocks(self) -> None:
+        """Once the stored numbering has prevailed over the endpoint's own, only shared blocks are settled."""
+        pending = self._renumbered_blocks
+        while pending:
+            numbers = [pending.popleft() for _ in range(min(len(pending), MAX_CONCURRENT_SETTLEMENTS))]
+            self._open_blocks += numbers
+            is_tolerated = self.settler.has_other_numbering and self._kept_count >= SYSTEMATIC_BLOCK_COUNT
+            shared = [
+                item for item in numbers if not is_tolerated or await self.settler.is_shared_block(item)
+            ]
+            async with asyncio.TaskGroup() as group:
+                for number in shared:
+                    group.create_task(self._settle_numbering(number))
+            for number in numbers:
+                self._open_blocks.remove(number)
 
     def record_unproven_reason(self, reason: str) -> None:
         self.report.unproven_reason = self.report.unproven_reason or reason
@@ -47,19 +78,39 @@ class Findings:
         self.contradictions[endpoint_index] = max(known, contradiction, key=lambda item: item.block_number)
         self.has_fault.set()
 
+    def refuse_blocks(self, numbers: range, reason: str) -> None:
+        """They may have been reported as proven already."""
+        for number in numbers:
+            self.report.undecided_blocks[number], self.report.disputed_blocks[number] = reason, 1
+        self.proven.remove(numbers[0], numbers[-1])
+        self.unconfirmed.add(numbers[0], numbers[-1])
+        self.has_fault.set()
+
     def take_report(self) -> VerificationReport:
         """The blocks from the first wrong one on are compared again after its repair."""
         report, self.report = self.report, VerificationReport(create_id(), self._task.id)
-        blocks = (
-            self._first_unreported_block,
-            min([self.next_block, *self._open_blocks, *self.wrong_blocks]) - 1,
-        )
+        next_block = min([self.next_block, *self._open_blocks, *self._renumbered_blocks, *self.wrong_blocks])
+        blocks = self._first_unreported_block, next_block - 1
         if blocks[0] <= blocks[1]:
             self._first_unreported_block = blocks[1] + 1
             report.compared_blocks = blocks
             report.proven_ranges = _take_ranges(self.proven, *blocks)
             report.unconfirmed_ranges = _take_ranges(self.unconfirmed, *blocks)
         return report
+
+    async def _settle_numbering(self, number: int) -> None:
+        """The block's logs are confirmed already, so reads that decide nothing leave it as it is."""
+        async with self._slots:
+            outcome = await self.settler.settle_block(number)
+        if isinstance(outcome, Outcome) and outcome.wrong_block is not None:
+            self._add_wrong_block(outcome.wrong_block)
+        else:
+            self._kept_count += 1
+
+    def _add_wrong_block(self, block: WrongBlock) -> None:
+        self.wrong_blocks[block.reference.block_number] = block
+        self.report.wrong_blocks.append(block)
+        self.has_fault.set()
 
     async def _settle_block(self, number: int, shown: Sequence[Reading]) -> Outcome | Undecided:
         async with self._slots:
@@ -74,9 +125,7 @@ class Findings:
         for index, contradiction in outcome.contradictions.items():
             self.add_contradiction(index, contradiction)
         if outcome.wrong_block is not None:
-            self.wrong_blocks[number] = outcome.wrong_block
-            self.report.wrong_blocks.append(outcome.wrong_block)
-            self.has_fault.set()
+            self._add_wrong_block(outcome.wrong_block)
         elif outcome.settled.is_proven:
             self.proven.add(number, number)
         else:

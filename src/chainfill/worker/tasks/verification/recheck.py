@@ -20,12 +20,12 @@ from chainfill.rpc.errors import InvalidResponseError, PositionConflictError
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.validation import drop_unrequested_logs, sort_logs
-from chainfill.verification.comparison import BlockTimestamps, LogHashes, hash_logs
+from chainfill.verification.comparison import BlockTimestamps, LogHashes
 from chainfill.verification.settlement import Reading, Undecided
 from chainfill.worker.tasks.runner import TaskError
 from chainfill.worker.tasks.verification.findings import Findings
 from chainfill.worker.tasks.verification.settler import EARLIER_READ
-from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions
+from chainfill.worker.tasks.verification.stored_rows import StoredRows
 
 BACKGROUND_REQUEST_COUNT = 3
 URGENT_REQUEST_COUNT = 8
@@ -111,7 +111,7 @@ class Recheck:
         self._timestamps = BlockTimestamps()
         async for index, rows in self._stored.iterate_rows(task.first_block, task.last_block):
             self._timestamps.add_logs(rows)
-            row_hashes = hash_logs(rows, index, self._includes_block_hash)
+            row_hashes = self._stored.hash_rows(index, rows, self._includes_block_hash)
             # A creation log is among the events too.
             is_counted = self._stored.partitions[index].kind is RecordKind.EVENTS or not task.event_mask
             self._log_count += len(rows) * is_counted
@@ -153,6 +153,7 @@ class Recheck:
         if (number := judgement.unconfirmed_block) is None:
             self._unconfirmed_count = 0 if error is None and query[0] < query[1] else self._unconfirmed_count
             await self._findings.settle_blocks(shown)
+            await self._findings.settle_renumbered_blocks()
         else:
             [outcome] = await self._findings.settle_blocks({number: ()})
             is_right = not isinstance(outcome, Undecided) and outcome.wrong_block is None
@@ -195,11 +196,16 @@ class Recheck:
             logs = _sort_by_block(drop_unrequested_logs(result.logs, log_filter, *query))
         except InvalidResponseError as error:
             return cursor.record_failure(query), LogBatch.empty(), str(error)
-        fetched = hash_partitions(self._stored.select_expected_rows(logs), self._includes_block_hash)
+        expected = self._stored.select_expected_rows(logs)
+        fetched = self._stored.hash_partitions(expected, self._includes_block_hash)
         judgement = cursor.record_response(query, fetched, result.raw_log_count, limits)
         if is_confirmed := cursor.is_finished(query):
             numbers = {*judgement.extra_blocks, *self._timestamps.find_differing_blocks(logs)}
             judgement = judgement._replace(extra_blocks=sorted(numbers))
+            self._findings.record_numbering(
+                int(np.count_nonzero(np.diff(fetched.block_number, prepend=-1))),
+                [item for item in cursor.list_renumbered_blocks(query, fetched) if item not in numbers],
+            )
         return (
             judgement,
             logs,

@@ -104,6 +104,8 @@ class VerificationRunner:
             number: [Reading(LEADER_INDEX, LogBatch.unpack(*logs), EARLIER_READ)] if logs else []
             for number, logs in self.task.settled_logs.items()
         }
+        for last_block in self.task.marked_run_ends:
+            await self._findings.settler.exclude_fork(last_block)
         errors = []
         for number, outcome in zip(shown, await self._findings.settle_blocks(shown), strict=True):
             if isinstance(outcome, Undecided):
@@ -177,6 +179,8 @@ class VerificationRunner:
             if (
                 not have_same_logs(rows, expected)
                 or (rows.log_index != expected.log_index).any()
+                or (rows.transaction_index != expected.transaction_index).any()
+                or (rows.transaction_hash != expected.transaction_hash).any()
                 or (rows.block_hash != expected.block_hash).any()
                 or has_other_timestamp(rows, expected.block_timestamp.max(initial=0))
             ):

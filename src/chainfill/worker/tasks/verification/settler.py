@@ -9,24 +9,27 @@ from typing import NamedTuple
 import numpy as np
 
 from chainfill.ingest.blocks.linked_branch import find_linked_hash
+from chainfill.ingest.blocks.old_forks import FORK_REASON, find_abandoned_blocks, read_header
 from chainfill.ingest.recheck.block_readings import (
     BlockRoutes,
     QueriedLogs,
     query_by_range,
-    read_header,
     read_routes,
 )
 from chainfill.ingest.recheck.filter_choice import build_block_filters
 from chainfill.ingest.source_filters import build_source_filters
+from chainfill.metastore.coverage import BlockSet
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask, WrongBlock
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import Contradiction
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 from chainfill.verification.comparison import compare_hashes, has_other_timestamp, have_same_logs
+from chainfill.verification.numbering import choose_numbering, count_positions
 from chainfill.verification.settlement import (
     Reading,
     Settled,
@@ -36,7 +39,7 @@ from chainfill.verification.settlement import (
 )
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable
 from chainfill.worker.tasks.runner import TaskError
-from chainfill.worker.tasks.verification.stored_rows import StoredRows, hash_partitions, list_block_hashes
+from chainfill.worker.tasks.verification.stored_rows import StoredRows, list_block_hashes
 
 OTHER_ENDPOINT_TIMEOUT = 15.0
 """An endpoint that takes longer for one block is left out for the rest of the task."""
@@ -61,15 +64,34 @@ class BlockSettler:
         self, task: VerificationTask, stored: StoredRows, clients: Mapping[int, EndpointClient]
     ) -> None:
         """`stored` has all sources of the definition, so that one read numbers the whole block."""
+        self.has_other_numbering = False
+        """The task's endpoint differs from the stored indexes in many blocks."""
+        self._abandoned_blocks = {index: BlockSet() for index in clients}
         self._stored = stored
         self._clients = dict(clients)
         self._task = task
+
+    async def exclude_fork(self, last_block: int) -> None:
+        """No endpoint settles the blocks of a fork through `last_block` that it serves."""
+        for index, client in list(self._clients.items()):
+            try:
+                async with self._limit_time(index):
+                    if numbers := await find_abandoned_blocks(client, last_block):
+                        self._abandoned_blocks[index].add(numbers[0], numbers[-1])
+            except (TimeoutError, RpcError):
+                self._clients.pop(index, None)
+
+    async def is_shared_block(self, number: int) -> bool:
+        return await self._stored.is_shared_block(number)
 
     async def settle_block(self, number: int, shown: Sequence[Reading] = ()) -> Outcome | Undecided:
         """`shown` has earlier reads. Raises `TaskError` if the block's branch is in doubt."""
         partitions = await self._stored.read_rows(range(number, number + 1))
         stored = _unite_partitions(partitions)
-        results = await asyncio.gather(*(self._read_routes(index, number) for index in self._clients))
+        indexes = [key for key in self._clients if not self._abandoned_blocks[key].overlaps(number, number)]
+        if self._clients and not indexes:
+            raise TaskError(FORK_REASON)
+        results = await asyncio.gather(*(self._read_routes(index, number) for index in indexes))
         routes = {index: item for index, item in results if item.header or item.by_range}
         if not routes:
             raise TaskError(f"no endpoint serves block {number}")
@@ -106,7 +128,11 @@ class BlockSettler:
             return Undecided("the endpoint that has another version of it does not answer")
         logs, wrong_block = settled.logs, None
         expected = self._stored.select_expected_rows(logs)
-        is_changed = any(compare_hashes(hash_partitions(partitions), hash_partitions(expected)))
+        is_changed = any(compare_hashes(*map(self._stored.hash_partitions, (partitions, expected))))
+        events = [logs] if is_changed or has_fork_rows else self._stored.select_events(partitions)
+        counted = _count_positions(routes, header)
+        if renumbered := choose_numbering(logs, events, readings, counted, self.has_other_numbering):
+            logs, is_changed = renumbered, True
         if is_changed or has_fork_rows or _has_wrong_timestamp(partitions, header, readings):
             if (is_branch_new or has_fork_rows) and header is not None:
                 await self._confirm_header(header, [index for index, item in routes.items() if item.header])
@@ -128,12 +154,13 @@ class BlockSettler:
             matcher, build_source_filters(matcher, -1, 0, last_block, False), client.limits
         )
 
+    def _limit_time(self, index: int) -> asyncio.Timeout:
+        return asyncio.timeout(None if index == self._task.endpoint_index else OTHER_ENDPOINT_TIMEOUT)
+
     async def _read_routes(self, index: int, number: int) -> tuple[int, BlockRoutes]:
         client = self._clients[index]
         try:
-            async with asyncio.timeout(
-                None if index == self._task.endpoint_index else OTHER_ENDPOINT_TIMEOUT
-            ):
+            async with self._limit_time(index):
                 return index, await read_routes(client, self.build_filters(client, number), number)
         except TimeoutError:
             self._clients.pop(index, None)
@@ -212,6 +239,15 @@ class BlockSettler:
         log_count = int(build_reference_filter(build_reference_log(missing, 0)).match(logs).sum())
         reason = f"its queries omit a log in block {number}"
         return Contradiction(number, reason, build_reference_log(missing, 0, log_count))
+
+
+def _count_positions(routes: Mapping[int, BlockRoutes], header: BlockHeader | None) -> LogBatch | None:
+    """Receipts without a proof may lack a log, which would shift the later ones, so they must all agree."""
+    blocks = [item.receipts for item in routes.values() if item.receipts and item.receipts.is_complete]
+    blocks = [item for item in blocks if isinstance(item.verdict, Proven)] or blocks
+    if header is None or len({len(item.logs) for item in blocks}) != 1:
+        return None
+    return count_positions(header, blocks[0].logs)
 
 
 def _unite_partitions(partitions: Sequence[LogBatch]) -> LogBatch:

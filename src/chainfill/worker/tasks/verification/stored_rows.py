@@ -78,11 +78,24 @@ class StoredRows:
         """Return, by partition, those of the sorted `logs` that it should have."""
         return [partition.select_expected_rows(self.matcher, logs) for partition in self.partitions]
 
+    def select_events(self, batches: Sequence[LogBatch]) -> list[LogBatch]:
+        """`batches` are by partition."""
+        pairs = zip(self.partitions, batches, strict=True)
+        return [rows for partition, rows in pairs if partition.kind is RecordKind.EVENTS]
 
-def hash_partitions(batches: Sequence[LogBatch], includes_block_hash: bool = False) -> LogHashes:
-    return LogHashes.merge(
-        [hash_logs(rows, index, includes_block_hash) for index, rows in enumerate(batches)]
-    )
+    async def is_shared_block(self, number: int) -> bool:
+        """Tell whether several records, and so several responses, have events of the block."""
+        kinds = [item.kind for item in self.partitions if item.blocks.overlaps(number, number)]
+        return kinds.count(RecordKind.EVENTS) > 1 and (
+            sum(map(bool, self.select_events(await self.read_rows(range(number, number + 1))))) > 1
+        )
+
+    def hash_rows(self, index: int, rows: LogBatch, includes_block_hash: bool = False) -> LogHashes:
+        """`index` is that of a partition. Only the positions of events are served."""
+        return hash_logs(rows, index, includes_block_hash, self.partitions[index].kind is RecordKind.EVENTS)
+
+    def hash_partitions(self, batches: Sequence[LogBatch], includes_block_hash: bool = False) -> LogHashes:
+        return LogHashes.merge([self.hash_rows(*item, includes_block_hash) for item in enumerate(batches)])
 
 
 def list_block_hashes(batches: Iterable[LogBatch]) -> list[bytes]:
