@@ -24,7 +24,6 @@ from tests.scenarios.faults import (
     replace_blooms,
 )
 from tests.scenarios.scenario import (
-    DETECTED,
     EXACT,
     RECHECKED,
     STALLED,
@@ -97,21 +96,19 @@ SPECIAL_OMISSIONS = {
 OMISSIONS = {
     name: (faults, CHAIN) for name, faults in (QUERY_OMISSIONS | TOTAL_OMISSIONS).items()
 } | SPECIAL_OMISSIONS
-ADMISSION_FINDS = "rare_blocks", "rare_logs", "hole"
-"""On a chain this short, before any event is served."""
 PROVEN, RECHECK_REQUIRED = ({"required_assurance": level} for level in ("proven", "rechecked"))
 
 ROWS = [
     *(
         Scenario(
             f"second_endpoint_{name}",
-            EXACT if name in ADMISSION_FINDS else RECHECKED,
+            EXACT,
             [*faults, RANGE_CAP],
             chain,
             other_endpoints=[Endpoint(RANGE_CAP)],
             timeout_seconds=120,
             # Without a root, nothing shows which of two self-consistent endpoints has the right data.
-            expected_without_root=DETECTED if name == "rare_logs_are_altered_also_in_receipts" else None,
+            expected_without_root=STALLED if name == "rare_logs_are_altered_also_in_receipts" else None,
         )
         for name, (faults, chain) in OMISSIONS.items()
     ),

@@ -20,6 +20,7 @@ from chainfill.ingest.blocks.block_query import list_damaged_blocks
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, read_response
 from chainfill.ingest.sources.get_logs.block_reads import is_from_other_network, read_whole_blocks
 from chainfill.ingest.sources.get_logs.check_targets import CheckTargets
+from chainfill.ingest.sources.get_logs.cross_check import CrossCheck, UndecidedBlockError, apply_corrections
 from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor
 from chainfill.ingest.sources.get_logs.gap_checks import Check
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion
@@ -126,6 +127,7 @@ class FilterStream:
         self._matching_log: ReferenceLog | None = None
         """Of a response that also had a log without topics."""
         self._admission = RangeAdmission(client, log_filter, first_block)
+        self._cross_check = CrossCheck(client, log_filter)
         self._in_flight: tuple[RequestContext, Batch] | None = None
         self._restart()
 
@@ -165,7 +167,8 @@ class FilterStream:
                 logs = self._select_own_logs(self._cursor.take_logs(blocks[0], blocks[-1]))
                 queries = [entry for entry in self._queries if entry.query.blocks.start < blocks.stop]
                 self._queries = [entry for entry in self._queries if entry.query.blocks.start >= blocks.stop]
-                if await self._admit_range(blocks, logs, queries):
+                corrected = await self._correct_range(blocks, logs, [*self._earlier_queries, *queries])
+                if corrected is not None and await self._admit_range(blocks, logs := corrected, queries):
                     break
                 self._restart()
         self._earlier_queries = queries or self._earlier_queries
@@ -176,6 +179,31 @@ class FilterStream:
         self._failed_endpoints, self._hedge_count, self._retries = 0, 0, RetryState()
         self._intact_blocks -= {number for number in self._intact_blocks if number < blocks.start}
         self.next_block = blocks.stop
+        return logs
+
+    async def _correct_range(
+        self, blocks: range, logs: LogBatch, queries: list[ServedQuery]
+    ) -> LogBatch | None:
+        """Return `logs` with what another endpoint shows, or None if `blocks` have to be fetched again."""
+        try:
+            corrections = await self._cross_check.find_corrections(blocks, logs, queries)
+        except UndecidedBlockError as error:
+            cause = f"{error}. Remove the wrong endpoint from rpc_urls"
+            endpoint = self._client.chain.endpoints[self._endpoint_index]
+            self._lag_stall.record_failure(endpoint, blocks[0], blocks[-1], cause)
+            await wait_before_retry(self._lag_stall.failure_count)
+            return None
+        if self._cross_check.has_mixed_numbering:
+            self._record_insertion(Insertion(0, is_renumbered=True), self._endpoint_index)
+        for served, number, block_logs, endpoint_index in corrections:
+            self._client.report(served.endpoint_index, omission_count=1)
+            self._client.hash_links.record_logs(block_logs, number)
+            self._numbering.record_logs(endpoint_index, self._has_mixed_numbering)
+        logs = apply_corrections(logs, corrections)
+        for served, *_ in corrections[:1]:
+            client = self._select_endpoint(served.endpoint_index)
+            if await examine_response(client, served.query, served.query.select_logs(logs)):
+                return None
         return logs
 
     async def _admit_range(self, blocks: range, logs: LogBatch, queries: list[ServedQuery]) -> bool:
