@@ -1,14 +1,14 @@
 """The JSON-RPC methods for blocks, transactions and receipts."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from chainfill.simulator.blooms import ZERO_BLOOM, compute_bloom, format_header_bloom, has_spurious_bloom
-from chainfill.simulator.chain import BranchView
+from chainfill.simulator.blooms import compute_blooms, format_header_bloom, has_spurious_bloom
+from chainfill.simulator.chain import BranchView, Chain
 from chainfill.simulator.columns import (
     BLOCK_SLOT,
     compute_columns,
@@ -20,16 +20,15 @@ from chainfill.simulator.columns import (
 from chainfill.simulator.dialects import RefusalError
 from chainfill.simulator.filters import parse_hex_values, parse_quantity
 from chainfill.simulator.generator import TRANSACTION, Rows
-from chainfill.simulator.irregularities import render_endpoint_logs
+from chainfill.simulator.irregularities import is_regular, render_endpoint_logs
 from chainfill.simulator.log_faults import find_faults
 from chainfill.simulator.receipt_damage import damage_receipts
-from chainfill.simulator.receipts_root import compute_root
-from chainfill.simulator.rendering import render_transaction_hashes
+from chainfill.simulator.receipts_root import GAS_PER_TRANSACTION, ReceiptColumns, compute_root
+from chainfill.simulator.rendering import render_receipts, render_transaction_hashes
 from chainfill.simulator.runtime import Backend
 from chainfill.simulator.settings import Route
 
 ZERO_HASH = "0x" + "00" * 32
-GAS_PER_TRANSACTION = 120_000
 GAS_PRICE = "0x3b9aca00"
 
 BlockReference = tuple[BranchView, int]
@@ -95,10 +94,13 @@ class _BlockContent:
     transactions: Sequence[int]
     reverted_transaction: int | None
 
-    def list_transaction_rows(self) -> Iterator[tuple[int, int, int]]:
-        """Yield each transaction's index, and the start and the stop of its rows."""
-        offsets = [*np.searchsorted(self.rows[:, TRANSACTION], self.transactions).tolist(), len(self.rows)]
-        return zip(self.transactions, offsets, offsets[1:], strict=False)
+    def compute_receipts(self, chain: Chain) -> ReceiptColumns:
+        transactions = np.array(self.transactions, np.int64)
+        offsets = np.append(np.searchsorted(self.rows[:, TRANSACTION], transactions), len(self.rows))
+        reverted = -1 if self.reverted_transaction is None else self.reverted_transaction
+        return ReceiptColumns(
+            compute_columns(chain.seed, self.rows, chain.schedule), transactions, offsets, reverted
+        )
 
 
 def _read_block(backend: Backend, view: BranchView, block: int, route: Route) -> _BlockContent:
@@ -118,24 +120,17 @@ def _read_block(backend: Backend, view: BranchView, block: int, route: Route) ->
     return _BlockContent(rows, transactions, count if has_reverted else None)
 
 
-def _describe_common_fields(view: BranchView, block: int, index: int) -> tuple[str, dict[str, Any]]:
-    """A transaction's hash, and the fields that it shares with its receipt."""
+def _describe_transaction(view: BranchView, block: int, index: int) -> dict[str, Any]:
     chain, branch = view.chain, view.get_branch(block)
     key = compute_hash(chain.seed, branch, block, index)[0]
-    return chain.format_hash(branch, block, index), {
+    return {
         "blockHash": view.format_block_hash(block),
         "blockNumber": hex(block),
         "transactionIndex": hex(index),
         "from": chain.format_address(compute_sender(key)),
         "to": chain.format_address(compute_router(key)),
         "type": "0x2",
-    }
-
-
-def _describe_transaction(view: BranchView, block: int, index: int) -> dict[str, Any]:
-    transaction_hash, fields = _describe_common_fields(view, block, index)
-    return fields | {
-        "hash": transaction_hash,
+        "hash": chain.format_hash(branch, block, index),
         "chainId": hex(view.chain.chain_id),
         "nonce": hex(block),
         "value": "0x0",
@@ -152,15 +147,11 @@ def _describe_transaction(view: BranchView, block: int, index: int) -> dict[str,
     }
 
 
-def _format_receipts_root(view: BranchView, block: int, content: _BlockContent) -> str:
+def _format_receipts_root(view: BranchView, block: int, receipts: ReceiptColumns) -> str:
     chain = view.chain
     if chain.settings.receipts_root != "real":
         return ZERO_HASH if chain.settings.receipts_root == "zero" else view.format_block_hash(block)
-    receipts = [
-        (int(index != content.reverted_transaction), GAS_PER_TRANSACTION * (index + 1), start, stop)
-        for index, start, stop in content.list_transaction_rows()
-    ]
-    return "0x" + compute_root(compute_columns(chain.seed, content.rows), receipts).hex()
+    return "0x" + compute_root(receipts).hex()
 
 
 def describe_block(backend: Backend, reference: BlockReference | None, full: bool) -> dict[str, Any] | None:
@@ -171,7 +162,7 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
     if chain.settings.first_block < block < provider.headers_pruned_before:
         raise RefusalError("pruned", first=block, limit=provider.headers_pruned_before)
     content = _read_block(backend, view, block, "header")
-    transaction_count = len(content.transactions)
+    transaction_count, receipts = len(content.transactions), content.compute_receipts(chain)
     transactions: object
     if full:
         transactions = [_describe_transaction(view, block, index) for index in content.transactions]
@@ -186,14 +177,14 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
         "hash": view.format_block_hash(block),
         "parentHash": view.format_parent_hash(block),
         "timestamp": hex(view.compute_timestamp(block)),
-        "logsBloom": format_header_bloom(chain, provider, block, content.rows),
+        "logsBloom": format_header_bloom(chain, provider, block, receipts.logs),
         "miner": ZERO_HASH[:42],
         "nonce": ZERO_HASH[:18],
         "mixHash": ZERO_HASH,
         "sha3Uncles": ZERO_HASH,
         "stateRoot": ZERO_HASH,
         "transactionsRoot": ZERO_HASH,
-        "receiptsRoot": _format_receipts_root(view, block, content),
+        "receiptsRoot": _format_receipts_root(view, block, receipts),
         "difficulty": "0x0",
         "totalDifficulty": "0x0",
         "extraData": "0x",
@@ -206,34 +197,28 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
     }
 
 
-def _describe_receipts(backend: Backend, view: BranchView, block: int, content: _BlockContent) -> list[Any]:
-    provider, rows = backend.provider, content.rows
+def _render_receipts(backend: Backend, view: BranchView, block: int, content: _BlockContent) -> memoryview:
+    chain, provider, rows = view.chain, backend.provider, content.rows
     if block < provider.pruned_before:
         raise RefusalError("pruned", first=block, limit=provider.pruned_before)
-    logs = compute_columns(view.chain.seed, rows)
     backend.record_served_logs(view, rows, block)
-    receipts = []
-    for index, start, stop in content.list_transaction_rows():
-        transaction_hash, fields = _describe_common_fields(view, block, index)
-        rendered = render_endpoint_logs(view.chain, provider, provider.receipt_numbering, rows[start:stop])
-        fields |= {
-            "transactionHash": transaction_hash,
-            "transactionIndex": hex(index + provider.receipt_numbering.transaction_offset),
-            "status": "0x0" if index == content.reverted_transaction else "0x1",
-            "contractAddress": None,
-            "gasUsed": hex(GAS_PER_TRANSACTION),
-            "cumulativeGasUsed": hex(GAS_PER_TRANSACTION * (index + 1)),
-            "effectiveGasPrice": GAS_PRICE,
-            "logsBloom": ZERO_BLOOM
-            if provider.zero_bloom
-            else "0x" + compute_bloom(logs, start, stop).tobytes().hex(),
-            "logs": msgspec.Raw(rendered),
-        }
-        receipts.append(fields)
-    return damage_receipts(backend, receipts)
+    columns, numbering = content.compute_receipts(chain), provider.receipt_numbering
+    blooms = compute_blooms(columns.logs, columns.offsets * (not provider.zero_bloom))
+    branch = view.get_branch(block)
+    rendered = render_receipts(chain.seed, branch, block, columns, blooms, provider.timestamp_form)
+    if is_regular(provider, numbering) and not provider.receipt_damage_share and block > 0:
+        return rendered
+    receipts = msgspec.json.decode(rendered)
+    for receipt, index, start, stop in zip(
+        receipts, content.transactions, columns.offsets, columns.offsets[1:], strict=False
+    ):
+        receipt["blockHash"] = view.format_block_hash(block)  # The genesis block may have a real one.
+        receipt["transactionIndex"] = hex(index + numbering.transaction_offset)
+        receipt["logs"] = msgspec.Raw(render_endpoint_logs(chain, provider, numbering, rows[start:stop]))
+    return memoryview(msgspec.json.encode(damage_receipts(backend, receipts)))
 
 
-def get_block_receipts(backend: Backend, block_id: Any) -> list[Any] | None:
+def get_block_receipts(backend: Backend, block_id: Any) -> memoryview | None:
     if not backend.provider.receipts:
         raise RefusalError("method", method="eth_getBlockReceipts")
     if isinstance(block_id, dict):  # EIP-1898
@@ -243,7 +228,7 @@ def get_block_receipts(backend: Backend, block_id: Any) -> list[Any] | None:
     if reference is None:
         return None
     view, block = reference
-    return _describe_receipts(backend, view, block, _read_block(backend, view, block, "receipts"))
+    return _render_receipts(backend, view, block, _read_block(backend, view, block, "receipts"))
 
 
 def get_transaction(backend: Backend, text: Any, as_receipt: bool) -> Any:
@@ -257,6 +242,6 @@ def get_transaction(backend: Backend, text: Any, as_receipt: bool) -> Any:
         return None
     if as_receipt:
         rows = content.rows[content.rows[:, TRANSACTION] == index]
-        receipts = _describe_receipts(backend, view, block, replace(content, rows=rows, transactions=[index]))
-        return next(iter(receipts), None)
+        rendered = _render_receipts(backend, view, block, replace(content, rows=rows, transactions=[index]))
+        return next(iter(msgspec.json.decode(rendered, type=list[msgspec.Raw])), None)
     return _describe_transaction(view, block, index)

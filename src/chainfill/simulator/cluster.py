@@ -16,8 +16,7 @@ import numpy as np
 import uvloop
 from aiohttp import web
 
-from chainfill.simulator.blocks import describe_block
-from chainfill.simulator.blooms import compute_bloom
+from chainfill.simulator.blocks import describe_block, get_block_receipts
 from chainfill.simulator.chain import Chain
 from chainfill.simulator.columns import compute_columns
 from chainfill.simulator.control import build_control_routes, format_cluster_config
@@ -27,7 +26,7 @@ from chainfill.simulator.log_queries import get_logs
 from chainfill.simulator.new_heads import serve_websocket
 from chainfill.simulator.portal_rendering import KERNEL_HEADER_FIELDS, LOG_FIELDS, render_lines
 from chainfill.simulator.portal_server import PortalExchange, PortalRefusalError
-from chainfill.simulator.receipts_root import compute_root
+from chainfill.simulator.receipts_root import ReceiptColumns, compute_root
 from chainfill.simulator.rendering import render_logs
 from chainfill.simulator.rpc_server import Exchange
 from chainfill.simulator.runtime import ChainRuntime
@@ -94,8 +93,8 @@ def _load_kernels(chain: Chain, has_portal: bool) -> None:
     for full in (False, True):
         describe_block(backend, (backend.view, 1), full)
     logs = compute_columns(chain.seed, backend.view.generate_block(0))
-    compute_bloom(logs, 0, 0)
-    compute_root(logs, [])
+    compute_root(ReceiptColumns(logs, np.zeros(1, np.int64), np.zeros(2, np.int64), -1))
+    get_block_receipts(backend, "latest")
     compute_truth(Scope(backend.view, 0, 0))
     compute_floor(Scope(backend.view, 0, 0), backend.provider)
 

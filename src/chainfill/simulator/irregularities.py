@@ -48,16 +48,20 @@ def _malform_unrelated_logs(chain: Chain, rows: Rows, logs: list[dict[str, Any]]
         logs[index] |= MALFORMED_FIELDS[rows[index, KEY] % len(MALFORMED_FIELDS)]
 
 
+def is_regular(provider: ProviderSettings, numbering: Numbering) -> bool:
+    has_offsets = numbering.transaction_offset or numbering.log_offset
+    return not (has_offsets or provider.irregularities or provider.malformed_unrelated_share)
+
+
 def render_endpoint_logs(
     chain: Chain, provider: ProviderSettings, numbering: Numbering, rows: Rows
 ) -> memoryview:
     rendered = render_logs(chain.seed, chain.schedule, rows, provider.timestamp_form)
-    has_offsets = numbering.transaction_offset or numbering.log_offset
-    if not (has_offsets or provider.irregularities or provider.malformed_unrelated_share):
+    if is_regular(provider, numbering):
         return rendered
     logs = msgspec.json.decode(rendered)
     for log in logs:
-        if has_offsets:
+        if numbering.transaction_offset or numbering.log_offset:
             offset_indexes(log, numbering)
         for irregularity in provider.irregularities:
             _rewrite_log(log, irregularity)

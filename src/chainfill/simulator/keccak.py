@@ -65,7 +65,3 @@ def compute_keccak(message: NDArray[np.uint8]) -> NDArray[np.uint8]:
             state[RATE_BYTES - 1] ^= 0x80
         _permute_lanes(lanes)
     return state[:32]
-
-
-def hash_bytes(message: bytes) -> bytes:
-    return compute_keccak(np.frombuffer(message, np.uint8)).tobytes()

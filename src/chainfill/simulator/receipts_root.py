@@ -1,15 +1,13 @@
 """A header's `receiptsRoot`: the Merkle Patricia trie of its type 2 receipts, keyed by their RLP index."""
 
-from collections.abc import Sequence
-from itertools import groupby, pairwise
-from os.path import commonprefix
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.simulator.blooms import compute_bloom
+from chainfill.simulator.blooms import compute_blooms
 from chainfill.simulator.columns import LogColumns
-from chainfill.simulator.keccak import hash_bytes
+from chainfill.simulator.keccak import compute_keccak
 from chainfill.simulator.primitives import kernel
 
 STRING, LIST = 0x80, 0xC0
@@ -17,6 +15,19 @@ RECEIPT_TYPE = 2
 MAX_RECEIPT_BYTES = 300
 MAX_LOG_BYTES = 200
 """Without a receipt's logs, and without a log's data."""
+GAS_PER_TRANSACTION = 120_000
+MAX_KEY_NIBBLES = 8
+MAX_BRANCH_BYTES = 600
+
+
+class ReceiptColumns(NamedTuple):
+    logs: LogColumns
+    transactions: NDArray[np.int64]
+    """Their indexes, which also determine the cumulative gas."""
+    offsets: NDArray[np.int64]
+    """The first row in `logs` of each, and the end."""
+    reverted_transaction: int
+    """-1 if there is none."""
 
 
 @kernel
@@ -58,61 +69,93 @@ def _store_log(output: NDArray[np.uint8], end: int, logs: LogColumns, row: int) 
 
 
 @kernel
-def _encode_receipts(
-    logs: LogColumns, receipts: NDArray[np.int64]
-) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
-    """Return the encodings and their offsets. They are written backwards, so each size is known."""
-    size = MAX_RECEIPT_BYTES * len(receipts) + MAX_LOG_BYTES * len(logs.address) + len(logs.data)
-    output, offsets = np.empty(size, np.uint8), np.full(len(receipts) + 1, size, np.int64)
-    for index in range(len(receipts) - 1, -1, -1):
-        status, cumulative_gas, start, stop = receipts[index]
-        position = end = offsets[index + 1]
-        for row in range(stop - 1, start - 1, -1):
-            position = _store_log(output, position, logs, row)
-        position = _store_prefix(output, position, LIST, end - position)
-        position = _store_string(output, position, compute_bloom(logs, start, stop))
-        position = _store_integer(output, _store_integer(output, position, cumulative_gas), status)
-        offsets[index] = _store_prefix(output, position, LIST, end - position) - 1
-        output[offsets[index]] = RECEIPT_TYPE
-    return output, offsets
+def _store_receipt(
+    output: NDArray[np.uint8], end: int, receipts: ReceiptColumns, bloom: NDArray[np.uint8], index: int
+) -> int:
+    position, transaction = end, receipts.transactions[index]
+    for row in range(receipts.offsets[index + 1] - 1, receipts.offsets[index] - 1, -1):
+        position = _store_log(output, position, receipts.logs, row)
+    position = _store_string(output, _store_prefix(output, position, LIST, end - position), bloom)
+    position = _store_integer(output, position, GAS_PER_TRANSACTION * (transaction + 1))
+    position = _store_integer(output, position, int(transaction != receipts.reverted_transaction))
+    position = _store_prefix(output, position, LIST, end - position) - 1
+    output[position] = RECEIPT_TYPE
+    return position
 
 
-def _pack_integer(value: int) -> bytes:
-    return value.to_bytes((value.bit_length() + 7) // 8)
+@kernel
+def _store_path(output: NDArray[np.uint8], end: int, nibbles: NDArray[np.uint8], is_leaf: bool) -> int:
+    position, is_odd = end, len(nibbles) % 2
+    for index in range(len(nibbles) - 2, -1, -2):
+        position -= 1
+        output[position] = 16 * nibbles[index] + nibbles[index + 1]
+    position -= 1
+    output[position] = 16 * (2 * is_leaf + is_odd) + (nibbles[0] if is_odd else 0)
+    return position if len(nibbles) < 2 else _store_prefix(output, position, STRING, end - position)
 
 
-def _encode_item(payload: bytes, kind: int = STRING) -> bytes:
-    if kind == STRING and len(payload) == 1 and payload[0] < STRING:
-        return payload
-    if len(payload) <= 55:
-        return bytes([kind + len(payload)]) + payload
-    size = _pack_integer(len(payload))
-    return bytes([kind + 55 + len(size)]) + size + payload
+@kernel
+def _list_keys(count: int) -> tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.int64]]:
+    """Return the indexes in the order of their RLP, its nibbles, and their numbers."""
+    indexes = np.arange(count)
+    indexes[: min(count, STRING)] = np.roll(indexes[: min(count, STRING)], -1)
+    keys, lengths = np.zeros((count, MAX_KEY_NIBBLES), np.uint8), np.empty(count, np.int64)
+    encoded = np.empty(MAX_KEY_NIBBLES // 2, np.uint8)
+    for row in range(count):
+        key = encoded[_store_integer(encoded, len(encoded), indexes[row]) :]
+        lengths[row] = 2 * len(key)
+        for offset in range(len(key)):
+            keys[row, 2 * offset], keys[row, 2 * offset + 1] = key[offset] // 16, key[offset] % 16
+    return indexes, keys, lengths
 
 
-def _encode_path(nibbles: str, is_leaf: bool) -> bytes:
-    is_odd = len(nibbles) % 2
-    return _encode_item(bytes.fromhex(f"{2 * is_leaf + is_odd}{'' if is_odd else 0}{nibbles}"))
+@kernel
+def _list_nodes(keys: NDArray[np.uint8]) -> NDArray[np.int64]:
+    """Return each node's first key, end of keys, depth, first child and end of children, parents first."""
+    nodes, count, index = np.zeros((3 * len(keys), 5), np.int64), 1, 0
+    nodes[0, 1] = len(keys)
+    while index < count:
+        first, stop, depth, _, _ = nodes[index]
+        nodes[index, 3], shared_depth = count, depth
+        while stop - first > 1 and keys[first, shared_depth] == keys[stop - 1, shared_depth]:
+            shared_depth += 1
+        for row in range(first, stop if stop - first > 1 else first):
+            if row == first or keys[row, depth] != keys[row - 1, depth]:
+                nodes[count, 0], nodes[count, 2] = row, max(shared_depth, depth + 1)
+                count += 1
+            nodes[count - 1, 1] = row + 1
+        nodes[index, 4] = count
+        index += 1
+    return nodes[:count]
 
 
-def _hash_node(items: Sequence[tuple[str, bytes]], depth: int) -> bytes:
-    """`items` are sorted by their hex keys. A receipt exceeds 32 bytes, so no node is inlined."""
-    if len(items) == 1:
-        fields = [_encode_path(items[0][0][depth:], True), _encode_item(items[0][1])]
-    elif shared := commonprefix([items[0][0][depth:], items[-1][0][depth:]]):  # noqa: RUF071
-        fields = [_encode_path(shared, False), _encode_item(_hash_node(items, depth + len(shared)))]
-    else:
-        fields = [_encode_item(b"")] * 17
-        for nibble, group in groupby(items, lambda item: item[0][depth]):
-            fields[int(nibble, 16)] = _encode_item(_hash_node(list(group), depth + 1))
-    return hash_bytes(_encode_item(b"".join(fields), LIST))
+@kernel
+def _hash_trie(receipts: ReceiptColumns, blooms: NDArray[np.uint8]) -> NDArray[np.uint8]:
+    """A receipt exceeds 32 bytes, so no node is inlined."""
+    indexes, keys, lengths = _list_keys(len(blooms))
+    nodes, logs = _list_nodes(keys), receipts.logs
+    end = MAX_BRANCH_BYTES + MAX_RECEIPT_BYTES + MAX_LOG_BYTES * len(logs.address) + len(logs.data)
+    output, hashes = np.empty(end, np.uint8), np.empty((len(nodes), 32), np.uint8)
+    for node in range(len(nodes) - 1, -1, -1):
+        first, _, depth, first_child, stop_child = nodes[node]
+        if first_child == stop_child:
+            position = _store_receipt(output, end, receipts, blooms[indexes[first]], indexes[first])
+            position = _store_prefix(output, position, STRING, end - position)
+            position = _store_path(output, position, keys[first, depth : lengths[first]], True)
+        elif first_child + 1 == stop_child:
+            position = _store_string(output, end, hashes[first_child])
+            position = _store_path(output, position, keys[first, depth : nodes[first_child, 2]], False)
+        else:
+            position, child = end, stop_child - 1
+            for nibble in range(16, -1, -1):
+                is_child = child >= first_child and keys[nodes[child, 0], depth] == nibble
+                position = _store_string(output, position, hashes[max(child, 0), : 32 * is_child])
+                child -= is_child
+        hashes[node] = compute_keccak(output[_store_prefix(output, position, LIST, end - position) :])
+    return hashes[0]  # type: ignore[no-any-return]
 
 
-def compute_root(logs: LogColumns, receipts: Sequence[tuple[int, int, int, int]]) -> bytes:
-    """A receipt is its status, its cumulative gas, and the start and the stop of its rows in `logs`."""
-    output, offsets = _encode_receipts(logs, np.array(receipts, np.int64).reshape(-1, 4))
-    items = sorted(
-        (_encode_item(_pack_integer(index)).hex(), output[start:stop].tobytes())
-        for index, (start, stop) in enumerate(pairwise(offsets.tolist()))
-    )
-    return _hash_node(items, 0) if items else hash_bytes(_encode_item(b""))
+def compute_root(receipts: ReceiptColumns) -> bytes:
+    if not len(receipts.transactions):
+        return compute_keccak(np.array([STRING], np.uint8)).tobytes()
+    return _hash_trie(receipts, compute_blooms(receipts.logs, receipts.offsets)).tobytes()

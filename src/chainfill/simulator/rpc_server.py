@@ -54,7 +54,8 @@ async def _dispatch_call(backend: Backend, call: Call) -> Any:
         case "eth_getBlockByHash":
             return blocks.describe_block(backend, blocks.find_block_by_hash(backend, first), bool(second))
         case "eth_getBlockReceipts":
-            return blocks.get_block_receipts(backend, first)
+            receipts = blocks.get_block_receipts(backend, first)
+            return None if receipts is None else RenderedLogs(receipts)
         case "eth_getTransactionByHash" | "eth_getTransactionReceipt":
             return blocks.get_transaction(backend, first, as_receipt=call.method.endswith("Receipt"))
         case "eth_blockNumber":
