@@ -15,6 +15,7 @@ from chainfill.cli import (
     export,
     init,
     keys,
+    plan,
     prune,
     repair,
     run,
@@ -50,6 +51,7 @@ def read_global_options(
 # Commands, in the order of `--help`.
 app.command("demo")(demo.run_demo)
 app.command("init")(init.write_config)
+app.command("plan")(plan.plan_backfill)
 app.command("run")(run.run_embedded)
 app.command("cluster")(run.run_cluster)
 app.command("node")(run.run_node)

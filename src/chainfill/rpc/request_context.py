@@ -172,7 +172,7 @@ class RequestContext:
         ]
         body = msgspec.json.encode(messages if len(messages) > 1 else messages[0])
         try:
-            return _match_replies(
+            return match_replies(
                 await self._transport.post(self.endpoint, body, timeout), calls, self._sources
             )
         except TransportError as error:
@@ -274,7 +274,7 @@ def redact_secrets(text: str, endpoint: Endpoint) -> str:
     return "".join(character if character.isprintable() else " " for character in text)
 
 
-def _match_replies(response: Response, calls: Sequence[Call], sources: Sequence[Source]) -> list[CallResult]:
+def match_replies(response: Response, calls: Sequence[Call], sources: Sequence[Source]) -> list[CallResult]:
     replies = {str(reply.envelope.get("id")): reply for reply in response.replies}
     errors = [
         reply.envelope["error"] for reply in response.replies if reply.envelope.get("error") is not None
