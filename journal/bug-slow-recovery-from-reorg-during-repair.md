@@ -1,8 +1,9 @@
-# A reorg below finality during a repair stalled a chain for 147 s (open)
+# A reorg below finality during a repair stalled a chain for 147 s (partly fixed)
 
 **Found by** the checker of an independent tester (a model), once in 7 deep reorgs under node and endpoint faults. A repair of the reorg's blocks had just started.
 The rollback came after 106 s. For 40 s more the reason was "no endpoint has blocks ... of the stored branch". Then the chain was live. No answer was wrong.
 
-**Cause.** Not traced. The last 40 s fit the repair's backoff, which a reorg does not reset. No fix was tried.
+**Cause.** The first 106 s are not traced. The last 40 s fit the repair's backoff: a record that a rollback cuts keeps its id, and so it kept the delay and the
+`stall_reason` of its attempts on the abandoned branch. A rollback now clears both.
 
-**Test.** None: it was not reproduced.
+**Test.** `test_rollback_ends_the_backoff_of_a_record_that_it_cuts`. The whole run was not reproduced.

@@ -27,7 +27,7 @@ from chainfill.metastore.manifest import (
     SetUncheckedBlocks,
     SuspectRange,
 )
-from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Prune, build_mutations
+from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Prune, Reorg, build_mutations
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.storage.record_builder import list_fingerprints
@@ -317,3 +317,12 @@ def test_creation_above_a_lowered_end_block_outlives_its_request(state):
     commit_progress(state, ranges)
 
     assert (state.get_watermark(state.definition), list_target_ids(tracker)) == (14, ["children", "high"])
+
+
+@pytest.mark.parametrize(("ancestor_block", "is_cut"), [(9, True), (19, False)])
+def test_rollback_ends_the_backoff_of_a_record_that_it_cuts(state, tracker, ancestor_block, is_cut):
+    tracker.start_attempt("attempt", state.records["low"])
+    tracker.record_failure("attempt", "no endpoint has the stored branch", stalls_chain=True)
+    tracker.end_attempt("attempt")
+    tracker.handle_commit(Mock(spec=Reorg, ancestor=BlockId(ancestor_block, bytes(32))))
+    assert ("low" in list_target_ids(tracker)) == (tracker.get_stall_reason() is None) == is_cut

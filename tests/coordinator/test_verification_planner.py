@@ -15,6 +15,7 @@ from chainfill.coordinator.maintenance.verification.planner import (
 )
 from chainfill.coordinator.maintenance.verification.warnings import build_warning, explain_stall
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import BlockId, MarkWrongBlocks, ProposeDefinition, SetAssurance, SetBase
 from chainfill.metastore.operations import Assure
 from chainfill.model.assurance import AssuranceLevel
@@ -206,6 +207,26 @@ def test_undecided_block_is_not_rechecked_and_is_reported():
     assert "block 500 may be wrong: no root" in build_warning(
         world.state, world.planner, world.chain.endpoints
     )
+
+
+def test_undecided_block_is_proven_again_ever_more_rarely():
+    def prove_blocks(report):
+        if world.planner.leases[report.task_id].task.method is VerificationMethod.BLOCK_CHECK:
+            first_block, last_block = report.compared_blocks
+            if is_damaged and first_block <= 500 <= last_block:
+                report.undecided_blocks, report.unconfirmed_ranges = {500: "root"}, [(500, 500)]
+            report.proven_ranges = BlockSet(report.unconfirmed_ranges).list_gaps(first_block, last_block)
+
+    world, is_damaged = World([FAST], check_rate=5_000), True
+    world.edit_report = prove_blocks
+    world.run_for(1_000)
+    assert world.rechecked_block == 499
+    checks = [task for task in world.tasks if task.method is VerificationMethod.BLOCK_CHECK]
+    assert 2 <= sum(task.first_block == task.last_block == 500 for task in checks) <= 5
+    is_damaged = False
+    world.run_for(3_000)
+    assert world.rechecked_block == LAST_BLOCK
+    assert build_warning(world.state, world.planner, world.chain.endpoints) is None
 
 
 def test_block_that_is_wrong_again_and_again_stays_refused():

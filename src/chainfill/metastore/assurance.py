@@ -126,6 +126,8 @@ class Assurance:
         for key in product(mutation.kinds, mutation.fingerprints):
             if marks:
                 self._marks[DUE_MARK].get_blocks(*key).remove(*blocks)
+            if PROVEN_MARK in marks:
+                self._marks[UNDECIDED_MARK].get_blocks(*key).remove(*blocks)
             for mark in marks or [DUE_MARK] * (not mutation.passes):
                 self._add_blocks(mark, key, blocks)
             proven = self._marks[PROVEN_MARK].get_blocks(*key) if mutation.skips_proven_blocks else BlockSet()

@@ -3,6 +3,7 @@
 from tests.scenarios.table import (
     caps,
     catch_up,
+    combined,
     head,
     honest,
     numbering,
@@ -13,7 +14,19 @@ from tests.scenarios.table import (
     verification,
 )
 
-_MODULES = (reported, honest, pruning, omissions, caps, catch_up, head, verification, numbering, old_forks)
+_MODULES = (
+    reported,
+    honest,
+    pruning,
+    omissions,
+    caps,
+    catch_up,
+    head,
+    verification,
+    numbering,
+    old_forks,
+    combined,
+)
 _CASES = [
     (f"{module.__name__.rpartition('.')[2]}/{row.name}/{variant}", (row, variant))
     for module in _MODULES

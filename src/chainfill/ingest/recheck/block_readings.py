@@ -13,6 +13,10 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
+from chainfill.verification.verdicts import Mismatch
+
+RECEIPT_ATTEMPTS = 4
+"""Only some of the backends behind a URL may damage them."""
 
 
 class QueriedLogs(NamedTuple):
@@ -34,7 +38,11 @@ async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], numb
     if header is None:
         return BlockRoutes(None, by_range)
     [by_hash] = await query_by_hash(client, filters, [header])
-    return BlockRoutes(header, by_range, by_hash, *await fetch_verified_blocks(client, [header]))
+    for _ in range(RECEIPT_ATTEMPTS):
+        [receipts] = await fetch_verified_blocks(client, [header])
+        if not isinstance(receipts.verdict, Mismatch):
+            break
+    return BlockRoutes(header, by_range, by_hash, receipts)
 
 
 async def query_by_range(

@@ -329,6 +329,7 @@ class RepairTracker:
         if isinstance(operation, InvalidateSources):
             self._failures.clear()  # The records that it has cut keep their ids, but not their rows.
         if isinstance(operation, Reorg):
+            self._forget_branch_failures(operation.ancestor.number)
             for changes in self._creation_changes.values():
                 changes.remove(operation.ancestor.number + 1, MAX_BLOCK)
         for pending in self._pending.values():
@@ -339,6 +340,14 @@ class RepairTracker:
                     for kind in RecordKind:
                         for fingerprint in fingerprints:
                             pending.get_blocks(kind, fingerprint).remove(change.block_number, MAX_BLOCK)
+
+    def _forget_branch_failures(self, ancestor_block: int) -> None:
+        """No endpoint serves an abandoned branch, so its attempts say nothing about the next one."""
+        for key, failure in list(self._failures.items()):
+            if (record := self._state.records.get(key)) is None or record.last_block >= ancestor_block:
+                del self._failures[key]  # A record that was cut keeps its id, but not its rows.
+            elif record.last_block > (self._state.backfill_end_block or 0):
+                failure.retry_time = 0.0
 
     def add_creation_events(self, change: ChildSetChange) -> None:
         """The factory's own record of the block probably has the same fault as discovery had."""

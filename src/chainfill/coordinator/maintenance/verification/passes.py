@@ -17,6 +17,8 @@ MAX_RETRY_SECONDS = 60.0
 MIN_DEFERRAL_SECONDS = 10.0
 DEFERRAL_GROWTH = 4
 MAX_URGENT_DEFERRAL_SECONDS = 30.0
+MAX_UNDECIDED_DELAY_SECONDS = 6 * 3600.0
+UNDECIDED_BLOCKS_PER_TASK = 8
 SKIP_GROWTH = 16
 RETAINED_FAILURES = 1024
 SILENCE_SECONDS = 20.0
@@ -59,6 +61,9 @@ class Pass:
     """The last blocks that it has deferred, each with the reason."""
     deferred: BlockSet = field(default_factory=BlockSet)
     """It has failed on these blocks, and goes on with others first."""
+    _next_undecided_block: int = 0
+    _undecided_delay: float = 0.0
+    _undecided_time: float = -math.inf
     _failure_count: int = 0
     _deferral_count: int = 0
     _deferral_time: float = 0.0
@@ -113,6 +118,22 @@ class Pass:
             block_count = SKIP_GROWTH ** min(self._failure_count - 1, 8)
             self._defer_blocks(first_block, min(last_block, first_block + block_count - 1), reason, now)
         self._back_off(now)
+
+    def take_undecided_block(self, undecided: BlockSet, now: float) -> int | None:
+        """Return the next block to prove again, since its receipts may have been damaged only for a while."""
+        if not undecided:
+            self._undecided_delay = 0.0
+        elif (
+            not self._undecided_delay or undecided.find_first_present(self._next_undecided_block) > MAX_BLOCK
+        ):
+            delay = max(DEFERRAL_GROWTH * self._undecided_delay, MIN_DEFERRAL_SECONDS)
+            self._undecided_delay = min(delay, MAX_UNDECIDED_DELAY_SECONDS)
+            self._next_undecided_block, self._undecided_time = 0, now + self._undecided_delay
+        elif now >= self._undecided_time:
+            number = undecided.find_first_present(self._next_undecided_block)
+            self._next_undecided_block = number + UNDECIDED_BLOCKS_PER_TASK
+            return number
+        return None
 
     def find_failure(self, block_number: int) -> str | None:
         return next((reason for blocks, reason in reversed(self.failures) if block_number in blocks), None)

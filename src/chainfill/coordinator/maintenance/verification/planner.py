@@ -16,7 +16,11 @@ from typing import Any, NamedTuple
 
 from chainfill.coordinator.maintenance.verification.check_rate import CALLS_PER_BLOCK, CheckRate
 from chainfill.coordinator.maintenance.verification.levels import list_evidence, list_promotions
-from chainfill.coordinator.maintenance.verification.passes import Pass, get_pass_name
+from chainfill.coordinator.maintenance.verification.passes import (
+    UNDECIDED_BLOCKS_PER_TASK,
+    Pass,
+    get_pass_name,
+)
 from chainfill.coordinator.maintenance.verification.task_ranges import find_earliest_records, select_records
 from chainfill.coordinator.maintenance.verification.wrong_blocks import WrongBlocks
 from chainfill.coordinator.scheduling.gaps import (
@@ -26,9 +30,9 @@ from chainfill.coordinator.scheduling.gaps import (
     find_lowest_unclaimed,
     list_timelines,
 )
-from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, WRONG_MARK, BlockRange
+from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, UNDECIDED_MARK, WRONG_MARK, BlockRange
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.coverage import BlockSet, Coverage
 from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind
 from chainfill.metastore.operations import Assure, Operation
 from chainfill.model.assurance import AssuranceLevel
@@ -148,7 +152,8 @@ class VerificationPlanner:
                 return task
         for own_pass in sorted((*self.rechecks, *self.block_checks), key=lambda item: item.task_count):
             for definition in self._state.definitions if self._now >= own_pass.retry_time else ():
-                if task := self._lease_comparison(own_pass, definition):
+                task = self._lease_undecided(own_pass, definition)
+                if task := task or self._lease_comparison(own_pass, definition):
                     return task
         return None
 
@@ -350,6 +355,22 @@ class VerificationPlanner:
         lease.is_tail = lease.task.last_block == last_block
         own_pass.task_count += 1
         return lease.task
+
+    def _lease_undecided(self, own_pass: Pass, definition: ChainDefinition) -> VerificationTask | None:
+        """Only a proof raises the level of such blocks, so this does not depend on the block check's rate."""
+        if own_pass.method is VerificationMethod.RECHECK or own_pass.task_count or self._load.has_other_work:
+            return None
+        assurance, last_block = self._state.assurance, self.get_last_block(definition)
+        undecided = assurance.collect_blocks(UNDECIDED_MARK, definition.sources)
+        undecided.remove(last_block + 1, MAX_BLOCK)
+        if (number := own_pass.take_undecided_block(undecided, self._now)) is None:
+            return None
+        end_block = min(number + UNDECIDED_BLOCKS_PER_TASK, undecided.find_first_missing(number)) - 1
+        if own_pass.endpoint_index not in self._list_endpoints(number, end_block):
+            return None
+        gap = find_gap(list_timelines(definition, RecordKind, [Coverage()]), number, end_block)
+        own_pass.task_count += 1
+        return self._add_lease(definition, gap, own_pass, own_pass.endpoint_index, True).task
 
     def _plan_block_check(
         self, own_pass: Pass, timelines: Sequence[SourceCoverage], first_block: int, is_urgent: bool

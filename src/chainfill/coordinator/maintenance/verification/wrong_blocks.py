@@ -81,6 +81,7 @@ class WrongBlocks:
         """Settled logs lack those of children that are found later. Only a marked block is settled again."""
         if isinstance(operation, Reorg):
             first_block = operation.ancestor.number + 1
+            self.retry_time = -math.inf
         elif isinstance(operation, InvalidateSources):
             first_block = operation.change.block_number
         else:
