@@ -140,7 +140,9 @@ class SimulatedWorker:
                     0,
                     permit.permit_id,
                     is_probe=True,
-                    admission=AdmissionReport(history=HistoryReport(admitted_through=0)),
+                    admission=AdmissionReport(
+                        history=HistoryReport(admitted_through=0), epoch=permit.limits.admission.epoch
+                    ),
                 )
             )
         await asyncio.sleep(self.call_seconds * np.random.uniform(0.5, 1.5))

@@ -7,7 +7,7 @@ on a longer one, a sample hits a rare fault less often, so "exact" can become "r
 | Kind | Rows | Outcome |
 |---|---|---|
 | 1. A few blocks are omitted, or a sparse range is empty twice | `log_index_lacks_one_block`; `sparse_range_is_empty_twice` | Exact, since admission searches the gaps of a chain this short |
-| 2. Silent pruning of sparse logs | `one_log_below_a_first_transaction`; `one_log_far_below_the_next`, `child`; `quiet_contract` | Stalled; withdrawn; **wrong** |
+| 2. Silent pruning of sparse logs | `one_log_below_a_first_transaction`; `one_log_far_below_the_next`, `child`; `quiet_contract` | Stalled; withdrawn; withdrawn with a root, else **wrong** |
 | 3. Some contracts are pruned below the first header | `contract_well_below_the_first_header` | Stalled |
 | 4. A minority of backends cuts long lists | `long_address_lists_are_cut_on_10_percent_of_the_backends` | Exact |
 | 5. Long topic lists lack blocks | `long_topic_lists_lack_half_*` | Exact |
@@ -40,8 +40,11 @@ nothing. Both serve later blocks, and answer alike until the first has indexed t
 **Emptied receipts** (`pruning/receipts_are_emptied_and_blooms_are_full`, without a root). Below block 2,400 every receipt has `logs: []`, every query is empty, and
 every bloom is all ones. An honest node of a chain with such blooms, whose transactions began to emit logs at that block, gives the same answer to every call. This stays wrong for good.
 
+**Two pruned events** (`pruning/quiet_contract`, without a root). Blocks 500 and 1,500 each list a transaction, have the source's bits in their bloom, and get `[]` as logs
+and as receipts, while older blocks of other contracts are complete. `honest/two_failed_transactions_precede_a_quiet_contract` is an Ethermint node with a failed call of that contract
+in each of them, and gives the same answer to every call. This stays wrong for good. From three such blocks on, both are refused until `history_start_block` decides.
+With a root one block suffices, since a failed transaction then has a receipt.
+
 ## Open bugs
 
-- **`pruning/quiet_contract` with a root is decidable, and stays wrong.** Two old blocks list a transaction, have a matching bloom and a non-empty root, and get `[]` as receipts.
-  The block check leaves them unproven, and the watermark stays above them. Without a root they equal an Ethermint block with a failed transaction.
 - **Four rows can be wrong until verification, where 311ec84 was right with the same seed.** They are in [scenario-table.md](scenario-table.md).

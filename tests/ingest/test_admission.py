@@ -6,9 +6,27 @@ import random
 import msgspec
 import pytest
 
+from chainfill.ingest.admission.ranges import RangeAdmission, ServedQuery, ServedRange
+from chainfill.ingest.admission.witnesses import Query
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints import state as endpoint_state
-from chainfill.rpc.endpoints.findings import Contradiction, ReferenceLog, Workaround
-from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_range, open_nodes, run_backfill
+from chainfill.rpc.endpoints.findings import (
+    AdmissionReport,
+    Contradiction,
+    HistoryReport,
+    ReferenceLog,
+    Workaround,
+)
+from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from tests.ingest.faulty_node import (
+    FaultyNode,
+    fetch_logs,
+    get_block,
+    get_range,
+    open_nodes,
+    refuse,
+    run_backfill,
+)
 from tests.rpc.fake_provider import ADDRESS, EVENT, list_batch_keys
 from tests.rpc.test_endpoint_pool import Driver, build_chain
 
@@ -82,6 +100,40 @@ async def test_omissions_of_wide_queries_are_found_below_a_far_denser_head(seed)
     node.omits = lambda log, query: len(get_range(query)) > 256 and get_block(log) % 10 in (3, 5, 7)
     async with open_nodes(node) as (client, permits):
         assert list_batch_keys(await run_backfill(client, permits, 1_999)) == node.list_keys(0, 1_999)
+
+
+async def test_shape_whose_tests_are_refused_is_admitted_only_once_one_is_answered():
+    node = FaultyNode(7, 3, head_block=LAST_BLOCK)
+    log_filter = LogFilter((EVENT.topic0,), pack_addresses({ADDRESS}))
+    query = Query(log_filter, range(1_000, 1_500))
+    served = ServedRange(query.blocks, LogBatch.empty(), [ServedQuery(0, query, True)], False)
+    async with open_nodes(node) as (client, permits):
+        await fetch_logs(client, 0, 9)
+        for is_refused in True, False:
+            node.omits = lambda _, __, is_refused=is_refused: is_refused and refuse("internal error")
+            logs = LogBatch.empty() if is_refused else await fetch_logs(client, 1_000, 1_499)
+            assert await RangeAdmission(client, log_filter, 0).check_range(served._replace(logs=logs))
+            assert describe_endpoint(permits).limits.admission.covers(query.shape) != is_refused
+
+
+async def test_each_endpoint_that_has_served_a_range_is_tested():
+    sound, faulty = FaultyNode(7, 3, head_block=LAST_BLOCK), FaultyNode(7, 3, head_block=LAST_BLOCK)
+    log_filter = LogFilter((EVENT.topic0,), pack_addresses({ADDRESS}))
+    queries = [
+        ServedQuery(0, Query(log_filter, range(2_000)), False),
+        ServedQuery(1, Query(log_filter, range(2_000, 2_500)), False),
+    ]
+    async with open_nodes(sound) as (client, _):
+        logs = await fetch_logs(client, 0, 2_499)
+    async with open_nodes(sound, faulty) as (client, permits):
+        for index in 0, 1:
+            client.report(index, admission=AdmissionReport(history=HistoryReport(0, LAST_BLOCK)))
+            client.limits[index] = describe_endpoint(permits, index).limits
+        faulty.omits = lambda log, query: len(get_range(query)) > 300 and get_block(log) % 2
+        assert not await RangeAdmission(client, log_filter, 0).check_range(
+            ServedRange(range(2_500), logs, queries, False)
+        )
+        assert describe_endpoint(permits, 1).limits.admission.workaround.max_range is not None
 
 
 async def test_contradicted_endpoint_yields_to_another_and_its_blocks_are_suspect():

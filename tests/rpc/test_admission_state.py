@@ -1,17 +1,30 @@
-"""A probe admits only the blocks that it has examined."""
+"""A test admits only what it has examined, under the findings with which it began."""
+
+import copy
 
 import pytest
 
-from chainfill.rpc.endpoints.admission_state import AdmissionState
-from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, HistoryReport
+from chainfill.rpc.endpoints.findings import AdmissionReport, FilterShape, Finding, HistoryReport, Workaround
+from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
+
+SHAPE = FilterShape(8, 2, 1_000)
+FINDING = Finding(7, "it omits a log", workaround=Workaround(drops_topics=True))
+RESETS = {
+    "none": lambda trust: None,
+    "finding": lambda trust: trust.admission.record_report(AdmissionReport(FINDING)),
+    "changed URL": lambda trust: trust.admission.revoke_trust(),
+    "changed sources": lambda trust: trust.admission.set_sources_checksum(1),
+    "restored state": lambda trust: trust.import_state(copy.deepcopy(trust.export_state())),
+}
 
 
-@pytest.mark.parametrize(("has_finding", "expected_block"), [(True, 0), (False, None)])
-def test_probe_above_pruned_blocks_counts_only_while_their_finding_exists(has_finding, expected_block):
-    state = AdmissionState()
-    if has_finding:
-        state.record_report(AdmissionReport(Finding(499, "it has no header", history_start=500)))
+@pytest.mark.parametrize("reset", RESETS)
+def test_report_counts_only_if_no_reset_has_happened_during_its_test(reset):
+    trust = EndpointOmissionStats()
+    report = AdmissionReport(shape=SHAPE, history=HistoryReport(0, 900), epoch=trust.admission.current.epoch)
 
-    state.record_report(AdmissionReport(history=HistoryReport(0, 900, history_start=500)))
+    RESETS[reset](trust)
+    trust.admission.record_report(report)
 
-    assert state.current.admitted_from == expected_block
+    admission = trust.admission.current
+    assert admission.covers(SHAPE) == (admission.admitted_from == 0) == (reset == "none")

@@ -63,9 +63,9 @@ class Driver:
     def report(self, chain="test", endpoint_index=0, **fields):
         self.pool.record_report(CallReport(chain, endpoint_index, **fields), self.now)
         if (admission := fields.get("admission")) and admission.finding:
-            self.report(
-                chain, endpoint_index, admission=AdmissionReport(history=HistoryReport(admitted_through=0))
-            )
+            epoch = self.pool.describe_endpoints(chain)[endpoint_index].limits.admission.epoch
+            report = AdmissionReport(history=HistoryReport(admitted_through=0), epoch=epoch)
+            self.report(chain, endpoint_index, admission=report)
 
     def finish(self, permit, outcome=Outcome.SUCCESS, **fields):
         fields |= {"permit_id": permit.permit_id, "outcome": outcome, "call_count": 1}

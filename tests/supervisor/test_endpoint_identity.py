@@ -1,5 +1,6 @@
 """Admission's findings stay with their endpoint when `rpc_urls` changes."""
 
+import msgspec
 import pytest
 
 from chainfill.rpc.endpoints.findings import Admission, FilterShape, Finding, Workaround
@@ -45,7 +46,7 @@ async def test_findings_follow_the_url_among_the_endpoints_of_one_host(config_st
     saved_state = export_findings(await apply_hosts(config_steps, "proxy/sound proxy/faulty"), SOUND, FAULTY)
     assert b"sound" not in saved_state
     states = import_states(await apply_hosts(config_steps, hosts), saved_state)
-    assert [state.current for state in states] == expected
+    assert [msgspec.structs.replace(state.current, epoch=0) for state in states] == expected
 
 
 async def test_state_by_label_is_admitted_again_and_keeps_its_workaround(config_steps):
@@ -53,7 +54,7 @@ async def test_state_by_label_is_admitted_again_and_keeps_its_workaround(config_
     saved_state = export_findings(parse_notation(hosts), SOUND, FAULTY, SOUND)
     assert b"proxy.invalid#2" in saved_state
     states = import_states(await apply_hosts(config_steps, hosts), saved_state)
-    assert [(item.current, item.served_blocks) for item in states] == [
+    assert [(msgspec.structs.replace(item.current, epoch=0), item.served_blocks) for item in states] == [
         (Admission(), (0, 199)),
         (Admission(findings=FINDINGS, workaround=WORKAROUND), (0, 199)),
         (Admission(), (200, 299)),

@@ -225,6 +225,18 @@ ROWS = [
         variants=WITHOUT_ROOT,
     ),
     Scenario(
+        "two_failed_transactions_precede_a_quiet_contract",
+        EXACT,
+        [],
+        Chain(
+            own=range(2_500, 6_000, 1_000),
+            other=range(7, 6_000, 20),
+            failed=[500, 1_500],
+            has_state_roots=False,
+        ),
+        variants=WITHOUT_ROOT,
+    ),
+    Scenario(
         "failed_transactions_are_below_the_first_event",
         STALLED,
         [],

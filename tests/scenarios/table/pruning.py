@@ -275,6 +275,8 @@ ROWS = [
         DETECTED,
         [OWN_PRUNED],
         Chain(own=range(500, 6_000, 1_000), other=range(7, 6_000, 20), has_state_roots=False),
+        expected_without_root=UNDECIDABLE,
+        journal="undecidable-omissions.md",
     ),
     Scenario(
         "one_log_until_an_archive_is_added",

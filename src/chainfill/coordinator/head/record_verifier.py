@@ -112,7 +112,8 @@ class RecordVerifier:
         if reason is not None:
             logger.warning("Chain %s fetches blocks again: %s", highest.chain, reason)
         # The hash of a log must not be compared with that of a header on such a chain.
-        has_other_hashes = any(client.has_other_log_hashes for client in self._clients)
+        profiles = (self._client.get_head_client(index).limits.profile for index in range(len(self._clients)))
+        has_other_hashes = any(item and item.has_other_log_hashes for item in (*self._clients, *profiles))
         for request, accept, reject in records:
             log_hash = b"" if has_other_hashes else request.record.last_block_hash
             number = request.record.last_block

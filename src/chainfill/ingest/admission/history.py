@@ -10,7 +10,7 @@ from itertools import chain, islice
 from operator import and_, or_
 
 from chainfill.ingest.admission.evidence import Defect, Reading
-from chainfill.ingest.admission.gap_search import search_gaps
+from chainfill.ingest.admission.gap_search import MAX_SPARSE_SHARE, SHORT_HISTORY_BLOCK_COUNT, search_gaps
 from chainfill.ingest.admission.log_index import UnindexedBlock, search_index_end
 from chainfill.ingest.admission.missing_history import (
     find_first_header,
@@ -45,6 +45,8 @@ MIN_RECENT_LOG_COUNT = 4
 WINDOW_COUNT = 5
 WINDOW_GROWTH = 16
 MAX_WIDENED_WINDOW_WIDTH = 256
+MAX_TILE_COUNT = 32
+"""A sparse history that takes at most this many windows is read whole."""
 EMPTY_WINDOW_HEADER_COUNT = 4
 OLD_LOG_COUNT = 12
 """The oldest headers that are compared with their logs should have this many of them."""
@@ -61,7 +63,7 @@ async def admit_endpoint(
 ) -> AdmissionReport:
     """`blocks` are the finalized ones from the lowest that a task needs. Raises `RpcError`."""
     with WitnessReader(client, log_filter, is_awaited=False) as reader:
-        report = AdmissionReport(examined_contradiction=reader.admission.contradiction)
+        report = AdmissionReport(examined_contradiction=reader.admission.contradiction, epoch=reader.epoch)
         if report.examined_contradiction is not None:
             report.finding = await examine_contradiction(reader, report.examined_contradiction)
             report.doubtful_blocks = (0, report.finding.history_start - 1)
@@ -87,14 +89,18 @@ def _choose_old_windows(blocks: range, width: int) -> list[range]:
     return [window for window in windows if window]
 
 
+def _is_sparse(windows: list[Window], block_count: int) -> bool:
+    """Tell whether the searches of headers need all logs of a history of `block_count` blocks."""
+    log_block_count = sum(len(list_log_blocks(window.logs)) for window in windows if window.logs)
+    if block_count > SHORT_HISTORY_BLOCK_COUNT:
+        return log_block_count < MIN_RECENT_LOG_COUNT
+    return log_block_count < MAX_SPARSE_SHARE * sum(len(window.blocks) for window in windows)
+
+
 class _HistoryProbe:
     def __init__(self, reader: WitnessReader, blocks: range) -> None:
         limits = reader.client.limits
-        self.history = HistoryReport(
-            blocks.start,
-            first_block=limits.admission.workaround.first_block,
-            history_start=limits.history_start,
-        )
+        self.history = HistoryReport(blocks.start, first_block=limits.admission.workaround.first_block)
         self._reader = reader
         self._blocks = range(max(blocks.start, limits.history_start, self.history.first_block), blocks.stop)
         self._windows: list[Window] = []
@@ -177,6 +183,10 @@ class _HistoryProbe:
         ) > len(windows):
             width = min(WINDOW_GROWTH * width, max_width)
             windows = await reader.read_windows(_choose_old_windows(blocks, width))
+        if _is_sparse([*windows, recent], len(blocks)):
+            width = reader.get_window_width(self.history.log_density)
+            if sum(len(window.blocks) for window in windows) < len(blocks) <= MAX_TILE_COUNT * width:
+                windows = await reader.read_windows(spread_windows(blocks, width, MAX_TILE_COUNT))
         self._windows = [*windows, recent]
         self._logs = LogBatch.concatenate([window.logs or LogBatch.empty() for window in self._windows])
         self.history.positions = sample_positions(self._logs)

@@ -3,9 +3,9 @@
 import asyncio
 import math
 import random
-import statistics
 import time
-from collections.abc import Awaitable, Sequence
+from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,41 +15,25 @@ from chainfill.ingest.admission.log_index import MAX_LAG_SECONDS
 from chainfill.ingest.admission.missing_history import choose_compared_blocks, find_missing_history
 from chainfill.ingest.admission.reader import WitnessReader
 from chainfill.ingest.admission.reexamination import read_witnesses
+from chainfill.ingest.admission.shapes import DENSE_WINDOW_COUNT, MAX_WINDOW_LOG_COUNT, ShapeTest, WitnessSet
 from chainfill.ingest.admission.witnesses import (
     GAP_SPACINGS,
-    MIN_WITNESS_BLOCK_COUNT,
-    WIDTH_GROWTH,
     GapTracker,
     Query,
     draw_window,
-    enlarge_shape,
     list_log_blocks,
     spread_windows,
-    unite_logs,
 )
 from chainfill.ingest.admission.workarounds import check_shape, find_workaround, serves_known_log
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.findings import AdmissionReport, FilterShape, Finding, ReferenceLog
+from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits
-from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
-TRUSTED_WIDTH = 64
-"""Ranges of this many blocks are the reference for wider ones, if they are wide enough to show logs."""
-WINDOW_LOG_COUNTS = 3, 200
-"""The fewest and the most that a window should have."""
-SPARSE_WINDOW_COUNT, DENSE_WINDOW_COUNT = 5, 3
-DENSE_WIDTH_GROWTH = 1.5
-LISTED_ADDRESS_COUNT = 100
-LIST_RESPONSE_COUNT = 19
-"""All of them miss a backend that gets 30% of the calls in 1 of 1,000 tests."""
-GAP_RESPONSE_COUNT = 5
-"""At any share of a faulty backend, 5 confirmations reach it and 5 tests miss it in 1 of 1,000."""
-MAX_SHORT_GAP_LENGTH = 128
-"""A backfill has so many ranges of this width that their proofs show such a backend's omissions."""
 MIN_GAP_SHARE = 0.02
 LONG_GAP_BLOCK_COUNT = 10_000
 MAX_GAP_HEADER_COUNT = 192
@@ -84,6 +68,8 @@ class RangeAdmission:
         self._log_filter = log_filter
         self._gaps = GapTracker(first_block)
         self._failure_time: float | None = None
+        self._retested_endpoints: set[int] = set()
+        """Their shape tests were inconclusive even for a range with logs."""
 
     def stop_waiting(self, witnesses: LogBatch) -> None:
         """The log index has lacked `witnesses` for longer than it lags."""
@@ -91,54 +77,58 @@ class RangeAdmission:
 
     async def check_range(self, served: ServedRange) -> bool:
         """Return False if `served` has to be fetched again."""
-        limits = self._client.limits
-        queries = [
-            entry
-            for entry in served.queries
-            if not limits[entry.endpoint_index].admission.workaround.reads_blocks
-        ]
-        if not queries:
-            self._gaps.record_logs(served.logs)
-            return len(queries) == len(served.queries)
-        new_shapes = [
-            entry for entry in queries if not limits[entry.endpoint_index].admission.covers(entry.query.shape)
-        ]
-        target = max(new_shapes or queries, key=lambda entry: (entry.is_sampled, len(entry.query.blocks)))
-        target_limits = limits[target.endpoint_index]
-        min_gap_length = min(MIN_GAP_SHARE * target_limits.lowest_head, LONG_GAP_BLOCK_COUNT)
-        gap, spacing = self._gaps.find_gap(served.logs, served.blocks, min_gap_length)
-        gap = (
-            gap[: math.ceil(GAP_SPACINGS * spacing)]
-            if GAP_SPACINGS * spacing <= MAX_GAP_HEADER_COUNT
-            else range(0)
-        )
-        new_blocks = range(
-            max(served.blocks.start, target_limits.admission.admitted_through + 1), served.blocks.stop
-        )
-        plan = _Plan(
-            bool(new_shapes),
-            any(entry.is_sampled for entry in queries),
-            gap,
-            new_blocks if served.is_at_edge else range(0),
-            _list_omitted_logs(Query(self._log_filter, served.blocks), served.logs, target_limits),
-        )
-        if any(plan) or self.witnesses:
-            may_wait = self._failure_time is None or time.monotonic() - self._failure_time < MAX_LAG_SECONDS
-            with WitnessReader(
-                self._client.select_endpoint(target.endpoint_index, 0), self._log_filter
-            ) as reader:
-                test = _RangeTest(reader, served, target.query, self.witnesses, may_wait)
-                report = await test.run(plan)
-            if reader.is_outdated:
+        limits, queries = self._client.limits, defaultdict[int, list[ServedQuery]](list)
+        for entry in served.queries:
+            queries[entry.endpoint_index].append(entry)
+        if any(limits[index].admission.workaround.reads_blocks for index in queries):
+            return False
+        for index, entries in queries.items():
+            if not await self._check_endpoint(index, served._replace(queries=entries)):
                 return False
-            reader.client.report(admission=report)
-            self.witnesses = test.missing_logs
-            if report.finding is not None or test.missing_logs or test.lacks_evidence:
-                self._failure_time = self._failure_time or time.monotonic()
-                return False
-        self._failure_time = None
+        if queries:
+            self.witnesses, self._failure_time = LogBatch.empty(), None
         self._gaps.record_logs(served.logs)
         return True
+
+    async def _check_endpoint(self, endpoint_index: int, served: ServedRange) -> bool:
+        """`served` has only the queries of that endpoint."""
+        plan = self._plan_test(endpoint_index, served)
+        if not (any(plan) or self.witnesses):
+            return True
+        query = max(
+            served.queries,
+            key=lambda entry: (entry.is_sampled and not plan.has_new_shape, len(entry.query.blocks)),
+        ).query
+        may_wait = self._failure_time is None or time.monotonic() - self._failure_time < MAX_LAG_SECONDS
+        with WitnessReader(self._client.select_endpoint(endpoint_index, 0), self._log_filter) as reader:
+            test = _RangeTest(reader, served, query, self.witnesses, may_wait)
+            report = await test.run(plan)
+        if reader.is_outdated:
+            return False
+        reader.client.report(admission=replace(report, epoch=reader.epoch))
+        if report.is_inconclusive and served.logs:
+            self._retested_endpoints.add(endpoint_index)
+        if report.finding is None and not (test.missing_logs or test.lacks_evidence):
+            return True
+        self.witnesses, self._failure_time = test.missing_logs, self._failure_time or time.monotonic()
+        return False
+
+    def _plan_test(self, endpoint_index: int, served: ServedRange) -> "_Plan":
+        limits = self._client.limits[endpoint_index]
+        is_sampled = any(entry.is_sampled for entry in served.queries)
+        # Logs of the filter are witnesses that an earlier test may have lacked.
+        retests = is_sampled or (bool(served.logs) and endpoint_index not in self._retested_endpoints)
+        min_gap_length = min(MIN_GAP_SHARE * limits.lowest_head, LONG_GAP_BLOCK_COUNT)
+        gap, spacing = self._gaps.find_gap(served.logs, served.blocks, min_gap_length)
+        header_count = GAP_SPACINGS * spacing
+        first_new_block = max(served.blocks.start, limits.admission.admitted_through + 1)
+        return _Plan(
+            not all(limits.admission.covers(entry.query.shape, not retests) for entry in served.queries),
+            is_sampled,
+            gap[: math.ceil(header_count)] if header_count <= MAX_GAP_HEADER_COUNT else range(0),
+            range(first_new_block, served.blocks.stop) if served.is_at_edge else range(0),
+            _list_omitted_logs(Query(self._log_filter, served.blocks), served.logs, limits),
+        )
 
 
 async def examine_response(client: EndpointClient, query: Query, known: LogBatch) -> bool:
@@ -157,7 +147,7 @@ async def examine_response(client: EndpointClient, query: Query, known: LogBatch
         if served is None or not (missing := reader.find_missing_logs(known, served)):
             return False
         if finding := await find_workaround(reader, query, known, missing):
-            client.report(admission=AdmissionReport(finding, (0, finding.history_start - 1)))
+            client.report(admission=AdmissionReport.from_finding(finding))
     return finding is not None
 
 
@@ -207,10 +197,9 @@ class _RangeTest:
         self._reader = reader
         self._served = served
         self._query = query
-        self._witnesses = witnesses
+        self._witnesses = WitnessSet(reader, served.logs, witnesses)
         self._may_wait = may_wait
         self._readings: list[Reading] = []
-        self._has_widened_windows = False
         overlap = range(
             max(served.blocks.start, query.blocks.start), min(served.blocks.stop, query.blocks.stop)
         )
@@ -218,116 +207,53 @@ class _RangeTest:
         self._own_density = (len(served.logs) + 1) / len(served.blocks)
 
     async def run(self, plan: _Plan) -> AdmissionReport:
-        reader, query, limits = self._reader, self._query, self._reader.client.limits
-        unindexed = self._witnesses
+        reader, query, unindexed = self._reader, self._query, self._witnesses.logs
         # The earlier test of the shape may have reached only sound backends.
-        tests_shape = plan.has_new_shape or (plan.is_sampled and limits.has_omitted_logs)
-        is_sparse = 2 * WIDTH_GROWTH * self._own_density * len(query.blocks) < limits.max_results
-        shape = enlarge_shape(query.shape, WIDTH_GROWTH if is_sparse else 1, limits)
-        wide_blocks = self._widen_blocks(shape.block_count)
+        tests_shape = plan.has_new_shape or (plan.is_sampled and reader.client.limits.has_omitted_logs)
+        shape_test = ShapeTest(self._witnesses, query, self._served.blocks, self._may_wait)
         await asyncio.gather(
-            *([self._read_shape_windows(wide_blocks)] if tests_shape else []),
+            *([shape_test.read_witnesses()] if tests_shape else []),
             *([self._read_random_sample()] if plan.is_sampled else []),
             *([self._read_suspects(plan.gap, 2)] if plan.gap else []),
             *([self._read_new_blocks(plan.new_blocks)] if plan.new_blocks else []),
             *map(self._read_known_log, plan.omitted_logs),
         )
-        own_logs = Query(reader.log_filter, self._served.blocks).select_logs(self._witnesses)
+        own_logs = Query(reader.log_filter, self._served.blocks).select_logs(self._witnesses.logs)
         if finding := await self._compare_logs(own_logs):
-            return AdmissionReport(finding, (0, finding.history_start - 1))
+            return AdmissionReport.from_finding(finding)
         if self.missing_logs:
             return AdmissionReport()
         if report := await self._check_evidence():
             return report
-        result: Finding | bool = True
         if unindexed and not Query(reader.log_filter, self._served.blocks).select_logs(unindexed):
             number = unindexed.block_number.item(0)
-            result = await self._check_shape(query._replace(blocks=range(number, number + 1)), query.shape)
-        elif tests_shape:
-            result, shape = await self._admit_shape(shape, wide_blocks, bool(own_logs))
-            if not is_sparse:  # The result cap allows no wider range, so none can be tested.
-                shape = replace(shape, block_count=int(DENSE_WIDTH_GROWTH * shape.block_count))
-        elif plan.is_sampled and not own_logs:
-            result = await self._check_shape(query, query.shape)
-        if isinstance(result, Finding):
-            return AdmissionReport(result, (0, result.history_start - 1))
-        return AdmissionReport(shape=shape if tests_shape and not unindexed else None)
+            return await self._check_query(query._replace(blocks=range(number, number + 1)))
+        if tests_shape:
+            report = await shape_test.run(has_served_witnesses=bool(query.select_logs(own_logs)))
+            return replace(report, shape=None) if unindexed else report
+        return await self._check_query(query) if plan.is_sampled and not own_logs else AdmissionReport()
 
-    def _widen_blocks(self, width: int) -> range:
-        blocks, limits = self._query.blocks, self._reader.client.limits
-        stop = max(blocks.stop, min(blocks.start + width, limits.admission.admitted_through + 1))
-        start = min(blocks.start, max(stop - width, limits.lowest_block))
-        return limits.admission.workaround.clip_range(range(start, stop), blocks.start)
-
-    async def _add_windows(self, windows: Sequence[range], log_filter: LogFilter | None = None) -> bool:
-        """Return whether all have been answered."""
-        is_answered = True
-        for window in await asyncio.gather(*(self._reader.read_window(item, log_filter) for item in windows)):
-            if (
-                window.logs is not None
-                and not window.logs
-                and self._served.logs.slice_blocks(window.blocks[0], window.blocks[-1])
-            ):
-                window = await self._reader.read_window(
-                    window.blocks, log_filter
-                )  # It may be empty by chance.
-                is_answered &= bool(window.logs)
-            self._witnesses = unite_logs(self._witnesses, window.logs)
-            is_answered &= window.logs is not None
-        return is_answered
+    async def _check_query(self, query: Query) -> AdmissionReport:
+        result = await check_shape(
+            self._reader, query, self._query.shape, self._witnesses.logs, may_wait=self._may_wait
+        )
+        return AdmissionReport.from_finding(result) if isinstance(result, Finding) else AdmissionReport()
 
     async def _add_blocks(self, numbers: Sequence[int], reads_by_hash: bool = False) -> None:
         headers = [header for header in await self._reader.read_headers(numbers) if header.has_transactions]
         readings = await self._reader.read_blocks(headers, self._served.logs, reads_by_hash)
         self._readings += readings
-        self._witnesses = unite_logs(self._witnesses, *(reading.logs for reading in readings))
-
-    async def _read_shape_windows(self, blocks: range) -> None:
-        """Wide windows may share a fault of the query's width, and unfiltered ones a fault of scans."""
-        reader, served, limits = self._reader, self._served, self._reader.client.limits
-        reads: list[Awaitable[object]] = [self._read_narrow_windows(blocks)]
-        if served.logs and self._query.log_filter.addresses is None:
-            addresses = pack_addresses(set(map(bytes, served.logs.address[:LISTED_ADDRESS_COUNT])))
-            listed = LogFilter(self._query.log_filter.topics, addresses).partition(limits)[0]
-            window = draw_window(
-                self._blocks, reader.get_window_width(self._own_density, WINDOW_LOG_COUNTS[1])
-            )
-            reads.append(self._add_windows([window], listed))
-        await asyncio.gather(*reads)
-
-    async def _read_narrow_windows(self, blocks: range) -> None:
-        """`log_density` is measured near the head, so windows of older blocks may have far too few logs."""
-        windows = self._choose_windows(blocks, self._reader.admission.log_density)
-        if not await self._add_windows(windows):
-            return
-        batches = [Query(UNFILTERED, window).select_logs(self._witnesses) for window in windows]
-        if sum(len(list_log_blocks(logs)) for logs in batches) < MIN_WITNESS_BLOCK_COUNT:
-            # The last window may lie near the head, which would distort a mean.
-            log_count = statistics.median_low(map(len, batches))
-            wider_windows = self._choose_windows(self._query.blocks, (log_count or 0.5) / len(windows[0]))
-            if len(wider_windows[0]) >= 2 * len(windows[0]):
-                self._has_widened_windows = True
-                await self._add_windows(wider_windows)
-
-    def _choose_windows(self, blocks: range, log_density: float) -> list[range]:
-        reader, density = self._reader, max(log_density, self._own_density)
-        min_width, max_width = (reader.get_window_width(density, count) for count in WINDOW_LOG_COUNTS)
-        trusted_width = max([TRUSTED_WIDTH, *(shape.block_count for shape in reader.admission.shapes)])
-        width = max(min_width, min(trusted_width, max_width))
-        is_dense = width * density > WINDOW_LOG_COUNTS[1] / 4
-        return spread_windows(
-            blocks, min(width, len(blocks) / 2), DENSE_WINDOW_COUNT if is_dense else SPARSE_WINDOW_COUNT
-        )
+        self._witnesses.add_logs(*(reading.logs for reading in readings))
 
     async def _read_random_sample(self) -> None:
         density = max(self._reader.admission.log_density, self._own_density)
         # Each width may share a fault of the query, or show too few logs.
-        width = self._reader.get_window_width(density, random.choice([MIN_HIDDEN_CAP, WINDOW_LOG_COUNTS[1]]))
+        width = self._reader.get_window_width(density, random.choice([MIN_HIDDEN_CAP, MAX_WINDOW_LOG_COUNT]))
         number = random.choice(
             random.choice([self._blocks, list_log_blocks(self._served.logs) or self._blocks])
         )
         await asyncio.gather(
-            self._add_windows([draw_window(self._blocks, width)]), self._add_blocks([number], True)
+            self._witnesses.read_windows([draw_window(self._blocks, width)]), self._add_blocks([number], True)
         )
 
     async def _read_suspects(self, numbers: Sequence[int], max_count: int) -> None:
@@ -340,7 +266,9 @@ class _RangeTest:
         """A fault may have begun since the history was admitted."""
         reader = self._reader
         width = reader.get_window_width(max(reader.admission.log_density, self._own_density))
-        is_answered = await self._add_windows(spread_windows(blocks, width, DENSE_WINDOW_COUNT + 1))
+        is_answered = await self._witnesses.read_windows(
+            spread_windows(blocks, width, DENSE_WINDOW_COUNT + 1)
+        )
         has_scans = is_answered and reader.widest_filter is UNFILTERED
         count = min(len(blocks) // (8 if has_scans else 1), CATCH_UP_HEADER_COUNTS[not has_scans])
         last_log_block = int(self._served.logs.block_number.max(initial=blocks.start))
@@ -359,7 +287,7 @@ class _RangeTest:
 
     async def _read_known_log(self, log: ReferenceLog) -> None:
         if header := await self._reader.read_known_header(log.block_number):
-            self._witnesses = unite_logs(self._witnesses, await read_witnesses(self._reader, header, log))
+            self._witnesses.add_logs(await read_witnesses(self._reader, header, log))
 
     async def _compare_logs(self, own_logs: LogBatch) -> Finding | None:
         reader, served = self._reader, self._served
@@ -400,55 +328,3 @@ class _RangeTest:
                 finding, (blocks.start, finding.history_start - 1) if is_old_fault else None
             )
         return None
-
-    async def _check_shape(self, query: Query, shape: FilterShape, response_count: int = 1) -> Finding | bool:
-        return await check_shape(self._reader, query, shape, self._witnesses, response_count, self._may_wait)
-
-    async def _admit_shape(
-        self, shape: FilterShape, wide_blocks: range, has_own_logs: bool
-    ) -> tuple[Finding | bool, FilterShape]:
-        """Return the result, and the shape that has passed."""
-        reader, query, limits = self._reader, self._query, self._reader.client.limits
-        gap_length = len(GapTracker.find_widest_gap(self._served.logs, self._served.blocks))
-        has_long_gap = MAX_SHORT_GAP_LENGTH < len(self._blocks) < 2 * gap_length
-        response_count = GAP_RESPONSE_COUNT if has_long_gap or limits.has_omitted_logs else 1
-        result = await self._check_shape(query._replace(blocks=wide_blocks), shape, response_count)
-        if not result and len(wide_blocks) > len(query.blocks):
-            shape = replace(shape, block_count=len(query.blocks))
-            result = await self._check_shape(query, shape, response_count)
-            wide_blocks = query.blocks
-        if result is True and self._has_widened_windows:
-            # A short list may have held only an event of one block near the head.
-            wide_query = query._replace(blocks=wide_blocks)
-            own_logs = wide_query.select_logs(self._witnesses)
-            result = await check_shape(reader, wide_query, shape, own_logs, may_wait=self._may_wait) or True
-        for log in (
-            ()
-            if result or has_own_logs
-            else filter(None, (limits.lowest_reference_log, limits.highest_reference_log))
-        ):
-            # These blocks have shown no log, so a range of their width is placed at one that is known.
-            await self._add_windows(
-                [range(log.block_number, log.block_number + 1)], build_reference_filter(log)
-            )
-            start = min(log.block_number, max(limits.lowest_block, log.block_number + 1 - shape.block_count))
-            stop = max(log.block_number, min(start + shape.block_count - 1, limits.lowest_head)) + 1
-            blocks = limits.admission.workaround.clip_range(range(start, stop), log.block_number)
-            if isinstance(
-                result := await self._check_shape(query._replace(blocks=blocks), shape, response_count),
-                Finding,
-            ):
-                break
-        has_list = max(reader.log_filter.address_count, len(reader.log_filter.topics or ())) > 1
-        if (
-            has_list
-            and self._witnesses
-            and not isinstance(result, Finding)
-            and not reader.admission.covers(replace(shape, block_count=2))
-        ):
-            # A backend that reads only a part of a list leaves no gap, so no range proof would notice it.
-            numbers = sorted(self._witnesses.block_number.tolist())[1 - MIN_HIDDEN_CAP :]
-            blocks = range(numbers[0], numbers[-1] + 1)[-min(TRUSTED_WIDTH, len(query.blocks)) :]
-            blocks = limits.admission.workaround.clip_range(blocks, blocks[-1])
-            result = await self._check_shape(query._replace(blocks=blocks), shape, LIST_RESPONSE_COUNT)
-        return result, shape

@@ -23,7 +23,7 @@ from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
-from chainfill.rpc.endpoints.findings import Admission, ReferenceLog, Workaround
+from chainfill.rpc.endpoints.findings import Admission, ReferenceLog, Workaround, get_lowest_limit
 from chainfill.rpc.endpoints.permits import CallPurpose, Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
@@ -72,9 +72,10 @@ class WitnessReader:
         self.usual_defects = Defect(self.admission.usual_defects)
         self.has_block_receipts = self.admission.has_block_receipts
         self.has_exact_blooms = self.admission.has_exact_blooms
+        self.epoch = self.admission.epoch
         self._method_lock = asyncio.Lock()
         self._initial_workaround = self.admission.workaround
-        self._max_range = client.limits.max_range
+        self._stated_range: int | None = None
         self.max_log_count = client.limits.max_log_count
         self._is_scan_failing = False
         self._batch_size = HEADER_BATCH_SIZE
@@ -97,6 +98,10 @@ class WitnessReader:
         return self.admission.workaround != self._initial_workaround or self.client.has_skipped_calls
 
     @property
+    def max_range(self) -> int | None:
+        return get_lowest_limit(self._stated_range, self.client.limits.max_range)
+
+    @property
     def widest_filter(self) -> LogFilter:
         if not (self.client.limits.requires_address or self._is_scan_failing):
             return UNFILTERED
@@ -108,7 +113,7 @@ class WitnessReader:
 
     def get_window_width(self, log_density: float, log_count: int = WINDOW_LOG_COUNT) -> int:
         width = min(log_count, self.client.limits.max_results / 2) / max(log_density, 1e-9)
-        return math.ceil(min(width, self._max_range or width, self.client.limits.max_range or width))
+        return math.ceil(min(width, self.max_range or width))
 
     def report_progress(self, number: int, cause: str) -> None:
         """`cause` becomes the stall reason if the search lasts."""
@@ -158,7 +163,7 @@ class WitnessReader:
         blocks = self.admission.workaround.clip_range(blocks, blocks[-keeps_end])
         width = len(blocks)
         for _ in range(MAX_WINDOW_CALLS):
-            width = min(width, self._max_range or width)
+            width = min(width, self.max_range or width)
             blocks = blocks[-width:] if keeps_end else blocks[:width]
             sent_filter = log_filter or self.widest_filter
             result = await self.send_query(Query(sent_filter, blocks))
@@ -169,7 +174,7 @@ class WitnessReader:
             if failure.outcome in (Outcome.ADDRESS_REQUIRED, Outcome.TIMEOUT) and sent_filter is UNFILTERED:
                 self._is_scan_failing = True
             elif failure.outcome is Outcome.RANGE_TOO_WIDE and (failure.stated_limit or width) < width:
-                self._max_range = failure.stated_limit
+                self._stated_range = failure.stated_limit
             elif width == 1:
                 break
             else:

@@ -213,6 +213,23 @@ def spread_windows(blocks: range, block_count: float, window_count: int) -> list
     return [blocks[:width], *(draw_window(part, width) for part in parts), blocks[-width:]]
 
 
+def place_ranges(numbers: list[int], width: int, limits: EndpointLimits) -> list[range]:
+    """Return ranges of `width` blocks that in turn end and start at the sorted witness blocks `numbers`."""
+    bounds = range(
+        min(limits.lowest_block, numbers[0]), max(limits.admission.admitted_through, numbers[-1]) + 1
+    )
+    ranges: list[range] = []
+    remaining = numbers
+    while remaining and (len(ranges) < 2 or len(numbers) - len(remaining) < MIN_WITNESS_BLOCK_COUNT):
+        starts_at_witness = len(ranges) % 2
+        number = remaining[0 if starts_at_witness else -1]
+        start = min(number, bounds.stop - width) if starts_at_witness else number + 1 - width
+        blocks = bounds[max(0, start - bounds.start) :][:width]
+        ranges.append(limits.admission.workaround.clip_range(blocks, number))
+        remaining = [other for other in remaining if other not in ranges[-1]]
+    return ranges
+
+
 def choose_epoch_block(blocks: range) -> int:
     """Return the highest of `blocks` whose number has the most of `EPOCH_FACTORS`."""
     multiples = (blocks[-1] // divisor * divisor for divisor in accumulate(EPOCH_FACTORS, operator.mul))

@@ -32,6 +32,8 @@ QUICK_TRIAL_COUNT = 3
 RATE_TRIAL_COUNT = 32
 """A backend that gets a quarter of the calls answers none of these in 1 of 10,000 tests."""
 MIN_FAILURE_COUNT = 3
+EXPECTED_FAILURE_COUNT = 12
+"""A query passes once it has had the trials in which the faulty one fails this often."""
 RECENT_BLOCK_COUNT = 2_048
 """A log index may trail the finalized headers by this much without being faulty."""
 MAX_REPEATED_LOG_COUNT = 500
@@ -155,8 +157,9 @@ class _Search:
         self._narrow_blocks = range(max(query.blocks.start, number - 1), min(query.blocks.stop, number + 2))
         self._is_intermittent = False
         """Only some backends have the fault, so a query has to pass nearly every time."""
+        self._trial_count = RATE_TRIAL_COUNT
         self._allowed_failure_count = 0
-        """Of `RATE_TRIAL_COUNT` responses, as many as any query loses at random."""
+        """Of `_trial_count` responses, as many as any query loses at random."""
         self._log_counts: dict[range, int] = {}
         """By range, of the nonempty responses that lacked the log."""
         self._large_failure_counts: Counter[tuple[range, int]] = Counter()
@@ -287,6 +290,9 @@ class _Search:
         self._allowed_failure_count = (
             0 if self._has_inner_omission else min(2 * noise, (noise + results[False]) // 2)
         )
+        if not noise:
+            growth = EXPECTED_FAILURE_COUNT / max(MIN_FAILURE_COUNT, results[False])
+            self._trial_count = max(self._trial_count, int(growth * RATE_TRIAL_COUNT))
         if results[False] >= MIN_FAILURE_COUNT * (1 + noise) or (results[False] and self._has_inner_omission):
             return True
         is_persistent = not self._is_intermittent and noise < RATE_TRIAL_COUNT * 3 / 4
@@ -296,7 +302,7 @@ class _Search:
     async def _is_served(self, query: Query, accepts_refusal: bool = False) -> bool:
         results: Counter[bool | None] = Counter()
         if self._is_intermittent:
-            while results.total() < RATE_TRIAL_COUNT and results[False] <= self._allowed_failure_count:
+            while results.total() < self._trial_count and results[False] <= self._allowed_failure_count:
                 results[await self._send_query(query)] += 1
             return results[False] <= self._allowed_failure_count and (results[True] > 0 or accepts_refusal)
         # A rare healthy backend lets any query pass, and any response may be empty at random.
@@ -404,7 +410,7 @@ class _Search:
             log_filter = build_reference_filter(log).apply_workaround(limits.admission.workaround)
             if logs := (await self._reader.send_query(Query(log_filter, numbers))).logs:
                 search = _Search(self._reader, self._query, logs.slice(0, 1), self._is_proven)
-                search._is_intermittent = self._is_intermittent
+                search._is_intermittent, search._trial_count = self._is_intermittent, self._trial_count
                 search._allowed_failure_count = self._allowed_failure_count
                 return await search._is_served(search._build_query(self._query.shape, blocks))
         return None

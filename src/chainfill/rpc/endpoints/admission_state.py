@@ -1,5 +1,6 @@
 """The admission of one endpoint, and the blocks that rest on it. No I/O and no clock."""
 
+import secrets
 from functools import reduce
 
 from msgspec import Struct, field
@@ -9,6 +10,7 @@ from chainfill.rpc.endpoints.findings import (
     Admission,
     AdmissionReport,
     Contradiction,
+    FilterShape,
     Finding,
     HistoryReport,
     ReferenceLog,
@@ -93,10 +95,20 @@ class AdmissionState(Struct, omit_defaults=True):
         """Other contracts may show pruning that the earlier ones did not."""
         if checksum != self.sources_checksum:
             self.sources_checksum, self.current = checksum, replace(self.current, admitted_from=None)
+            self.start_epoch()
+
+    def start_epoch(self) -> None:
+        """Ignore the running tests. A counter would repeat after a restore, or equal another endpoint's."""
+        self.current = replace(self.current, epoch=secrets.randbits(32))
 
     def revoke_trust(self) -> None:
         """Keep only the faults, since another node may answer under a changed URL."""
-        self.current = replace(self.current, admitted_from=None, admitted_through=0, shapes=())
+        self.current = replace(self.current, admitted_through=0)
+        self._revoke_tests()
+
+    def _revoke_tests(self) -> None:
+        self.current = replace(self.current, admitted_from=None, shapes=(), inconclusive_shapes=())
+        self.start_epoch()
 
     def inherit_blocks(self, other: "AdmissionState") -> None:
         """Answer for the blocks of an endpoint that is gone, since this may be its new URL."""
@@ -149,22 +161,30 @@ class AdmissionState(Struct, omit_defaults=True):
     def record_report(self, report: AdmissionReport) -> bool:
         """Return whether it casts doubt on all responses so far."""
         current = self.current
-        if (shape := report.shape) is not None:
-            shapes = (*(other for other in current.shapes if not shape.covers(other)), shape)
-            self.current = replace(current, shapes=shapes)
+        if report.shape is not None and report.epoch == current.epoch:
+            self._record_shape(report.shape, report.is_inconclusive)
         if report.examined_contradiction == current.contradiction:
             self.current = replace(self.current, contradiction=None)
         if expired := [item for item in current.findings if item in report.expired_findings]:
             self._set_findings(*(item for item in current.findings if item not in expired))
-        if report.history is not None:
+        if report.history is not None and report.epoch == current.epoch:
             self._record_history(report.history)
         return report.finding is not None and self._record_finding(report.finding, report.doubtful_blocks)
 
+    def _record_shape(self, shape: FilterShape, is_inconclusive: bool) -> None:
+        current = self.current
+        if not is_inconclusive:
+            self.current = replace(current, shapes=_add_shape(current.shapes, shape))
+        elif not current.covers(shape, includes_inconclusive=True):
+            self.current = replace(
+                current, inconclusive_shapes=_add_shape(current.inconclusive_shapes, shape)
+            )
+            if not current.inconclusive_shapes:
+                self.restart_sampling()
+
     def _record_history(self, history: HistoryReport) -> None:
         self.current = replace(self.current, resumed_from=history.admitted_from)
-        # The finding may have been dropped during the probe, which has not examined the blocks below it.
-        history_start = max((item.history_start for item in self.current.findings), default=0)
-        if history.admitted_through is not None and history.history_start <= history_start:
+        if history.admitted_through is not None:
             self.current = replace(
                 self.current,
                 admitted_from=history.admitted_from,
@@ -207,9 +227,8 @@ class AdmissionState(Struct, omit_defaults=True):
         """Other queries are sent from now on, so the endpoint has to pass again."""
         initial = Workaround(first_block=self.current.workaround.first_block)
         workaround = reduce(Workaround.combine, filter(None, (item.workaround for item in findings)), initial)
-        self.current = replace(
-            self.current, findings=findings, workaround=workaround, shapes=(), admitted_from=None
-        )
+        self.current = replace(self.current, findings=findings, workaround=workaround)
+        self._revoke_tests()
 
     def _suspect_served_blocks(self) -> None:
         self.extra_sample_count = SAMPLES_AFTER_FINDING
@@ -217,6 +236,10 @@ class AdmissionState(Struct, omit_defaults=True):
         if self.served_blocks is not None:
             self.record_query(self.served_blocks, is_outdated=True)
             self.served_blocks = None
+
+
+def _add_shape(shapes: tuple[FilterShape, ...], shape: FilterShape) -> tuple[FilterShape, ...]:
+    return *(other for other in shapes if not shape.covers(other)), shape
 
 
 def _extend_range(blocks: BlockRange | None, other: BlockRange) -> BlockRange:

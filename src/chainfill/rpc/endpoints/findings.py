@@ -113,8 +113,6 @@ class HistoryReport(Struct, omit_defaults=True):
     highest_reference_log: ReferenceLog | None = None
     positions: dict[bytes, tuple[int, int]] = {}
     """By transaction. They show whether two endpoints number logs differently."""
-    history_start: int = 0
-    """The probe has left out the lower blocks, since a finding excluded them."""
 
 
 class AdmissionReport(Struct, omit_defaults=True):
@@ -124,7 +122,16 @@ class AdmissionReport(Struct, omit_defaults=True):
     expired_findings: tuple[Finding, ...] = ()
     examined_contradiction: Contradiction | None = None
     shape: FilterShape | None = None
+    is_inconclusive: bool = False
+    """The test of `shape` had no witness or no response."""
     history: HistoryReport | None = None
+    epoch: int = 0
+    """As of the start of the test. `shape` and `history` count only while it is current."""
+
+    @classmethod
+    def from_finding(cls, finding: Finding) -> "AdmissionReport":
+        """For a fault that may have affected all blocks below its `history_start`."""
+        return cls(finding, (0, finding.history_start - 1))
 
 
 class Admission(Struct, frozen=True, omit_defaults=True):
@@ -134,6 +141,10 @@ class Admission(Struct, frozen=True, omit_defaults=True):
     resumed_from: int = 0
     """The lowest block that a task has needed at the last probe, such as the first of a catch-up."""
     shapes: tuple[FilterShape, ...] = ()
+    inconclusive_shapes: tuple[FilterShape, ...] = ()
+    """Their tests had no result, and are repeated with each sample."""
+    epoch: int = 0
+    """A random number that changes whenever earlier tests cease to count."""
     findings: tuple[Finding, ...] = ()
     workaround: Workaround = Workaround()
     """Those of all `findings`, combined."""
@@ -152,12 +163,13 @@ class Admission(Struct, frozen=True, omit_defaults=True):
     def is_last_resort(self) -> bool:
         return any(finding.is_last_resort for finding in self.findings)
 
-    def covers(self, shape: FilterShape) -> bool:
+    def covers(self, shape: FilterShape, includes_inconclusive: bool = False) -> bool:
+        shapes = self.shapes + self.inconclusive_shapes * includes_inconclusive
         shape = msgspec.structs.replace(shape, block_count=max(2, shape.block_count))
         # The code path for one value needs its own test, but not at every width.
         narrow = msgspec.structs.replace(shape, block_count=2)
-        return any(admitted.covers(narrow) for admitted in self.shapes) and any(
-            admitted.covers(shape, min_list_length=1) for admitted in self.shapes
+        return any(other.covers(narrow) for other in shapes) and any(
+            other.covers(shape, min_list_length=1) for other in shapes
         )
 
 

@@ -86,6 +86,7 @@ class EndpointOmissionStats:
         self.lowest_reference_log = saved.lowest_reference_log
         self.has_mixed_numbering, self.admission = saved.has_mixed_numbering, saved.admission
         self.admission.migrate_findings()
+        self.admission.start_epoch()
         self.unconfirmed_ranges = UnconfirmedRanges(saved.unconfirmed_ranges)
 
     def inherit_blocks(self, saved: SavedOmissionStats) -> None:

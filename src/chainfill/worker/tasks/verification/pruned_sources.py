@@ -12,6 +12,7 @@ from msgspec import UNSET
 
 from chainfill.ingest.recheck.block_readings import read_routes
 from chainfill.ingest.recheck.source_blooms import has_source_bloom
+from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.config.model import MAX_BLOCK, Source
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
@@ -25,7 +26,7 @@ from chainfill.storage.record_content import read_record_rows
 from chainfill.worker.tasks.verification.findings import Findings
 
 MIN_BLOCK_COUNT = 3
-"""One block is no evidence if the endpoint has older logs of other contracts."""
+"""Without a usable root, one block is no evidence if the endpoint has older logs of other contracts."""
 
 
 class PrunedSourceCheck:
@@ -104,7 +105,9 @@ class PrunedSourceCheck:
         self._pruned_blocks[source.fingerprint] = self._findings.report.pruned_blocks[source.fingerprint] = (
             numbers
         )
-        return control_block > number or len(numbers) >= MIN_BLOCK_COUNT
+        # Where receipts reproduce the root, a failed transaction has one too.
+        has_root = (await get_profile(self._client)).receipt_encoding is not None
+        return has_root or control_block > number or len(numbers) >= MIN_BLOCK_COUNT
 
     async def _has_receipts(self, number: int) -> bool:
         routes = await read_routes(
