@@ -1,13 +1,12 @@
 """Samples a chain: its head, its provider's caps, its children and the density of its logs."""
 
-import contextlib
 import random
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
-from chainfill.ingest.forecast.sampler import CallBudgetError, Sampler
+from chainfill.ingest.forecast.sampler import Sampler
 from chainfill.ingest.forecast.windows import Caps, Window, WindowSampler
 from chainfill.metastore.coverage import split_by_depth
 from chainfill.model.config.model import (
@@ -183,9 +182,8 @@ async def _survey_history(sampler: Sampler, windows: WindowSampler, survey: Surv
     stratum_count = max(1, int((1 - RETRY_SHARE) * (sampler.remaining_count - CAP_CALL_COUNT)))
     survey.windows = await windows.sample_strata(log_filter, survey.blocks, stratum_count, count_logs)
     densest, _ = max(survey.windows, key=lambda item: item[1].log_count / len(item[0].blocks))
-    with contextlib.suppress(CallBudgetError):
-        blocks = range(survey.blocks.start, densest.blocks.stop)
-        await windows.find_result_cap(log_filter, blocks, len(densest.blocks), CAP_CALL_COUNT)
+    blocks = range(survey.blocks.start, densest.blocks.stop)
+    await windows.find_result_cap(log_filter, blocks, len(densest.blocks), CAP_CALL_COUNT)
     if row_count := sum(map(len, encoded_batches)):
         writer = SegmentWriter()
         for rows in sorted(filter(None, encoded_batches), key=lambda rows: rows.block_number[0]):

@@ -131,10 +131,11 @@ class WindowSampler:
             if width >= max_width or refused <= CAP_PRECISION * width:
                 break
             wider = math.ceil(min(max_width, 3 * width, math.sqrt(width * refused)))
-            if await self.try_window(log_filter, blocks[-wider:]) is None:
-                refused = wider
-            else:
-                width = wider
+            with contextlib.suppress(CallBudgetError):
+                if await self.try_window(log_filter, blocks[-wider:]) is None:
+                    refused = wider
+                else:
+                    width = wider
         if self._has_refusal and not self.caps.max_results and self._max_log_count:
             self.caps.max_results = self._max_log_count
 
@@ -157,7 +158,10 @@ class WindowSampler:
         def choose_width(index: int) -> int:
             neighbours = sorted(densities, key=lambda other: (abs(other - index), other))[:3]
             density = max((densities[other] for other in neighbours), default=1e-12)
-            log_count = min(WINDOW_LOG_COUNT, WINDOW_FILL * (self.caps.max_results or math.inf))
+            guessed_cap = 2 * self._max_log_count if self._has_refusal else 0
+            log_count = min(
+                WINDOW_LOG_COUNT, WINDOW_FILL * (self.caps.max_results or guessed_cap or math.inf)
+            )
             return math.ceil(min(len(strata[index]), self.caps.max_range or math.inf, log_count / density))
 
         for start in range(0, stratum_count, CONCURRENT_WINDOW_COUNT):
