@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from chainfill.coordinator.head.network_guard import NetworkGuard
-from chainfill.coordinator.head.network_state import PASSES_AFTER_MISMATCH
+from chainfill.coordinator.record_checks.network_guard import NetworkGuard
+from chainfill.coordinator.record_checks.network_state import PASSES_AFTER_MISMATCH
 
 STORED_HASH, OTHER_HASH = b"\x01" * 32, b"\x02" * 32
 

@@ -4,8 +4,8 @@ import asyncio
 from contextlib import closing
 from unittest.mock import AsyncMock, Mock
 
-from chainfill.coordinator.head.network_guard import NetworkGuard
-from chainfill.coordinator.head.network_state import PASSES_AFTER_MISMATCH
+from chainfill.coordinator.record_checks.network_guard import NetworkGuard
+from chainfill.coordinator.record_checks.network_state import PASSES_AFTER_MISMATCH
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from tests.coordinator.test_network_guard import OTHER_HASH, STORED_HASH
 from tests.rpc.test_endpoint_pool import build_chain

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from chainfill.coordinator.head.network_guard import SAMPLE_COUNT
+from chainfill.coordinator.record_checks.network_guard import SAMPLE_COUNT
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from chainfill.coordinator.head.network_guard import SAMPLE_COUNT
+from chainfill.coordinator.record_checks.network_guard import SAMPLE_COUNT
 from chainfill.testbed.waiting import wait_until
 from tests.harness.balanced_chain import (
     LoadBalancer,

@@ -32,7 +32,6 @@ from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import MAX_LIVE_BLOCKS_PER_STEP, HeadFollower
 from chainfill.coordinator.head.hang_detection import wait_unless_hanging
 from chainfill.coordinator.head.indexer import BlockIndexer, StaleDecisionError
-from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.poll_schedule import (
     MAX_LIVE_POLL_SECONDS,
     MIN_BACKFILL_POLL_SECONDS,
@@ -40,9 +39,10 @@ from chainfill.coordinator.head.poll_schedule import (
     get_backfill_interval,
 )
 from chainfill.coordinator.head.prefetcher import HeadPrefetcher
-from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.head.rival_heads import CONTEST_SECONDS
 from chainfill.coordinator.head.row_hashes import has_matching_log, is_row_of_header, read_last_row
+from chainfill.coordinator.record_checks.network_guard import NetworkGuard
+from chainfill.coordinator.record_checks.record_verifier import RecordVerifier
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId, DiscardFetches, RecordKind, ReportHead

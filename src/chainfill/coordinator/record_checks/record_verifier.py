@@ -16,9 +16,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from chainfill.coordinator.head.network_guard import NetworkGuard
-from chainfill.coordinator.head.network_state import RETRY_SECONDS
-from chainfill.coordinator.head.stopped_forks import StoppedForks
+from chainfill.coordinator.record_checks.network_guard import NetworkGuard
+from chainfill.coordinator.record_checks.network_state import RETRY_SECONDS
+from chainfill.coordinator.record_checks.stopped_forks import StoppedForks
 from chainfill.ingest.blocks.linked_branch import find_linked_hash
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.metastore.chain_state import ChainState

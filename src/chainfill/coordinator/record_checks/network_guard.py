@@ -9,7 +9,11 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from chainfill.coordinator.head.network_state import MIN_INTERVAL_SECONDS, PASSES_AFTER_MISMATCH, NetworkState
+from chainfill.coordinator.record_checks.network_state import (
+    MIN_INTERVAL_SECONDS,
+    PASSES_AFTER_MISMATCH,
+    NetworkState,
+)
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE

@@ -11,8 +11,6 @@ import math
 import time
 from collections.abc import Callable, Sequence
 
-from chainfill.coordinator.head.block_search import MAX_RELINK_ROUNDS
-from chainfill.coordinator.head.rival_heads import MAX_POLLED_HEADS, is_far_below
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
 from chainfill.metastore.manifest import BlockId
@@ -25,6 +23,10 @@ MAX_FORK_BLOCKS = 2 * RETAINED_HASH_COUNT
 SAMPLE_INTERVAL_SECONDS = 300.0
 DESCENDANT_COUNT = 16
 """The stopped backend may answer some of the numbers above its head, and the chain may skip some."""
+MAX_RELINK_ROUNDS = 16
+MAX_LAGGING_HEADS = 256
+MIN_LAG_BLOCKS = 32
+"""A backend that is this far below the highest one may have stopped."""
 MAX_CACHED_HEADERS = 8 * MAX_FORK_BLOCKS
 
 
@@ -81,9 +83,9 @@ class StoppedForks:
         results = await self._client.call(calls, is_block_missing)
         if not (heads := [head for result in results if (head := read_header(result, base_block))]):
             raise self._client.build_error("it has not shown its head")
-        highest_block = max(head.number for head in heads)
-        lagging = (head for head in heads if head.number < base_block or is_far_below(head, highest_block))
-        self._lagging_heads = [*dict.fromkeys([*lagging, *self._lagging_heads])][:MAX_POLLED_HEADS]
+        last_lagging_block = max(base_block - 1, max(head.number for head in heads) - MIN_LAG_BLOCKS)
+        lagging = (head for head in heads if head.number <= last_lagging_block)
+        self._lagging_heads = [*dict.fromkeys([*lagging, *self._lagging_heads])][:MAX_LAGGING_HEADS]
         self._descendants.clear()
         self._expiry_time, self._sampled_base = (
             time.monotonic() + SAMPLE_INTERVAL_SECONDS,

@@ -1,0 +1,1 @@
+"""Keeps the responses of another network or branch out of the records that workers have fetched."""
