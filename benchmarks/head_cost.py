@@ -1,6 +1,6 @@
 """Measures the provider calls that following the head costs, and whether the follower keeps up.
 
-    python -m benchmarks.head_cost slow fast fast-quiet window dense [--no-real-blooms]
+    python -m benchmarks.head_cost slow fast fast-known fast-quiet window [--no-real-blooms]
 
 A block's delay runs from the first sample of the provider with it to the first such watermark.
 """
@@ -15,6 +15,7 @@ import numpy as np
 import typer
 
 from benchmarks.head_freshness import time_read
+from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 from chainfill.testbed.verification import verify_ranges
@@ -28,13 +29,13 @@ SCENARIOS = {
     "fast": {"chain.block_time": 0.2},
     "fast-quiet": {"chain.block_time": 0.2},
     "window": {"chain.block_time": 0.2, "chain.finality_depth": 6_000},
-    "dense": {"chain.block_time": 0.01, "chain.live_events_per_block": 1_000, "chain.finality_depth": 2_000},
+    "fast-known": {"chain.block_time": 0.2, "chain.chain_id": 56},
 }
 QUIET_SOURCE = f'[sources.Quiet]\nevents = ["Ping()"]\nchains.sim = {{ addresses = ["0x{"12" * 20}"] }}\n'
 
 
-def sample_head(indexer: Indexer, chain: SimulatorClient, seconds: float) -> str:
-    api, start_time = indexer.api, time.monotonic()
+def sample_head(api: ApiClient, chain: SimulatorClient, seconds: float) -> str:
+    start_time = time.monotonic()
     samples, reads = [], []
     chain.post("counters/reset")
     with ThreadPoolExecutor(16) as executor:
@@ -52,8 +53,9 @@ def sample_head(indexer: Indexer, chain: SimulatorClient, seconds: float) -> str
     rates = {
         method: round(count / seconds, 2) for method, count in counters["calls_by_method"].items() if count
     }
+    calls_per_block = counters["calls"] / max(1, heads[-1] - heads[0])
     return (
-        f"{counters['calls'] / seconds:.2f} calls/s {rates}; "
+        f"{counters['calls'] / seconds:.2f} calls/s {rates}, {calls_per_block:.2f} a block; "
         f"delay {median:.2f} s (median), {p99:.2f} s (p99); "
         f"{sum(read.result() is None for read in reads)} of {len(reads)} reads refused"
     )
@@ -75,7 +77,7 @@ def run_scenario(name: str, settings: dict, seconds: float, seed: int) -> str:
             result = f"{chain.get('counters')['calls_by_method']} in {time.monotonic() - start_time:.0f} s"
         else:
             time.sleep(max(10, 4 * settings["chain.block_time"]))
-            result = sample_head(indexer, chain, seconds)
+            result = sample_head(indexer.api, chain, seconds)
         watermark = indexer.wait_for_paused_head(chain)["watermark"]
         if is_quiet:
             assert indexer.api.list_events(to_block=watermark, timeout=10) == []
