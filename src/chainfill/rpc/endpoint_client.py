@@ -91,6 +91,7 @@ class EndpointClient:
         """Of the last request that did not time out."""
         self.supports_block_hash: bool | None = None
         """Whether `blockHash` filters work. None until `block_query` has checked."""
+        self.has_answered_block_hash = False
         self.has_omitted_block_logs = False
         """Logs that trail a new header say nothing about finalized ranges, so the pool is not told."""
         self.has_system_logs = False

@@ -256,8 +256,16 @@ async def request_block_logs(
 ) -> CallResult:
     is_by_number = client.supports_block_hash is False
     if not is_by_number:
-        [result] = await client.call([_apply_workaround(client, log_filter).build_block_call(header.hash)])
-        is_by_number = _has_other_blocks(result, header) or _has_outcome(result, *_PARAMETER_REJECTIONS)
+        hash_call = _apply_workaround(client, log_filter).build_block_call(header.hash)
+        [result] = await client.call([hash_call])
+        client.has_answered_block_hash |= result.logs is not None
+        if not client.has_answered_block_hash and _has_outcome(result, Outcome.UNAVAILABLE):
+            # An outage would also fail a call by number, or else end before the next call by hash.
+            [by_number] = await client.call([_build_number_call(client, header, log_filter)])
+            if by_number.logs is not None:
+                [result] = await client.call([hash_call])
+                is_by_number = _has_outcome(result, Outcome.UNAVAILABLE)
+        is_by_number |= _has_other_blocks(result, header) or _has_outcome(result, *_PARAMETER_REJECTIONS)
     if is_by_number:
         [result] = await client.call([_build_number_call(client, header, log_filter)])
         if result.logs is not None:
