@@ -375,7 +375,9 @@ class FilterStream:
                 return  # Another attempt has ended while this one waited for its permit.
             limits, batch, should_wait = context.limits, None, False
             self._has_read_failed = False
-            self._has_mixed_numbering |= limits.has_mixed_numbering
+            if limits.has_mixed_numbering and not self._has_mixed_numbering:
+                self._has_mixed_numbering = True
+                return  # The next request prefers the endpoint of `_numbering`.
             if self._conditions[1] != self._combine_workarounds():
                 self._restart()
             if self._cursor.proof.next_block < (first_block := limits.admission.workaround.first_block):

@@ -101,7 +101,9 @@ class RangeFetcher:
             self._reservation,
         )
         self._runner: PlanRunner | None = None
-        self._numbering = Numbering(1)
+        # Other tasks fetch the other sources of these blocks, so all start at the same endpoint.
+        has_all_sources = source_mask + 1 == 1 << len(matcher.definition.sources)
+        self._numbering = Numbering(1, None if has_all_sources or creation_only else 0)
         self._needs_addresses = False
         self._range_count = 0
         self._stall_timeout = STALL_TIMEOUT
