@@ -129,6 +129,24 @@ def test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap(testbed):
     assert_has_whole_chain(indexer, chain)
 
 
+def test_added_source_with_the_events_of_a_saved_one_is_not_fetched_by_a_scan(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0, "provider.max_block_range": 2_000})
+    chain, path = simulator.chain, testbed.directory / "first.toml"
+    config = format_config(simulator, **LAST_OPTIONS | {"rule_count": 1})
+    path.write_text(config)
+    indexer = testbed.start_indexer(path)
+    previous_count = indexer.wait_for_paused_head(chain)["event_count"]
+    chain.post("counters/reset")
+    added = format_config(simulator, **LAST_OPTIONS).partition("[sources.Pool]")[2]
+
+    config += "[sources.OtherPool]" + re.sub(r"\{ source.*?\}, ", "", added, count=1)
+    apply_config(testbed, indexer, config, "--wait")
+
+    added_count = chain.get("truth")["event_count"] - previous_count
+    assert 0 < added_count <= chain.get("served")["events_served"] < added_count + previous_count // 3
+    assert_has_whole_chain(indexer, chain)
+
+
 class RepeatedEventsError(AssertionError):
     """An `apply` has fetched saved events again."""
 

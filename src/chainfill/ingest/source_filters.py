@@ -29,7 +29,7 @@ class SourceFilter:
     has_stored_part: bool
     """The task leaves out another part of the same source, whose logs are stored."""
     has_stored_events: bool = False
-    """Such a part has one of `events`, so a scan by topics would return its logs."""
+    """Such a part, or a saved source of children, has one of `events`, so a scan would return its logs."""
 
     @cached_property
     def topics(self) -> tuple[bytes, ...] | None:
@@ -47,11 +47,23 @@ class SourceFilter:
 
 
 def build_source_filters(
-    matcher: Matcher, source_mask: int, pending_discovery_mask: int, last_block: int, creation_only: bool
+    matcher: Matcher,
+    source_mask: int,
+    pending_discovery_mask: int,
+    last_block: int,
+    creation_only: bool,
+    saved_mask: int = 0,
 ) -> list[SourceFilter]:
+    """`saved_mask` has the sources whose events are stored for some of the task's blocks."""
     sources = matcher.definition.sources
     creation_events = {(rule.parent_index, rule.event) for source in sources for rule in source.factories}
     omitted = [source for index, source in enumerate(sources) if not source_mask >> index & 1]
+    saved_topics = {
+        event.topic0
+        for index, source in enumerate(sources)
+        if source.factories and (saved_mask & ~source_mask) >> index & 1
+        for event in source.events
+    }
     source_filters = []
     for index, source in enumerate(sources):
         if not source_mask >> index & 1 or source.start_block > last_block:
@@ -70,7 +82,7 @@ def build_source_filters(
             rules = ((rule, min(source.end_block, last_block)) for rule in source.factories)
             contracts = frozenset[Contracts]((*source.addresses, *rules))
             stored_parts = [part for part in omitted if part.name == source.name]
-            has_stored_events = any(
+            has_stored_events = any(event.topic0 in saved_topics for event in events) or any(
                 event in part.events
                 for part in stored_parts
                 if part.start_block <= last_block

@@ -401,14 +401,17 @@ class Scheduler:
         return 1 / range_cap > max(MAX_DISCOVERY_SHARE * nearest.calls_per_block, nearest.discovery_gain)
 
     def _has_stored_part(self, definition: ChainDefinition, block_number: int) -> bool:
-        """Whether a scan for the new part of a child source would also return a saved part's events."""
+        """Whether a scan for a new child source, or a new part of one, would also return saved events."""
         part_counts = Counter(source.name for source in definition.sources if source.factories)
-        for source in definition.sources:
+        topics: dict[bool, set[bytes | None]] = {False: set(), True: set()}
+        for source in (item for item in definition.sources if item.factories):
             first_block = max(block_number, source.start_block)
             blocks = self._state.coverage.get_blocks(RecordKind.EVENTS, source.fingerprint)
-            if part_counts[source.name] > 1 and blocks.overlaps(first_block, first_block):
+            is_saved = blocks.overlaps(first_block, first_block)
+            if is_saved and part_counts[source.name] > 1:
                 return True
-        return False
+            topics[is_saved].update(event.topic0 for event in source.events)
+        return not topics[True].isdisjoint(topics[False])
 
     def _is_window_full(self, first_block: int, max_waiting_bytes: int) -> bool:
         """The lowest range is always allowed, since it is the one that the others wait for."""

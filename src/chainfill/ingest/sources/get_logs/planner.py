@@ -78,6 +78,7 @@ class Planner:
         statistics: LogStatistics,
         creation_only: bool,
         reservation: MergeReservation,
+        saved_mask: int,
     ) -> None:
         self.may_spill = True
         self._reservation = reservation
@@ -85,7 +86,7 @@ class Planner:
         self._matcher = matcher
         self._pending_discovery_mask = pending_discovery_mask & source_mask
         self._build_source_filters = partial(
-            build_source_filters, matcher, source_mask, creation_only=creation_only
+            build_source_filters, matcher, source_mask, creation_only=creation_only, saved_mask=saved_mask
         )
         self._source_filters = self._build_source_filters(pending_discovery_mask, last_block)
         self.meter = LogMeter(

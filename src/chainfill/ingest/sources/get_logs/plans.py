@@ -131,12 +131,13 @@ def _needs_list(source_filter: SourceFilter, limits: EndpointLimits) -> bool:
     """Whether the filter must list its addresses, since a scan may return the logs of a stored part."""
     if source_filter.address_count is None:
         return False
+    # With `drops_addresses`, each of the lists would be sent as the same scan.
+    is_scan_forced = limits.admission.workaround.drops_addresses
     if source_filter.address_count <= limits.max_addresses:
-        return source_filter.has_stored_part
+        return source_filter.has_stored_part or (source_filter.has_stored_events and not is_scan_forced)
     if source_filter.address_count > MAX_REQUIRED_LIST_COUNT * limits.max_addresses:
         return False
-    # With `drops_addresses`, each of the lists would be sent as the same scan.
-    return source_filter.has_stored_events and not limits.admission.workaround.drops_addresses
+    return source_filter.has_stored_events and not is_scan_forced
 
 
 def _apply_topic_limit(group: Group, limits: EndpointLimits) -> Group:

@@ -99,6 +99,7 @@ class RangeFetcher:
             hint.statistics,
             creation_only,
             self._reservation,
+            saved_mask,
         )
         self._runner: PlanRunner | None = None
         # Other tasks fetch the other sources of these blocks, so all start at the same endpoint.

@@ -81,6 +81,11 @@ class SentinelEvents:
     def _select_events(self, logs: LogBatch, scale: float, limits: EndpointLimits) -> list[SentinelEvent]:
         """Return events of `logs` whose counts, times `scale`, come near `TARGET_LOG_COUNT`."""
         others, max_count = logs.take(~self._log_filter.match(logs)), _get_log_budget(limits) / 2 / scale
+        # The filter's own topics apply to a sentinel's contract too, and would return its stored logs.
+        shared_topics = tuple(topic for topic in self._log_filter.topics or () if topic in self._saved_topics)
+        if shared_topics and self._log_filter.addresses is not None:
+            addresses = others.address.view("V20").ravel()
+            others = others.take(~np.isin(addresses, addresses[LogFilter(shared_topics, None).match(others)]))
         pairs = [
             SentinelEvent(None if self._log_filter.addresses is None else bytes(others.address[row]), topic)
             for row in range(len(others))
