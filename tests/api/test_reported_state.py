@@ -69,7 +69,7 @@ async def test_latest_logs_never_end_below_the_block_number_of_another_process(
     monkeypatch.setattr(Chain, "wait_for_reported_state", record_chain)
     lagging_server = await deployment.start_server()
     assert "result" in await get_logs(lagging_server, **SWAP_FILTER)
-    monkeypatch.setattr(chains[-1].reader.replica.log, "read", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr(chains[-1].reader.replica, "synchronize", lambda **_: asyncio.Event().wait())
     await leader.mine_blocks(1)
     body = {"jsonrpc": "2.0", "id": 1, "method": "eth_blockNumber"}
     while (await server.get("rpc", method="POST", body=body)).get("result") != hex(111):

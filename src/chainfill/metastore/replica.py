@@ -13,6 +13,7 @@ from collections import deque
 import msgspec
 
 from chainfill.metastore.accepted_reorgs import read_accepted_hash
+from chainfill.metastore.batched_reads import get_batched_reads
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import CommitLog, LogTail
 from chainfill.metastore.manifest import LinkEntry, Mutation, ReportHead
@@ -26,9 +27,16 @@ logger = logging.getLogger(__name__)
 MAX_REPORT_AGE_SECONDS = 4.0
 """The promise is 5 seconds; the rest is left for sending the response."""
 READ_INTERVAL_SECONDS = 0.5
+BACKGROUND_INTERVAL_SECONDS = 1.0
 RETRY_SECONDS = 0.2
 
 _entry_decoder = msgspec.msgpack.Decoder(list[Mutation])
+
+
+def get_tick_delay(interval: float) -> float:
+    """Return the time to the next multiple of `interval`, at which all chains then share one read."""
+    delay = -asyncio.get_running_loop().time() % interval
+    return delay if delay > interval / 20 else delay + interval  # A timer may fire slightly early.
 
 
 class ChainReplica:
@@ -42,30 +50,45 @@ class ChainReplica:
         """(start time, last sequence number seen) of recent reads, one per sequence number."""
         self._change = asyncio.Event()
         self._seen_versions: set[str] = set()
+        self._batched_reads = get_batched_reads(store)
+        self._batched_log = CommitLog(self._batched_reads, chain_key)
+        self._can_share_reads = False
+        """Not at the start or after a failure, so that a long or damaged log delays no other chain's."""
 
-    async def run(self) -> None:
-        """Follow the log until cancelled."""
+    async def run(self, watches_log: bool = True) -> None:
+        """Follow the log until cancelled. Without `watches_log`, the state lags by up to a read interval."""
         is_available = True
-        while True:
-            try:
-                await self.synchronize()
-                is_available = True
-                await self.log.wait_for_entries(self.state.sequence, READ_INTERVAL_SECONDS)
-            except MetadataUnavailableError as error:
-                if is_available:
-                    logger.warning("Cannot read the commit log of chain %s: %s", self.chain_key, error)
-                is_available = False
-                await asyncio.sleep(RETRY_SECONDS)
+        with self._batched_reads.add_follower():
+            while True:
+                try:
+                    await self.synchronize(is_batched=True)
+                    is_available = True
+                    if watches_log:
+                        await self.log.wait_for_entries(
+                            self.state.sequence, get_tick_delay(READ_INTERVAL_SECONDS)
+                        )
+                    else:
+                        await asyncio.sleep(get_tick_delay(BACKGROUND_INTERVAL_SECONDS))
+                except MetadataUnavailableError as error:
+                    if is_available:
+                        logger.warning("Cannot read the commit log of chain %s: %s", self.chain_key, error)
+                    is_available = False
+                    await asyncio.sleep(RETRY_SECONDS)
 
-    async def synchronize(self) -> None:
-        """Apply every entry that was committed before this call. Concurrent calls are safe."""
-        start_time = read_boot_clock()
-        start_sequence = self.state.sequence
-        tail = await self.log.read(start_sequence)
-        is_empty = tail.checkpoint is None and not tail.entries
-        is_shortened = is_empty and await self.log.read_last_sequence() < start_sequence
+    async def synchronize(self, is_batched: bool = False) -> None:
+        """Apply every entry that was committed before this call. Concurrent calls are safe.
+
+        With `is_batched`, the read may wait briefly to share a call with those of other chains.
+        """
+        is_batched &= self._can_share_reads
+        store, log = (self._batched_reads, self._batched_log) if is_batched else (self.store, self.log)
+        start_time, start_sequence = read_boot_clock(), self.state.sequence
+        self._can_share_reads = False
         try:
-            await self.store.check_store_id()
+            tail = await log.read(start_sequence)
+            is_empty = tail.checkpoint is None and not tail.entries
+            is_shortened = is_empty and await log.read_last_sequence() < start_sequence
+            await store.check_store_id()
         except StoreReplacedError:
             self._discard_state()
             raise
@@ -76,6 +99,7 @@ class ChainReplica:
             await self.store.replace_store_id()
             self._discard_state()
             raise StoreReplacedError(f"The log of chain {self.chain_key} has lost entry {previous_sequence}")
+        self._can_share_reads = True
         if self._reads and self._reads[-1][1] == self.state.sequence:
             # A read that a failover has delayed ends after later ones.
             start_time = max(start_time, self._reads.pop()[0])

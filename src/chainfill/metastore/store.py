@@ -14,6 +14,12 @@ FORMAT_VERSION_KEY = "format_version"
 STORE_ID_KEY = "store_id"
 """Random, and new after a restore or a loss of writes. Absent in a store that format 1 or 2 created."""
 STORE_ID_CHECK_SECONDS = 15.0
+MAX_RANGE_COUNT = 127
+"""Of one `get_ranges`: etcd's limit of operations, less the one that sends a read through its log."""
+
+KeyRange = tuple[str, str, int]
+"""The arguments of `get_range`."""
+Items = list[tuple[str, bytes]]
 
 
 class MetadataUnavailableError(ChainfillError):
@@ -106,15 +112,22 @@ class MetadataStore(ABC):
         items = await self.get_range(*get_key_range(key))
         return items[0][1] if items else None
 
+    async def get_ranges(self, ranges: Sequence[KeyRange]) -> list[Items]:
+        """Read up to `MAX_RANGE_COUNT` ranges. None is read from an older state than those before it."""
+        return [await self.get_range(*item) for item in ranges]
+
     async def get_prefix(self, prefix: str) -> list[tuple[str, bytes]]:
         return await self.get_range(*get_prefix_range(prefix))
 
     async def check_store_id(self) -> None:
         """Raise unless all reads since the first call were answered by the same store."""
-        found = await self.get(STORE_ID_KEY) or b""
+        self.compare_store_id(await self.get(STORE_ID_KEY))
+
+    def compare_store_id(self, found: bytes | None) -> None:
+        """`check_store_id` for a caller that has read the value of `STORE_ID_KEY`."""
         if self.store_id is None:
-            self.store_id = found
-        elif found != self.store_id:
+            self.store_id = found or b""
+        elif (found or b"") != self.store_id:
             if not found:
                 raise MetadataUnavailableError("The metadata store is empty")
             raise StoreReplacedError("The metadata store was restored or replaced while this process ran")

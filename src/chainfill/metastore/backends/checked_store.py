@@ -10,7 +10,14 @@ from chainfill.metastore.checksums import (
     add_checksum,
     remove_checksum,
 )
-from chainfill.metastore.store import FORMAT_VERSION_KEY, MetadataStore, get_key_range
+from chainfill.metastore.store import FORMAT_VERSION_KEY, Items, KeyRange, MetadataStore, get_key_range
+
+
+def _remove_checksums(items: Items) -> Items:
+    return [
+        (key, remove_checksum(key, value) if key.startswith(CHECKED_ITEM_PREFIXES) else value)
+        for key, value in items
+    ]
 
 
 class CheckedStore(MetadataStore):
@@ -34,10 +41,13 @@ class CheckedStore(MetadataStore):
         """`transact` with the values as they are stored."""
 
     async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
-        return [
-            (key, remove_checksum(key, value) if key.startswith(CHECKED_ITEM_PREFIXES) else value)
-            for key, value in await self._get_stored_range(start, end, limit)
-        ]
+        return _remove_checksums(await self._get_stored_range(start, end, limit))
+
+    async def get_ranges(self, ranges: Sequence[KeyRange]) -> list[Items]:
+        return list(map(_remove_checksums, await self._get_stored_ranges(ranges)))
+
+    async def _get_stored_ranges(self, ranges: Sequence[KeyRange]) -> list[Items]:
+        return [await self._get_stored_range(*item) for item in ranges]
 
     async def transact(
         self,

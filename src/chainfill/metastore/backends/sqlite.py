@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from chainfill.metastore.backends.checked_store import CheckedStore, StoreSnapshot
-from chainfill.metastore.store import MetadataUnavailableError, OutcomeUnknownError
+from chainfill.metastore.store import Items, KeyRange, MetadataUnavailableError, OutcomeUnknownError
 
 BUSY_TIMEOUT_SECONDS = 3.0
 
@@ -75,6 +75,11 @@ class SqliteStore(CheckedStore):
 
     async def _get_stored_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
         return await self._reader.run(lambda connection: _select_range(connection, start, end, limit))
+
+    async def _get_stored_ranges(self, ranges: Sequence[KeyRange]) -> list[Items]:
+        return await self._reader.run(
+            lambda connection: [_select_range(connection, *item) for item in ranges]
+        )
 
     @contextlib.asynccontextmanager
     async def open_snapshot(self) -> AsyncIterator[StoreSnapshot]:

@@ -29,7 +29,7 @@ async def _index_chain(replica: ChainReplica, blobs: BlobStore) -> None:
         return None if state.query_definition is None else state.get_snapshot(state.query_definition)
 
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(replica.run())
+        tasks.create_task(replica.run(watches_log=False))
         await MergedIndex(blobs, replica.chain_key).maintain_runs(get_snapshot)
 
 

@@ -42,7 +42,7 @@ from chainfill.metastore.checksums import (
     DamagedMetadataError,
     is_damaged,
 )
-from chainfill.metastore.store import MetadataUnavailableError, OutcomeUnknownError
+from chainfill.metastore.store import Items, KeyRange, MetadataUnavailableError, OutcomeUnknownError
 from chainfill.settings import EtcdLocation
 
 PROBE_KEY = "probe"
@@ -64,9 +64,10 @@ FIRST_STALL_CHECK_SECONDS = 1.0
 """A client without latencies can't recognize overload, so it checks only a read that is this old."""
 
 
-def build_logged_read(request: RangeRequest, absent_key: bytes) -> TransactionRequest:
+def build_logged_read(request: RangeRequest | TransactionRequest, absent_key: bytes) -> TransactionRequest:
     """Deleting `absent_key` makes the transaction a Raft entry, and creates no revision."""
-    return TransactionRequest([], [Operation(range=request), Operation(delete_range=DeleteRange(absent_key))])
+    reads = [Operation(range=request)] if isinstance(request, RangeRequest) else request.operations
+    return TransactionRequest([], [*reads, Operation(delete_range=DeleteRange(absent_key))])
 
 
 class EtcdStore(CheckedStore):
@@ -96,7 +97,17 @@ class EtcdStore(CheckedStore):
         self, start: str, end: str, limit: int = 0, revision: int = 0
     ) -> list[tuple[str, bytes]]:
         request = RangeRequest(self._encode_key(start), self._encode_key(end), limit, revision=revision)
-        reply = await self._read(request)
+        return self._decode_items(await self._read(request))
+
+    async def _get_stored_ranges(self, ranges: Sequence[KeyRange]) -> list[Items]:
+        """A transaction that only reads is as linearizable as a range request, and no Raft entry either."""
+        operations = [
+            Operation(range=RangeRequest(self._encode_key(start), self._encode_key(end), limit))
+            for start, end, limit in ranges
+        ]
+        return list(map(self._decode_items, await self._read_ranges(TransactionRequest([], operations))))
+
+    def _decode_items(self, reply: RangeResponse) -> Items:
         return [(item.key[len(self._prefix) :].decode(), item.value) for item in reply.items]
 
     async def _transact_stored(
@@ -181,7 +192,10 @@ class EtcdStore(CheckedStore):
         return await self._read(RangeRequest(self._encode_key(PROBE_KEY)))
 
     async def _read(self, request: RangeRequest) -> RangeResponse:
-        """Send a linearizable range request to more and more members, and return the first reply."""
+        return (await self._read_ranges(request))[0]
+
+    async def _read_ranges(self, request: RangeRequest | TransactionRequest) -> list[RangeResponse]:
+        """Send a linearizable read to more and more members, and return the first reply."""
         first_index = self._urls.index(self._preferred_url)
         queue = list(self._urls[first_index:] + self._urls[:first_index]) * ATTEMPTS_PER_MEMBER
         hedge_delay = self._get_hedge_delay()
@@ -193,7 +207,7 @@ class EtcdStore(CheckedStore):
         is_logged = time.monotonic() < self._stall_end_time
         while (queue or pending) and time.monotonic() < deadline:
             if not is_logged and time.monotonic() < self._stall_end_time:
-                return await self._read(request)
+                return await self._read_ranges(request)
             url = next((url for url in queue if url not in pending.values()), None)
             if url is not None:
                 queue.remove(url)
@@ -204,7 +218,7 @@ class EtcdStore(CheckedStore):
             for task in done:
                 url = pending.pop(task)
                 try:
-                    return self._accept_reply(url, task.result())
+                    return self._accept_reply(url, task.result(), is_logged)
                 except EtcdCallError as error:
                     errors[url] = error
             if not done and not set(queue).difference(pending.values()):
@@ -214,10 +228,11 @@ class EtcdStore(CheckedStore):
         errors |= {url: EtcdCallError(url, f"no reply in {timeout:.0f} s") for url in pending.values()}
         raise MetadataUnavailableError("; ".join(map(str, errors.values())))
 
-    def _start_read(self, url: str, request: RangeRequest, is_logged: bool) -> asyncio.Task[Any]:
-        if not is_logged:
-            return self._start_call(url, request)
-        return self._start_call(url, build_logged_read(request, self._encode_key(PROBE_KEY)))
+    def _start_read(
+        self, url: str, request: RangeRequest | TransactionRequest, is_logged: bool
+    ) -> asyncio.Task[Any]:
+        sent: Request[Any] = build_logged_read(request, self._encode_key(PROBE_KEY)) if is_logged else request
+        return self._start_call(url, sent)
 
     def _start_stall_checks(self, urls: Iterable[str]) -> None:
         """All reads share one check for each member."""
@@ -237,11 +252,16 @@ class EtcdStore(CheckedStore):
         if raft_term > self._read_index_term:
             self._stall_end_time = time.monotonic() + READ_INDEX_TIMEOUT_SECONDS
 
-    def _accept_reply(self, url: str, reply: RangeResponse | TransactionResponse) -> RangeResponse:
+    def _accept_reply(
+        self, url: str, reply: RangeResponse | TransactionResponse, is_logged: bool
+    ) -> list[RangeResponse]:
         """Raise `EtcdCallError` for a damaged item, so that another member is asked."""
-        result = reply.responses[0].range if isinstance(reply, TransactionResponse) else reply
-        assert result is not None
-        for item in result.items:
+        if isinstance(reply, RangeResponse):
+            results = [reply]
+        else:
+            ranges = (item.range for item in reply.responses if item.range is not None)
+            results = [RangeResponse(reply.header, item.items) for item in ranges]
+        for item in (item for result in results for item in result.items):
             key = item.key[len(self._prefix) :].decode(errors="replace")
             # The checksums of a deployment with a nested prefix depend on its own, shorter keys.
             if key.startswith(CHECKED_ITEM_PREFIXES + CHECKED_RECORD_PREFIXES) and is_damaged(
@@ -254,10 +274,9 @@ class EtcdStore(CheckedStore):
             self._preferred_url = url
             self._preference_changed.set()
             self._preference_changed = asyncio.Event()
-        if isinstance(reply, TransactionResponse):
-            return RangeResponse(reply.header, result.items)
-        self._read_index_term = self._raft_term
-        return reply
+        if not is_logged:
+            self._read_index_term = self._raft_term
+        return results
 
     async def _write(self, request: TransactionRequest) -> TransactionResponse:
         url = self._preferred_url
