@@ -11,6 +11,8 @@ HEAD_CHAIN = Chain(320, own=[*range(1, 321)] * 3, other=Scattered(2))
 NEW_BLOCK_COUNT = 20
 LATE_BLOCK = 305
 """One of the new blocks of `HEAD_CHAIN`."""
+SKIPPING_CHAIN = Chain(3_000, skipped={number for number in range(1, 2_900) if number % 5 in (1, 2)})
+UNLINKED_PARENTS = EditHeaders({"parentHash": format_block_hash(2**40)}, lambda call: 0 < call.block < 2_900)
 
 
 def lack_headers_below(first_block, reply=None):

@@ -35,7 +35,14 @@ from tests.scenarios.faults import (
     replace_blooms,
 )
 from tests.scenarios.scenario import EXACT, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
-from tests.scenarios.table.common import BOUNDARY, SHORT_CHAIN, lack_headers_below, set_parent_hash
+from tests.scenarios.table.common import (
+    BOUNDARY,
+    SHORT_CHAIN,
+    SKIPPING_CHAIN,
+    UNLINKED_PARENTS,
+    lack_headers_below,
+    set_parent_hash,
+)
 
 FIRST_BLOCK_REPLIES = {"null": None, "error": GETH_PRUNED}
 LATE_CHAIN = Chain(first_block=BOUNDARY)
@@ -421,6 +428,7 @@ ROWS = [
         [Redirect(lambda number: number - (number % 1_000 == 999)), cap_range(1_000)],
         Chain(own=Scattered(800), other=(), skipped=range(999, 6_000, 1_000)),
     ),
+    Scenario("first_numbers_are_skipped_and_parents_are_unlinked", EXACT, [UNLINKED_PARENTS], SKIPPING_CHAIN),
     Scenario(
         "numbers_below_the_first_block_have_its_header",
         EXACT,

@@ -25,7 +25,14 @@ from tests.scenarios.faults import (
     refuse_below,
 )
 from tests.scenarios.scenario import DETECTED, EXACT, RECHECKED, STALLED, UNDECIDABLE, Endpoint, Scenario
-from tests.scenarios.table.common import BOUNDARY, SHORT_CHAIN, lack_headers_below, set_parent_hash
+from tests.scenarios.table.common import (
+    BOUNDARY,
+    SHORT_CHAIN,
+    SKIPPING_CHAIN,
+    UNLINKED_PARENTS,
+    lack_headers_below,
+    set_parent_hash,
+)
 
 SPARSE_CHAIN = Chain(30_000, own=Scattered(300), other=(), has_state_roots=False)
 FRESH_CHAIN = Chain(own=Scattered(10), other=Scattered(20), has_state_roots=False, has_fresh_senders=True)
@@ -100,6 +107,12 @@ ROWS = [
         "all_but_the_last_150_blocks",
         STALLED,
         [When(lambda call: not call.is_by_hash, refuse_below(5_850, GETH_PRUNED))],
+    ),
+    Scenario(
+        "with_skipped_numbers_and_unlinked_parents",
+        STALLED,
+        [PRUNED, NO_OLD_HEADERS, UNLINKED_PARENTS],
+        SKIPPING_CHAIN,
     ),
     Scenario("first_parent_hash_is_null", STALLED, [PRUNED, NO_OLD_HEADERS, set_parent_hash(BOUNDARY, None)]),
     Scenario(

@@ -3,7 +3,7 @@
 import contextlib
 import math
 from collections.abc import Iterator, Sequence
-from itertools import chain, islice, zip_longest
+from itertools import chain, islice, pairwise, zip_longest
 from typing import NamedTuple
 
 from chainfill.ingest.admission.evidence import (
@@ -27,6 +27,8 @@ SURVEY_SIZES = (8, 64, 512)
 """The blocks with transactions that are compared on each side, until the result is clear."""
 MAX_SURVEY_HEADERS = 4_096
 MAX_HEADER_STEP = 256
+CONTROL_HEADER_COUNT = 256
+MAX_SKIPPED_RUN = 64
 MIN_DEFECT_COUNT = 3
 CLEAN_RUN_FACTOR = 6
 """A run of this many times the distance between defects ends them."""
@@ -46,18 +48,25 @@ def get_vouched_block(client: EndpointClient) -> int:
 
 async def find_first_header(reader: WitnessReader, blocks: range) -> FirstHeader:
     """Return the lowest of `blocks` that has a header or is skipped. Raises `RpcError`."""
-    client, number = reader.client, max(1, blocks.start)
+    client, number, max_run = reader.client, max(1, blocks.start), 0
 
     async def has_header(number: int) -> bool:
         found = await resolve_header(reader, [number])
-        return found is not None and found.hash != ZERO_HASH
+        if found is not None and found.hash != ZERO_HASH:
+            return True
+        return bool(max_run and await reader.read_headers(range(number + 1, number + 1 + max_run)))
 
     # A node that prunes headers keeps that of block 0.
     served = {header.number for header in await reader.read_headers(sorted({blocks.start, number}))}
-    if (served and number not in blocks) or await has_header(number):
+    has_first = (served and number not in blocks) or await has_header(number)
+    if not has_first and (max_run := await _estimate_unproven_run(reader, blocks[-CONTROL_HEADER_COUNT:])):
+        has_first = await has_header(number)
+    if has_first:
         return FirstHeader(blocks.start) if blocks.start or 0 in served else FirstHeader(1, starts_chain=True)
-    if not await has_header(first_block := blocks[-1]):
+    if not await has_header(first_block := blocks[-1] - max_run):
         raise client.build_error(f"it does not serve the header of block {first_block}")
+    if max_run:
+        return FirstHeader(await bisect_boundary(first_block, number, has_header) + max_run)
     # A lagging backend can make the bisection end too high, so only the block below its result decides.
     while first_block > number:
         first_block = await bisect_boundary(first_block, number, has_header)
@@ -68,6 +77,15 @@ async def find_first_header(reader: WitnessReader, blocks: range) -> FirstHeader
             return FirstHeader(first_block)
         first_block -= 1
     raise client.build_error(f"it serves the header of block {number} only at times")
+
+
+async def _estimate_unproven_run(reader: WitnessReader, blocks: range) -> int:
+    """Return how many numbers in a row the chain may skip without a parent hash that proves it."""
+    pairs = list(pairwise(await reader.read_headers(blocks)))
+    if all(upper.parent_hash == lower.hash for lower, upper in pairs if upper.number == lower.number + 1):
+        return 0
+    longest_run = max(upper.number - lower.number - 1 for lower, upper in pairs)
+    return min(3 * longest_run, MAX_SKIPPED_RUN)
 
 
 async def resolve_header(reader: WitnessReader, numbers: Sequence[int]) -> BlockHeader | None:

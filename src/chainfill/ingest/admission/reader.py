@@ -36,7 +36,7 @@ from chainfill.rpc.log_filter import (
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import drop_unrequested_logs, select_logs_lacking_topics, sort_logs
-from chainfill.verification.verdicts import Consistent, Mismatch, VerifiedBlock
+from chainfill.verification.verdicts import Consistent, Mismatch, Proven, VerifiedBlock
 
 WINDOW_LOG_COUNT = 500
 WINDOW_SHRINKAGE = 16
@@ -335,6 +335,12 @@ class WitnessReader:
             if not isinstance(block.verdict, Mismatch) and not find_missing_logs(expected, block.logs):
                 return Workaround(reads_blocks=True)
         return None
+
+    async def detect_outside_logs(self, header: BlockHeader, logs: LogBatch) -> None:
+        """Tell the pool if the proven receipts of their block lack `logs`."""
+        [block] = await fetch_verified_blocks(self.client, [header])
+        if isinstance(block.verdict, Proven) and find_missing_logs(logs, block.logs):
+            self.client.report(profile=ChainProfile(has_logs_outside_root=True))
 
     def may_match(self, reading: Reading) -> bool:
         return may_have_events(reading.block.header, self.source_filter)

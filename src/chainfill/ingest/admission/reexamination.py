@@ -86,10 +86,11 @@ async def has_expired(reader: WitnessReader, finding: Finding, first_needed_bloc
     if (shape := finding.shape) is None:
         return True
     blocks = range(finding.first_block, finding.first_block + shape.block_count)
+    # An outage may have passed for a fault of all queries, and the range proof copes with what is left of it.
+    allows_noise = finding.is_last_resort and not finding.is_intermittent
     for is_last in True, False:
-        if not await has_ceased(
-            reader, Query(build_witness_filter(shape, witnesses, is_last), blocks), witnesses
-        ):
+        query = Query(build_witness_filter(shape, witnesses, is_last), blocks)
+        if not await has_ceased(reader, query, witnesses, allows_noise):
             return False
     return True
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 import statistics
 from collections.abc import Sequence
 
@@ -17,6 +18,7 @@ from chainfill.ingest.admission.witnesses import (
     enlarge_shape,
     list_log_blocks,
     place_ranges,
+    rank_frequent_events,
     spread_windows,
     unite_logs,
 )
@@ -84,6 +86,7 @@ class ShapeTest:
         self._shape = enlarge_shape(query.shape, 1 if self._is_dense else WIDTH_GROWTH, limits)
         self._span = self._widen_blocks(self._shape.block_count)
         """The blocks that are searched for witnesses."""
+        self._windows: list[range] = []
 
     async def read_witnesses(self) -> None:
         """Wide windows may share a fault of the query's width, and unfiltered ones a fault of scans."""
@@ -144,6 +147,7 @@ class ShapeTest:
         count = DENSE_WINDOW_COUNT if width * density > MAX_WINDOW_LOG_COUNT / 4 else SPARSE_WINDOW_COUNT
         windows = spread_windows(self._span, min(width, len(self._span) / 2), count)
         for round_number in range(1, MAX_ROUND_COUNT + 1):
+            self._windows = windows
             if not await self._witnesses.read_windows(windows) or round_number == MAX_ROUND_COUNT:
                 return
             batches = [Query(UNFILTERED, window).select_logs(self._witnesses.logs) for window in windows]
@@ -198,13 +202,31 @@ class ShapeTest:
         return replace(shape, block_count=max(passed_width, len(query.blocks))) if passed_width else None
 
     async def _check_lists(self, shape: FilterShape) -> Finding | FilterShape | None:
-        """A backend that reads only a part of a list leaves no gap, so no range proof would notice it."""
-        reader, logs = self._reader, self._witnesses.logs
-        has_list = max(reader.log_filter.address_count, len(reader.log_filter.topics or ())) > 1
-        if not has_list or reader.admission.covers(replace(shape, block_count=2)):
+        """Neither a few omitted logs nor a backend that reads only a part of a list leave a gap."""
+        reader, query = self._reader, self._query
+        if reader.admission.covers(replace(shape, block_count=2)):
             return shape
-        numbers = sorted(logs.block_number.tolist())[1 - MIN_HIDDEN_CAP :]
-        blocks = range(numbers[0], numbers[-1] + 1)[-min(TRUSTED_WIDTH, len(self._query.blocks)) :]
-        query = self._query._replace(blocks=reader.admission.workaround.clip_range(blocks, blocks[-1]))
-        result = await check_shape(reader, query, shape, logs, LIST_RESPONSE_COUNT, self._may_wait)
-        return result if isinstance(result, Finding) else shape if result else None
+        checks = [self._check_frequent_events(shape)]
+        if max(reader.log_filter.address_count, len(reader.log_filter.topics or ())) > 1:
+            logs = self._witnesses.logs
+            numbers = sorted(logs.block_number.tolist())[1 - MIN_HIDDEN_CAP :]
+            blocks = range(numbers[0], numbers[-1] + 1)[-min(TRUSTED_WIDTH, len(query.blocks)) :]
+            query = query._replace(blocks=reader.admission.workaround.clip_range(blocks, blocks[-1]))
+            checks.append(check_shape(reader, query, shape, logs, LIST_RESPONSE_COUNT, self._may_wait))
+        results = await asyncio.gather(*checks)
+        findings = (result for result in results if isinstance(result, Finding))
+        return next(findings, shape if all(results) else None)
+
+    async def _check_frequent_events(self, shape: FilterShape) -> Finding | bool:
+        """The rare events that fit a wide range are too few to show a fault of one log in twenty."""
+        reader, logs = self._reader, self._witnesses.logs
+        density = sum(len(Query(UNFILTERED, item).select_logs(logs)) for item in self._windows) / sum(
+            map(len, self._windows)
+        )
+        width = reader.get_window_width(density, MAX_WINDOW_LOG_COUNT)
+        [blocks, *_] = place_ranges([random.choice(list_log_blocks(logs))], width, reader.client.limits)
+        blocks, window_logs = await reader.read_window(blocks, keeps_end=True)
+        query = self._query._replace(blocks=blocks)
+        witnesses = unite_logs(window_logs, logs)
+        result = await check_shape(reader, query, shape, witnesses, 1, self._may_wait, rank_frequent_events)
+        return result or True

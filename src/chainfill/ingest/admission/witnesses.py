@@ -115,6 +115,13 @@ def choose_witness_events(witnesses: LogBatch, query: Query) -> LogBatch:
     return witnesses.take(np.array(rows))
 
 
+def rank_frequent_events(witnesses: LogBatch, query: Query) -> LogBatch:
+    """Return a log of each event, the most frequent first."""
+    keys = _list_filter_keys(witnesses, query.log_filter)
+    rows = {key: row for row, key in enumerate(keys)}
+    return witnesses.take(np.array([rows[key] for key, _ in Counter(keys).most_common()]))
+
+
 def _choose_rare_rows(
     keys: list[bytes], numbers: list[int], candidates: list[int], max_count: float
 ) -> list[int]:

@@ -51,6 +51,7 @@ async def check_shape(
     witnesses: LogBatch,
     response_count: int = 1,
     may_wait: bool = True,
+    choose_events: Callable[[LogBatch, Query], LogBatch] = choose_witness_events,
 ) -> Finding | bool:
     """Send `query` with the counts of `shape`, changed so that it must return `witnesses`.
 
@@ -60,7 +61,7 @@ async def check_shape(
     witnesses = witnesses.take(witnesses.topic_count >= min(1, shape.topic_count))
     if not witnesses or reader.admission.workaround.reads_blocks:
         return False
-    query = Query(build_witness_filter(shape, choose_witness_events(witnesses, query)), query.blocks)
+    query = Query(build_witness_filter(shape, choose_events(witnesses, query)), query.blocks)
     witnesses, has_passed, empty_count = query.select_logs(witnesses), False, 0
     while response_count > 0:
         response_count -= 1
@@ -110,13 +111,9 @@ async def find_workaround(
     return finding
 
 
-async def has_ceased(reader: WitnessReader, query: Query, expected: LogBatch) -> bool:
-    """Tell whether every response to `query` has the `expected` logs."""
-    for _ in range(RATE_TRIAL_COUNT):
-        logs = (await reader.send_query(query)).logs
-        if logs is None or reader.find_missing_logs(expected, logs):
-            return False
-    return True
+async def has_ceased(reader: WitnessReader, query: Query, expected: LogBatch, allows_noise: bool) -> bool:
+    """Tell whether `query` returns the `expected` logs: always, or with `allows_noise` often."""
+    return await _Search(reader, query, expected, is_proven=False).has_ceased(allows_noise)
 
 
 async def request_known_log(reader: WitnessReader, log: ReferenceLog) -> bool | None:
@@ -191,11 +188,23 @@ class _Search:
             f" {blocks[0]}-{blocks[-1]} omits a log of 0x{self._log.address.hex()} in block {self._block}"
         )
         finding = Finding(self._block, reason, self._log, workaround, shape=shape, first_block=blocks.start)
+        finding = replace(finding, is_intermittent=self._is_intermittent)
+        if header is not None and workaround is not None and workaround.changes_filter:
+            await reader.detect_outside_logs(header, self._expected)
         if workaround is not None or header is None:
             return finding
         if (workaround := await reader.find_block_route(header, self._expected, log_filter)) is not None:
             return replace(finding, workaround=workaround, is_last_resort=True)
         return replace(finding, history_start=MAX_BLOCK, is_last_resort=True)
+
+    async def has_ceased(self, allows_noise: bool) -> bool:
+        results: Counter[bool | None] = Counter()
+        while results.total() < RATE_TRIAL_COUNT:
+            results[await self._send_query(self._query)] += 1
+            is_persistent = results[False] >= REPEAT_COUNT and not results[True]
+            if is_persistent or (results[False] and (self._has_inner_omission or not allows_noise)):
+                return False
+        return results[True] >= RATE_TRIAL_COUNT / 4
 
     def _build_query(self, shape: FilterShape, blocks: range, is_last: bool = True) -> Query:
         return Query(build_witness_filter(shape, self._expected, is_last), blocks)
@@ -392,10 +401,26 @@ class _Search:
             and not await accepts_range(*wider)
         ):
             return Workaround(max_range=width)
+        if await self._is_boundary(width, edge, ends_at_log):
+            return Workaround(boundaries=(edge,))
         if (has_passed := await self._serves_width(width, edge, ends_at_log)) is None:
             return Workaround(max_range=width, boundaries=(edge,))
         # A limit on the distance from one end of the range spares the log's neighbours in `narrow`.
         return Workaround(boundaries=(edge,)) if has_passed else Workaround(max_range=max(1, width - 1))
+
+    async def _is_boundary(self, width: int, edge: int, ends_at_log: bool) -> bool:
+        """Tell whether a range of at most half of `width` loses a log once it crosses `edge`."""
+        reader = self._reader
+        size = min(width // 2, reader.get_window_width(reader.admission.log_density, MIN_HIDDEN_CAP))
+        if not size:
+            return False
+        window = range(edge, edge + size) if ends_at_log else range(edge - size, edge)
+        if not (logs := (await reader.read_window(window, keeps_end=not ends_at_log)).logs):
+            return False
+        search = self._derive_search(logs.slice(len(logs) // 2, len(logs) // 2 + 1))
+        wider = range(window.start - ends_at_log, window.stop + (not ends_at_log))
+        queries = [search._build_query(self._query.shape, blocks) for blocks in (window, wider)]
+        return await search._is_served(queries[0]) and not await search._is_served(queries[1], True)
 
     async def _serves_width(self, width: int, edge: int, ends_at_log: bool) -> bool | None:
         """Tell whether a wider range than `width` that avoids `edge` returns another log at that end."""
@@ -409,11 +434,15 @@ class _Search:
             numbers = range(log.block_number, log.block_number + 1)
             log_filter = build_reference_filter(log).apply_workaround(limits.admission.workaround)
             if logs := (await self._reader.send_query(Query(log_filter, numbers))).logs:
-                search = _Search(self._reader, self._query, logs.slice(0, 1), self._is_proven)
-                search._is_intermittent, search._trial_count = self._is_intermittent, self._trial_count
-                search._allowed_failure_count = self._allowed_failure_count
+                search = self._derive_search(logs.slice(0, 1))
                 return await search._is_served(search._build_query(self._query.shape, blocks))
         return None
+
+    def _derive_search(self, expected: LogBatch) -> "_Search":
+        search = _Search(self._reader, self._query, expected, self._is_proven)
+        search._is_intermittent, search._trial_count = self._is_intermittent, self._trial_count
+        search._allowed_failure_count = self._allowed_failure_count
+        return search
 
     async def _needs_last_resort(self, may_wait: bool) -> bool:
         reader, limits = self._reader, self._reader.client.limits

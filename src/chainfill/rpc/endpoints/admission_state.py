@@ -148,6 +148,11 @@ class AdmissionState(Struct, omit_defaults=True):
         else:
             self.served_blocks = _extend_range(self.served_blocks, blocks)
 
+    def record_head_blocks(self, finding: Finding | None, head_block: int) -> None:
+        """No receipts show what a faulty filter has omitted from new blocks, if logs lie outside the root."""
+        if finding is not None and finding.workaround is not None and finding.workaround.changes_filter:
+            self.record_query((min(self.current.admitted_through, head_block), head_block), is_outdated=False)
+
     def record_contradiction(self, contradiction: Contradiction) -> bool:
         """Return whether it casts doubt on all responses so far."""
         self.current = replace(self.current, contradiction=self.current.contradiction or contradiction)

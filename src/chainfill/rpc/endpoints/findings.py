@@ -58,6 +58,12 @@ class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=Tru
     hidden_cap: int | None = None
     """A response with this many logs may lack any others."""
 
+    @property
+    def changes_filter(self) -> bool:
+        """Whether the fault may also affect a query for one block."""
+        conditions = self.drops_addresses, self.drops_topics, self.requires_address
+        return any((*conditions, self.max_addresses, self.max_topics, self.reads_blocks))
+
     def clip_range(self, blocks: range, kept_block: int) -> range:
         """Return the part of `blocks` around `kept_block` that one query may have."""
         boundaries = (self.first_block, *self.boundaries)
@@ -96,6 +102,8 @@ class Finding(Struct, frozen=True, omit_defaults=True):
     shape: FilterShape | None = None
     first_block: int = 0
     """Both are of the query that has omitted `log`."""
+    is_intermittent: bool = False
+    """That query has also passed at times."""
     is_last_resort: bool = False
     """No range query is known to avoid the fault, so every other endpoint is preferred."""
 

@@ -240,6 +240,8 @@ class EndpointState:
             if self.trust.admission.record_contradiction(contradiction):
                 self._omission_time = now
         if (admission := report.admission) is not None:
+            if self.profile is not None and self.profile.has_logs_outside_root:
+                self.trust.admission.record_head_blocks(admission.finding, self.trust.head_block or 0)
             if self.trust.admission.record_report(admission):
                 self._omission_time = now
             if admission.finding is not None:
