@@ -23,7 +23,7 @@ import psutil
 import uvloop
 
 from chainfill.metastore.connect import open_metadata_store
-from chainfill.metastore.election import get_leader
+from chainfill.metastore.coordinators import read_table
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind, RowCount
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.operations import FetchContext
@@ -35,6 +35,7 @@ from chainfill.protocol import (
     CommitRequest,
     Heartbeat,
     Hello,
+    JoinChain,
     LoadedChildren,
     TaskFinished,
     TaskStatus,
@@ -72,18 +73,22 @@ class SimulatedWorker:
         """`directories` are those of the storage nodes' copies, by disk id."""
         self.directories = directories
         self.name, self.blobs, self.call_seconds, self.call_counts = name, blobs, call_seconds, call_counts
-        self.link = LeaderLink(
-            store, tls_context, self.start_session, self.handle_message, lambda: asyncio.sleep(0)
-        )
+        self.link = LeaderLink(store, tls_context, Hello(name, "simulated"), self)
         self.definition = self.namespace = None
         self.tasks, self.frontiers = {}, {}
 
-    def start_session(self):
-        tasks, loaded = (
-            [task for task, _ in self.tasks.values()],
-            {CHAIN_KEY: LoadedChildren(0, self.frontiers)},
-        )
-        return [Hello(self.name, "simulated", tasks, loaded), Heartbeat(TASKS_PER_WORKER, None)]
+    async def prepare_joins(self, _chain_keys):
+        pass
+
+    def build_join(self, offer):
+        tasks = [task for task, _ in self.tasks.values()]
+        return JoinChain(offer.chain, offer.run_id, tasks, LoadedChildren(0, self.frontiers)), []
+
+    def leave_chain(self, _chain_key):
+        pass
+
+    def build_heartbeat(self):
+        return Heartbeat(TASKS_PER_WORKER, None)
 
     def handle_message(self, message):
         if isinstance(message, ChainUpdate):
@@ -96,8 +101,7 @@ class SimulatedWorker:
 
     async def send_heartbeats(self):
         while True:
-            if self.link.is_idle:
-                self.link.send(Heartbeat(TASKS_PER_WORKER, None))
+            self.link.send_heartbeats()
             await asyncio.sleep(0.5)
 
     async def run_task(self, task):
@@ -213,7 +217,7 @@ async def measure_leader(indexer, counters, seconds):
         while count_calls() < 10_000:
             await asyncio.sleep(1)
         await asyncio.sleep(RAMP_SECONDS)
-        leader = await get_leader(store)
+        leader = (await read_table(store)).chains[CHAIN_KEY]
         process = psutil.Process(indexer.list_processes("coordinator", leader.node)[0]["pid"])
         start_time, start_cpu, start_calls = time.monotonic(), sum(process.cpu_times()[:2]), count_calls()
         await asyncio.sleep(seconds)
@@ -221,7 +225,7 @@ async def measure_leader(indexer, counters, seconds):
         print(f"calls per second:    {(count_calls() - start_calls) / elapsed:.0f}")
         print(f"leader CPU:          {(sum(process.cpu_times()[:2]) - start_cpu) / elapsed:.2f} cores")
         print(f"leader memory:       {process.memory_info().rss >> 20} MiB")
-        print(f"leader term:         {(await get_leader(store)).term}")
+        print(f"leader term:         {(await read_table(store)).term}")
 
         start_time = time.monotonic()
         await replica.synchronize()

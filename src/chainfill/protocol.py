@@ -1,4 +1,4 @@
-"""The messages between workers and the leader, and the WebSocket channel that carries them.
+"""The messages between workers and coordinators, and the WebSocket channel that carries them.
 
 `chain` is a `ChainDefinition.key`, except in permits and call reports, which use the name.
 """
@@ -19,7 +19,7 @@ from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
 from chainfill.model.assurance import AssuranceLevel
-from chainfill.model.config.model import ChainDefinition
+from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.model.logs.batch import PackedLogs
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Permit, PermitRequest
@@ -194,11 +194,19 @@ class LoadedChildren(Struct, frozen=True):
 class Hello(Struct, frozen=True, tag=1):
     name: str
     node: str
-    tasks: list[Task]
+
+
+class JoinChain(Struct, frozen=True, tag=40):
+    """Answers `LeadChain`. The leader ignores the worker's other messages about a chain before it."""
+
+    chain: str
+    run_id: int
+    tasks: list[Task] = []
     """Still running under an earlier connection or leader."""
-    loaded_children: dict[str, LoadedChildren]
-    last_entries: dict[str, EntryId] = msgspec.field(default_factory=dict)
-    """By chain, the `last_entry` of the last `ChainUpdate` or `AssignTask`."""
+    loaded_children: LoadedChildren | None = None
+    last_entry: EntryId | None = None
+    """That of the last `ChainUpdate` or `AssignTask`."""
+    join_id: int = 0
 
 
 class Heartbeat(Struct, frozen=True, tag=2):
@@ -258,6 +266,28 @@ class CancelPermit(Struct, frozen=True, tag=7):
 
 class ReportCall(Struct, frozen=True, tag=8):
     report: CallReport
+
+
+class LeadChain(Struct, frozen=True, tag=41):
+    """The coordinator has started to lead the chain, or has restarted it."""
+
+    chain: str
+    name: str
+    term: int
+    run_id: int
+    endpoint_labels: tuple[str, ...]
+    """Permits name endpoints by index, so the worker must have the same ones."""
+
+
+class AcceptJoin(Struct, frozen=True, tag=42):
+    """The leader's earlier messages about the chain are void."""
+
+    chain: str
+    join_id: int
+
+
+class ReleaseChain(Struct, frozen=True, tag=43):
+    chain: str
 
 
 class ChainUpdate(Struct, frozen=True, tag=9):
@@ -322,6 +352,11 @@ class RevokePrefetchedPermits(Struct, frozen=True, tag=17):
     chain: str
 
 
+def list_endpoint_labels(chain: ChainConfig) -> tuple[str, ...]:
+    """They are the same on every node, whichever URLs that has for the endpoints."""
+    return tuple(endpoint.stored_label or "" for endpoint in chain.endpoints)
+
+
 def get_leader_idle_seconds(worker_count: int) -> float:
     """Return the time after which an idle leader sends a heartbeat. The workers' timeouts grow with it."""
     return MIN_IDLE_SECONDS + worker_count / MAX_HEARTBEATS_PER_SECOND
@@ -348,6 +383,7 @@ def get_prefetch_lifetime(worker_count: int) -> float:
 
 WorkerMessage = (
     Hello
+    | JoinChain
     | Heartbeat
     | TaskStatus
     | CommitRequest
@@ -361,6 +397,9 @@ WorkerMessage = (
 )
 LeaderMessage = (
     LeaderHeartbeat
+    | LeadChain
+    | AcceptJoin
+    | ReleaseChain
     | ChainUpdate
     | AssignTask
     | AssignVerification

@@ -8,7 +8,8 @@ import pytest
 
 from chainfill.cli import store_access
 from chainfill.metastore.connect import create_metadata_store
-from chainfill.metastore.election import HEARTBEAT_KEY, acquire_leadership
+from chainfill.metastore.coordinators import MEMBER_PREFIX, TABLE_KEY, Assignment, LeaderTable
+from chainfill.metastore.election import acquire_leadership
 from chainfill.metastore.manifest import SetStallReason
 from chainfill.metastore.replica import ChainReplica
 from chainfill.runtime.errors import ChainfillError
@@ -23,9 +24,12 @@ async def wait_without_commits(tmp_path, monkeypatch, has_leader, stall_reason):
         leadership = await acquire_leadership(store, "node", "url")
         await replica.log.append(leadership, 1, msgspec.msgpack.encode([SetStallReason(stall_reason)]))
 
+        table = LeaderTable(chains={"test": Assignment("leader", "node", 0, 1)})
+        await store.transact({}, {TABLE_KEY: msgspec.msgpack.encode(table)})
+
         async def wait_for_entries(*_):
             heartbeat = heartbeats.pop()
-            await store.transact({}, {HEARTBEAT_KEY: heartbeat} if has_leader else {})
+            await store.transact({}, {MEMBER_PREFIX + "leader": heartbeat} if has_leader else {})
 
         monkeypatch.setattr(replica.log, "wait_for_entries", wait_for_entries)
         await store_access.wait_for_state(store, replica, lambda _: not heartbeats)

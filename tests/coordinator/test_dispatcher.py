@@ -35,6 +35,7 @@ from chainfill.protocol import (
     GrantPermit,
     Heartbeat,
     Hello,
+    JoinChain,
     LeaderHeartbeat,
     ReportCall,
     RevokePrefetchedPermits,
@@ -95,13 +96,18 @@ class Leader:
         replica = Mock(state=self.state, log=AsyncMock())
         chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits, Mock())
         self.repairs = chain.repairs
-        self._dispatcher = Dispatcher(["test"], self.permits)
-        self.tasks = [asyncio.gather(self._dispatcher.serve_chain(chain), self._dispatcher.run())]
+        self._dispatcher = Dispatcher(self.permits)
+        serving = self._dispatcher.serve_chain(chain, chains["test"], 1)
+        self.tasks = [asyncio.gather(serving, self._dispatcher.run())]
 
-    def connect_worker(self, *messages, running_tasks=()):
+    def connect_worker(self, *messages, running_tasks=(), node="node"):
         channel = ScriptedChannel()
         channel.frames.put_nowait(
-            [Hello(f"worker{len(self.tasks)}", "node", list(running_tasks), {}), *messages]
+            [
+                Hello(f"worker{len(self.tasks)}", node),
+                JoinChain(DEFINITION.key, 0, list(running_tasks)),
+                *messages,
+            ]
         )
         self.tasks.append(asyncio.create_task(self._dispatcher.serve_worker(channel)))
         return channel

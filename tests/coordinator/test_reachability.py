@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.scheduling.permit_server import PermitServer
 from chainfill.model.config.model import ChainConfig, Endpoint
-from chainfill.protocol import AcquirePermit, CancelTask, Heartbeat, Hello, LeaderHeartbeat, ReportCall, Task
+from chainfill.protocol import AcquirePermit, CancelTask, Heartbeat, LeaderHeartbeat, ReportCall, Task
 from chainfill.rpc.endpoints import reachability
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, CallReport, Outcome, PermitRequest
@@ -45,9 +45,8 @@ async def test_worker_whose_calls_fail_is_probed_and_loses_its_task(leader, monk
     monkeypatch.setattr(reachability, "SUSPICION_SECONDS", 0.0)
     monkeypatch.setattr(reachability, "CUT_OFF_SECONDS", 0.1)
     task = Task("task", DEFINITION.key, DEFINITION.version, 0, 0, 999, 0b001)
-    failing, healthy = ScriptedChannel(), leader.connect_worker(Heartbeat(0, None))
-    failing.frames.put_nowait([Hello("failing", "other node", [task], {})])
-    leader.tasks.append(asyncio.create_task(leader._dispatcher.serve_worker(failing)))
+    healthy = leader.connect_worker(Heartbeat(0, None))
+    failing = leader.connect_worker(running_tasks=[task], node="other node")
 
     async with asyncio.timeout(30):
         while not any(message.probed_chains for message in failing.list_messages(LeaderHeartbeat)):
@@ -63,9 +62,8 @@ async def test_worker_whose_calls_fail_is_probed_and_loses_its_task(leader, monk
 async def test_other_nodes_are_probed_while_a_worker_is_suspect(leader, monkeypatch):  # noqa: F811
     """During a backfill, the leader's own calls are too rare to show that the provider answers."""
     monkeypatch.setattr(reachability, "SUSPICION_SECONDS", 0.0)
-    failing, healthy = ScriptedChannel(), leader.connect_worker(Heartbeat(0, None))
-    failing.frames.put_nowait([Hello("failing", "other node", [], {})])
-    leader.tasks.append(asyncio.create_task(leader._dispatcher.serve_worker(failing)))
+    healthy = leader.connect_worker(Heartbeat(0, None))
+    failing = leader.connect_worker(running_tasks=[], node="other node")
 
     async with asyncio.timeout(10):
         while not any(message.probed_chains for message in healthy.list_messages(LeaderHeartbeat)):
@@ -102,7 +100,8 @@ async def test_retry_after_of_a_node_that_alone_is_refused_pauses_only_that_node
             for node, report in ("a", REFUSAL), ("b", SUCCESS), ("a", replace(REFUSAL, retry_after=300)):
                 await asyncio.sleep(0.1)
                 permits.report(replace(report, permit_id=(await permits.acquire(request)).permit_id), node)
-            with closing(PermitServer(permits, "a", grants.append)) as server:
-                server.enqueue_request(AcquirePermit(1, request))
-                await permits.acquire(request)
+            server = PermitServer(permits, "a", grants.append)
+            server.enqueue_request(AcquirePermit(1, request))
+            await permits.acquire(request)
+            server.cancel_chain("test")
     assert grants == []

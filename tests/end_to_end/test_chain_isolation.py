@@ -54,4 +54,4 @@ def test_exception_stalls_only_its_own_chain(testbed, fault, mode):
     log = indexer.log_path.read_text()
     assert "Unexpected error" not in log
     assert PROVIDER_KEY not in log
-    assert mode == "cluster" or log.count("leads term") == 1
+    assert mode == "cluster" or log.count("leads term") == 2

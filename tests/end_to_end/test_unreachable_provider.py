@@ -23,7 +23,7 @@ def test_node_without_a_route_to_the_provider_loses_its_leadership_and_its_tasks
     cluster.config_path = healthy_path
     cluster.add_node("coordinator,worker").start()
 
-    cut_off.wait_for_log("answer the workers, but not this node")
+    cut_off.wait_for_log("Handing over main-")
 
     api = ApiClient(f"http://127.0.0.1:{cluster.first_port}", "main")
     wait_until(lambda: (api.get_status() or {}).get("watermark") == HEAD_BLOCK, "the backfill", 90)

@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from chainfill.coordinator.endpoint_state import ENDPOINT_STATE_KEY, EndpointStateWriter
+from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.election import acquire_leadership
 from chainfill.metastore.store import OutcomeUnknownError
@@ -34,7 +34,7 @@ async def test_delayed_write_does_not_replace_a_newer_state(store, delayed_write
             await (append_entry("chain-2") if delayed_write == "other_chain" else writer.save_state())
 
     leadership, state = await acquire_leadership(store, "a", "url"), b"old"
-    writer = EndpointStateWriter(store, leadership, lambda: state)
+    writer = EndpointStateWriter(store, leadership, "chain-1", lambda: state)
     is_sent, is_released = asyncio.Event(), asyncio.Event()
     transact, store.transact = store.transact, delay_transaction
     tasks = [asyncio.create_task(write_old_state())]
@@ -46,4 +46,4 @@ async def test_delayed_write_does_not_replace_a_newer_state(store, delayed_write
     is_released.set()
     await asyncio.gather(*tasks)
 
-    assert await store.get(ENDPOINT_STATE_KEY) == b"new"
+    assert await writer.read_state() == b"new"

@@ -2,12 +2,14 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from chainfill.coordinator.committer import Committer
 from chainfill.metastore import commit_log
 from chainfill.metastore.connect import open_metadata_store
-from chainfill.metastore.election import LEADER_KEY, acquire_leadership, get_leader, wait_for_leader
+from chainfill.metastore.coordinators import TABLE_KEY, LeaderTable, wait_for_table
+from chainfill.metastore.election import acquire_leadership
 from chainfill.metastore.manifest import SetStallReason
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import StoreReplacedError, get_prefix_range
@@ -23,7 +25,6 @@ async def commit_entries(store, entry_count, has_checkpoint=False):
         await replica.log.write_checkpoint(
             leadership, replica.state.sequence, replica.state.encode_checkpoint()
         )
-    await leadership.resign()
 
 
 @pytest.mark.parametrize(("entry_count", "has_checkpoint"), [(1, False), (3, False), (9, True)])
@@ -56,16 +57,12 @@ async def test_replica_detects_lost_entries(
 @pytest.mark.parametrize("lost_term_count", [1, 2])
 async def test_worker_detects_lost_elections(location, store, lost_term_count):
     async with await open_metadata_store(location) as surviving_store:
-        await (await acquire_leadership(store, "node0", "")).resign()
-        old_record = await store.get(LEADER_KEY)
-        for _ in range(lost_term_count):
-            await acquire_leadership(store, "node0", "")
-        lost_leader = await get_leader(store)
-        await store.transact({}, {LEADER_KEY: old_record})
-        await acquire_leadership(store, "node1", "")
+        lost_table = LeaderTable(1 + lost_term_count, 1 + lost_term_count, {"node0/coordinator": ""})
+        table = LeaderTable(2, 2, {"node1/coordinator": ""})
+        await store.transact({}, {TABLE_KEY: msgspec.msgpack.encode(table)})
 
         waiting = asyncio.create_task(
-            wait_for_leader(surviving_store, lost_leader, lambda: asyncio.sleep(0.01))
+            wait_for_table(surviving_store, lost_table, lambda: asyncio.sleep(0.01))
         )
         try:
             with pytest.raises(StoreReplacedError):

@@ -19,7 +19,6 @@ async def append_entries(store, sequences, reason):
     for sequence in sequences:
         payload = msgspec.msgpack.encode([SetStallReason(reason)])
         await CommitLog(store, "test").append(leadership, sequence, payload)
-    await leadership.resign()
 
 
 @pytest.mark.parametrize("has_store_id", [True, False], ids=["new_store", "store_of_format_2"])

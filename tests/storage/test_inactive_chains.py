@@ -8,7 +8,7 @@ import pytest
 
 from chainfill.coordinator.chain_cache import ChainCache
 from chainfill.coordinator.maintenance import garbage_collection
-from chainfill.coordinator.term import Term
+from chainfill.coordinator.term import LeaderResources, Term
 from chainfill.metastore.manifest import RaiseObjectGeneration, RemoveRecords, SetObjectNamespace
 from chainfill.metastore.prune_requests import PruneRequest, read_prune_failure, submit_prune_request
 from chainfill.metastore.storage_nodes import set_draining
@@ -33,9 +33,8 @@ async def cluster(tmp_path):
 @contextlib.asynccontextmanager
 async def run_term(cluster, chains):
     cache = ChainCache(cluster.store, BlobStore(cluster.objects, cluster.directory / "cache", None))
-    term = Term(
-        "leader", cluster.committer.leadership, chains, cluster.store, cluster.objects, cache, None, 1
-    )
+    resources = LeaderResources("leader", cluster.store, cluster.objects, cache, None, None, None, 1, None)
+    term = Term("main-7", chains.get("main"), cluster.committer.leadership, resources)
     async with asyncio.TaskGroup() as group:
         task = group.create_task(term.run())
         yield

@@ -179,7 +179,7 @@ def test_worker_and_leader_of_different_versions_refuse_each_other(testbed):
     )
     worker.environment["PYTHONPATH"] = str(testbed.directory)
 
-    worker.start().wait_for_log("The leader n0 uses protocol version")
+    worker.start().wait_for_log("The coordinator n0/coordinator uses protocol version")
     leader.wait_for_log("The worker at 127.0.0.1 uses protocol version 99")
     for entry in leader.list_processes() + worker.list_processes():
         assert "CHAINFILL_SECRET" not in psutil.Process(entry["pid"]).environ()

@@ -9,7 +9,7 @@ import pytest
 from chainfill.api.auth.access import AccessControl
 from chainfill.api.auth.keys import create_key
 from chainfill.metastore.connect import create_metadata_store, open_metadata_store
-from chainfill.metastore.election import HEARTBEAT_KEY, LEADER_KEY, Leader, Leadership, acquire_leadership
+from chainfill.metastore.election import HEARTBEAT_KEY, LEADER_KEY, Leader, acquire_leadership
 from chainfill.metastore.store import (
     FORMAT_VERSION_KEY,
     STORE_ID_KEY,
@@ -21,13 +21,16 @@ from chainfill.settings import SqliteLocation
 from chainfill.supervisor.data_directory import get_embedded_locations
 from chainfill.supervisor.joining import wait_for_compatible_leader
 from tests.end_to_end.test_key_rotation import SOURCE
+from tests.metastore.test_election import send_heartbeats
 
 
 async def test_new_node_replaces_a_leader_that_cannot_read_the_store(tmp_path):
     async with create_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
         old_leader = Leader("old", 7, protocol_version=2)
         await store.transact({}, {FORMAT_VERSION_KEY: b"2", LEADER_KEY: msgspec.json.encode(old_leader)})
-        heartbeats = asyncio.create_task(Leadership(store, old_leader).maintain())
+        heartbeats = asyncio.create_task(
+            send_heartbeats(store, {LEADER_KEY: msgspec.json.encode(old_leader)})
+        )
         await store.transact({}, {FORMAT_VERSION_KEY: b"3"})
 
         async with asyncio.timeout(10):
@@ -50,7 +53,7 @@ async def test_heartbeat_after_each_read_does_not_keep_an_obsolete_leader(tmp_pa
 
         async with asyncio.timeout(10):
             assert (await acquire_leadership(store, "new", "url")).term == 8
-        assert not await store.transact(Leadership(store, old_leader).conditions, {"key": b"value"})
+        assert not await store.transact({LEADER_KEY: msgspec.json.encode(old_leader)}, {"key": b"value"})
 
 
 async def test_api_keeps_its_keys_when_an_upgraded_store_is_lost(testbed):

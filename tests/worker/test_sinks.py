@@ -30,4 +30,4 @@ async def test_failed_read_of_a_merge_leaves_the_worker_available(is_merge):
     worker = Worker(*(Mock() for _ in range(6)))
     runner = Mock(task=Mock(is_merge=is_merge), run=AsyncMock(side_effect=ObjectStoreError("key", "timeout")))
     await worker._run_task(runner)
-    assert (worker._build_heartbeat().error is None) == is_merge
+    assert (worker.build_heartbeat().error is None) == is_merge

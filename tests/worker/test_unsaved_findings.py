@@ -9,9 +9,7 @@ def test_only_findings_that_may_be_unsaved_are_repeated():
     findings.add_report(CallReport("a", 0, omission_count=1), 0)
     findings.add_report(CallReport("a", 0, 7, call_count=1, served_ranges=((1, 2),)), 2)
     findings.add_report(CallReport("a", 0, 8, call_count=1), 2)
-    findings.add_report(CallReport("b", 0, omission_count=1), 2)
     findings.discard_saved(SAVE_SECONDS + 1)
-    findings.discard_chain("b")
     assert findings.repeat_reports(100) == [CallReport("a", 0, served_ranges=((1, 2),))]
     findings.discard_saved(101)
     assert len(findings.repeat_reports(101)) == 1

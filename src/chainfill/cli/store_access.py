@@ -90,7 +90,7 @@ async def wait_for_state(
     """
     import time
 
-    from chainfill.metastore.election import HEARTBEAT_KEY
+    from chainfill.metastore.coordinators import read_leader_heartbeat
     from chainfill.metastore.progress import get_progress
     from chainfill.metastore.stored_config import read_definitions
 
@@ -107,7 +107,8 @@ async def wait_for_state(
             raise ChainfillError(f"A later config has removed chain {replica.chain_key}.")
         stall_reason = await read_failure() if read_failure else state.stall_reason
         # Under a low rate limit, a healthy leader may commit nothing for minutes.
-        activity = get_activity(state), None if stall_reason else await store.get(HEARTBEAT_KEY)
+        heartbeat = None if stall_reason else await read_leader_heartbeat(store, replica.chain_key)
+        activity = get_activity(state), heartbeat
         progress = await get_progress(store)
         # Each restart of a failed chain commits an entry, which is no progress.
         failure_reason = progress.failure_reasons.get(replica.chain_key) if progress else None

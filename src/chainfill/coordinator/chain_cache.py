@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Iterable, Iterator
 from functools import partial
 
-from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.election import NotLeaderError
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
@@ -23,9 +23,7 @@ class ChainCache:
         self._chains: dict[str, tuple[ChainReplica, ChildIndex]] = {}
 
     @contextlib.contextmanager
-    def use_chain(
-        self, chain_key: str, on_failure: Callable[[], None] = lambda: None
-    ) -> Iterator[tuple[ChainReplica, ChildIndex]]:
+    def use_chain(self, chain_key: str) -> Iterator[tuple[ChainReplica, ChildIndex]]:
         """An unexpected exception discards the entry, since it may have interrupted an update."""
         if chain_key not in self._chains:
             self._chains[chain_key] = (ChainReplica(self._store, chain_key), ChildIndex(self.blobs))
@@ -35,7 +33,6 @@ class ChainCache:
             raise
         except* Exception:
             del self._chains[chain_key]
-            on_failure()
             raise
 
     def merge_topic_counts(self, previous: dict[str, dict[int, int]]) -> dict[str, dict[int, int]]:
@@ -44,18 +41,16 @@ class ChainCache:
             children.topic_counts.add_masks(previous.get(key, {}))
         return previous | {key: dict(index.topic_counts.masks) for key, (_, index) in self._chains.items()}
 
-    async def follow_chains(self, active: ActiveConfig) -> None:
-        """Follow the commit log of each configured chain, until cancelled."""
-        while True:
-            async with asyncio.TaskGroup() as group:
-                tasks = []
-                for name, chain in active.config.chains.items():
-                    boundary = FaultBoundary(f"Chain {name} on the standby")
-                    follow_chain = partial(self._follow_chain, chain.definition.key)
-                    tasks.append(group.create_task(boundary.run_with_restarts(follow_chain)))
-                await active.wait_for_change()
-                for task in tasks:
-                    task.cancel()
+    def has_loaded(self, chain_keys: Iterable[str]) -> bool:
+        """Tell whether the log of each chain has been read."""
+        return all(
+            key in self._chains and self._chains[key][0].get_read_age() < math.inf for key in chain_keys
+        )
+
+    async def follow_chain(self, chain_key: str) -> None:
+        """Follow the commit log of a chain that another coordinator leads, until cancelled."""
+        boundary = FaultBoundary(f"Chain {chain_key} on the standby")
+        await boundary.run_with_restarts(partial(self._follow_chain, chain_key))
 
     async def _follow_chain(self, chain_key: str) -> None:
         with self.use_chain(chain_key) as (replica, children):

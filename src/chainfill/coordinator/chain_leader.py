@@ -367,6 +367,10 @@ class ChainLeader:
     async def _fetch_block_hash(self, block_number: int) -> bytes:
         return (await self._client.get_finalized_header(block_number)).hash
 
+    def is_at_head(self) -> bool:
+        """Whether readers should get answers for `latest`."""
+        return not (self._has_backlog() or self._is_finished())
+
     def _has_backlog(self) -> bool:
         return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
 

@@ -1,25 +1,45 @@
-"""The coordinator process: a standby that follows the commit logs until it is elected to lead all chains."""
+"""The coordinator process: it leads the chains that the `LeaderTable` gives it, and follows the others."""
 
 import asyncio
 import contextlib
 import gc
 import logging
-import math
-import time
+import secrets
+from collections.abc import Coroutine
+from typing import NamedTuple
 
 from aiohttp import web
 
-from chainfill.coordinator.chain_cache import STANDBY_INTERVAL_SECONDS, ChainCache
+from chainfill.coordinator.chain_cache import ChainCache
 from chainfill.coordinator.election_thread import ElectionThread, start_election_thread
-from chainfill.coordinator.term import Term
+from chainfill.coordinator.leadership.account_shares import (
+    apply_account_rates,
+    group_chains,
+    list_divided_accounts,
+)
+from chainfill.coordinator.leadership.election import ClusterView, Election
+from chainfill.coordinator.leadership.monitor import LeaderMonitor
+from chainfill.coordinator.progress.publisher import ProgressPublisher
+from chainfill.coordinator.scheduling.dispatcher import Dispatcher
+from chainfill.coordinator.term import LeaderResources, Term
 from chainfill.metastore.active_config import ActiveConfig
-from chainfill.metastore.connect import open_metadata_store
-from chainfill.metastore.coordinators import register_coordinator
-from chainfill.metastore.election import TAKEOVER_SECONDS, Leadership, NotLeaderError
+from chainfill.metastore.checksum_migration import add_missing_checksums
+from chainfill.metastore.commit_log import list_log_names
+from chainfill.metastore.connect import open_metadata_store, raise_format_version
+from chainfill.metastore.coordinators import Assignment, Member, build_fence
+from chainfill.metastore.election import LEADER_KEY, Leadership, NotLeaderError
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
-from chainfill.model.config.model import Config
-from chainfill.protocol import MAX_MESSAGE_BYTES, STORE_ID_HEADER, WORKER_DECODER, WORKER_PATH, Channel
+from chainfill.model.config.model import ChainConfig, Config
+from chainfill.protocol import (
+    MAX_MESSAGE_BYTES,
+    STORE_ID_HEADER,
+    WORKER_DECODER,
+    WORKER_PATH,
+    Channel,
+    list_endpoint_labels,
+)
 from chainfill.rpc.client import RpcTransport
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.runtime.errors import get_first_error
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
 from chainfill.settings import ProcessSettings
@@ -29,12 +49,19 @@ logger = logging.getLogger(__name__)
 
 GC_THRESHOLD = 20_000
 """With the default, full collections take a fifth of the time of a leader of 1,000 workers."""
-MIN_HANDOVER_INTERVAL_SECONDS = 60.0
-"""If no coordinator reaches one chain's endpoints, the other chains must not suffer constant failovers."""
+RETRY_SECONDS = 0.2
+RESTART_DELAY_SECONDS = 0.5
+"""After a refused write. By then the table shows whether the chain has another leader."""
 
 
-class _ConfigChangedError(Exception):
-    """Ends a term, so that the next one starts with the new config."""
+class _Role(NamedTuple):
+    """What this process does for one chain. Any change restarts only that chain."""
+
+    assignment: Assignment | None = None
+    """None for a standby."""
+    release_fence: bytes = b""
+    chain: ChainConfig | None = None
+    endpoint_labels: tuple[str, ...] = ()
 
 
 class Coordinator:
@@ -43,40 +70,66 @@ class Coordinator:
         settings: ProcessSettings,
         active: ActiveConfig,
         store: MetadataStore,
-        election: ElectionThread,
         objects: ObjectStore,
+        transport: RpcTransport,
+        permits: LocalPermitSource,
     ) -> None:
         self._settings = settings
         self._active = active
         self._store = store
-        self._election = election
-        self._objects = objects
         self._cache = ChainCache(store, BlobStore(objects, settings.cache_directory, settings.cache_bytes))
-        self._term: Term | None = None
-        self._handover_time = -math.inf
-        """When a term last ended because a chain's endpoints were unreachable."""
+        self._dispatcher = Dispatcher(permits)
+        self._incarnation = secrets.randbits(63)
+        self._view = ClusterView()
+        self._config: Config | None = None
+        self._chains: dict[str, ChainConfig] = {}
+        """Of `_config`, by chain key."""
+        self._log_names: set[str] = set()
+        self._roles: dict[str, tuple[_Role, asyncio.Task[None]]] = {}
+        self._terms: dict[str, Term] = {}
+        """Both by chain key."""
+        self._has_changes = asyncio.Event()
+        self._is_store_upgraded = False
+        self._monitor = LeaderMonitor(settings.name, self._terms, self._cache, permits, transport)
+        self._publisher = ProgressPublisher(settings, store, self._terms, self._cache, self._dispatcher)
+        self._resources = LeaderResources(
+            settings.node,
+            store,
+            objects,
+            self._cache,
+            transport,
+            permits,
+            self._dispatcher,
+            active.config.api.sql_timeout_seconds,
+            self._monitor.apply_account_shares,
+        )
 
-    async def run(self) -> None:
+    async def run(self, thread: ElectionThread) -> None:
         application = web.Application()
         application.router.add_get(WORKER_PATH, self._handle_worker)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         try:
-            host, port = self._settings.bind_host, self._settings.port
-            tls_context = self._settings.tls.create_server_context()
-            await web.TCPSite(runner, host, port, backlog=2048, ssl_context=tls_context).start()
-            url = f"https://{self._settings.advertised_host}:{runner.addresses[0][1]}"
-            while True:
-                leadership = await self._stand_by(url)
-                logger.info("Node %s leads term %d", self._settings.node, leadership.term)
-                try:
-                    await self._lead(leadership)
-                except* _ConfigChangedError:
-                    logger.info("Term %d has ended: the config has changed", leadership.term)
-                except* (NotLeaderError, MetadataUnavailableError) as errors:
-                    logger.warning("Term %d has ended: %s", leadership.term, get_first_error(errors))
-                finally:
-                    await self._election.resign_leadership(leadership)
+            settings = self._settings
+            tls_context = settings.tls.create_server_context()
+            site = web.TCPSite(
+                runner, settings.bind_host, settings.port, backlog=2048, ssl_context=tls_context
+            )
+            await site.start()
+            url = f"https://{settings.advertised_host}:{runner.addresses[0][1]}"
+            election = Election(Member(settings.name, settings.node, url, self._incarnation), self._set_view)
+            self._update_chains(election)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(thread.run_election(election))
+                group.create_task(self._dispatcher.run())
+                group.create_task(self._monitor.run(election))
+                group.create_task(self._publisher.run())
+                group.create_task(self._watch_config())
+                group.create_task(self._find_removed_chains())
+                self._has_changes.set()
+                while await self._has_changes.wait():
+                    self._has_changes.clear()
+                    await self._update_roles(election, group)
         finally:
             await runner.cleanup()
 
@@ -92,73 +145,108 @@ class Coordinator:
             await socket.prepare(request)
         except (ConnectionError, RuntimeError):
             raise web.HTTPRequestTimeout from None  # The worker gave up while this process was paused.
-        if self._term is not None and self._term.accepts_workers:
-            with contextlib.closing(Channel(socket, WORKER_DECODER)) as channel:
-                await self._term.dispatcher.serve_worker(channel)
+        with contextlib.closing(Channel(socket, WORKER_DECODER)) as channel:
+            await self._dispatcher.serve_worker(channel)
         return socket
 
-    async def _stand_by(self, url: str) -> Leadership:
-        async with asyncio.TaskGroup() as group:
-            following = group.create_task(self._cache.follow_chains(self._active))
-            registering = group.create_task(self._register_url(url))
-            # After a handover, the other coordinators go first.
-            await asyncio.sleep(max(0.0, self._handover_time + 2 * TAKEOVER_SECONDS - time.monotonic()))
-            leadership = await self._election.acquire_leadership(self._settings.node, url)
-            following.cancel()
-            registering.cancel()
-        return leadership
+    def _set_view(self, view: ClusterView) -> None:
+        previous, self._view = self._view, view
+        self._monitor.set_view(view)
+        if (view.release_fence, view.table.revision) != (previous.release_fence, previous.table.revision):
+            self._has_changes.set()
 
-    async def _register_url(self, url: str) -> None:
+    async def _watch_config(self) -> None:
+        while await self._active.wait_for_change():
+            self._has_changes.set()
+
+    async def _find_removed_chains(self) -> None:
+        """The table keeps them, but it starts empty after an upgrade or a restore."""
         while True:
-            await asyncio.sleep(STANDBY_INTERVAL_SECONDS)
             with contextlib.suppress(MetadataUnavailableError):
-                return await register_coordinator(self._store, self._settings.node, url)
+                self._log_names.update(await list_log_names(self._store))
+                return self._has_changes.set()
+            await asyncio.sleep(RETRY_SECONDS)
 
-    async def _end_term_on_config_change(self) -> None:
-        await self._active.wait_for_change()
-        raise _ConfigChangedError
+    def _update_chains(self, election: Election) -> None:
+        if self._config is not self._active.config:
+            self._config = self._active.config
+            self._monitor.chains = self._chains = apply_account_rates(self._config.chains.values())
+        election.groups = group_chains(self._chains, self._log_names | self._view.table.chains.keys())
 
-    async def _end_term_if_cut_off(self, term: Term) -> None:
-        while True:
-            await asyncio.sleep(STANDBY_INTERVAL_SECONDS)
-            is_allowed = time.monotonic() - self._handover_time >= MIN_HANDOVER_INTERVAL_SECONDS
-            if is_allowed and (name := term.dispatcher.find_unreachable_chain()):
-                self._handover_time = time.monotonic()
-                raise NotLeaderError(f"the endpoints of chain {name} answer the workers, but not this node")
+    def _decide_roles(self) -> dict[str, _Role]:
+        roles = dict.fromkeys(self._chains, _Role())
+        for key, assignment in self._view.table.chains.items():
+            if (assignment.name, assignment.incarnation) == (self._settings.name, self._incarnation):
+                chain = self._chains.get(key)
+                labels = list_endpoint_labels(chain) if chain else ()
+                roles[key] = _Role(assignment, self._view.release_fence, chain, labels)
+        return roles
 
-    async def _lead(self, leadership: Leadership) -> None:
-        """Run until the term ends, which raises an exception group."""
-        await self._active.refresh()
-        await self._store.check_store_id()
-        node, chains = self._settings.node, self._active.config.chains
+    async def _update_roles(self, election: Election, group: asyncio.TaskGroup) -> None:
+        self._update_chains(election)
+        roles = self._decide_roles()
+        outdated = [key for key, (role, task) in self._roles.items() if roles.get(key) != role or task.done()]
+        if tasks := [self._roles.pop(key)[1] for key in outdated]:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+        added = {key: role for key, role in roles.items() if key not in self._roles}
+        if any(role.assignment for role in added.values()) and not await self._prepare_terms():
+            self._has_changes.set()
+            return
+        for key, role in added.items():
+            self._roles[key] = role, group.create_task(self._create_role(key, role))
+
+    async def _prepare_terms(self) -> bool:
+        """Return whether the config is current, so that no term starts with an earlier one than the last."""
         try:
-            async with RpcTransport() as transport, asyncio.TaskGroup() as group:
-                group.create_task(self._election.maintain_leadership(leadership))
-                group.create_task(self._end_term_on_config_change())
-                self._term = Term(
-                    node,
-                    leadership,
-                    chains,
-                    self._store,
-                    self._objects,
-                    self._cache,
-                    transport,
-                    self._active.config.api.sql_timeout_seconds,
-                )
-                group.create_task(self._term.run())
-                group.create_task(self._end_term_if_cut_off(self._term))
+            await asyncio.gather(self._active.refresh(), self._store.check_store_id())
+            if not self._is_store_upgraded:
+                await raise_format_version(self._store)
+                await add_missing_checksums(self._store)
+                self._is_store_upgraded = True
+        except MetadataUnavailableError:
+            await asyncio.sleep(RETRY_SECONDS)
+            return False
+        return self._config is self._active.config
+
+    def _create_role(self, chain_key: str, role: _Role) -> Coroutine[None, None, None]:
+        if role.assignment is None:
+            return self._cache.follow_chain(chain_key)
+        conditions = {LEADER_KEY: role.release_fence, **build_fence(chain_key, role.assignment.term)}
+        term = Term(chain_key, role.chain, Leadership(role.assignment.term, conditions), self._resources)
+        return self._run_term(term, role.assignment.is_handover)
+
+    async def _run_term(self, term: Term, is_handover: bool) -> None:
+        key, number = term.chain_key, term.leadership.term
+        logger.info("Node %s leads term %d of chain %s", self._settings.node, number, key)
+        self._terms[key], reason = term, None
+        self._monitor.start_term(term, is_handover)
+        self._publisher.start_term()
+        try:
+            await self._monitor.wait_for_shares(list_divided_accounts(term.chain) if term.chain else ())
+            await term.run()
+        except* NotLeaderError as errors:
+            reason = get_first_error(errors)
         finally:
-            self._term = None
+            del self._terms[key]
+            term.leadership.has_ended = True
+            level = logging.WARNING if reason else logging.INFO
+            logger.log(level, "Term %d has ended on chain %s%s", number, key, f": {reason}" if reason else "")
+        await asyncio.sleep(RESTART_DELAY_SECONDS)
+        asyncio.get_running_loop().call_soon(self._has_changes.set)
 
 
 async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
     gc.set_threshold(GC_THRESHOLD)
     async with (
         await open_metadata_store(settings.metadata, must_exist=True) as store,
-        start_election_thread(settings.metadata) as election,
+        start_election_thread(settings.metadata) as thread,
         contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
+        RpcTransport() as transport,
     ):
         active = await ActiveConfig.open(store, settings, config)
-        async with asyncio.TaskGroup() as group:
-            group.create_task(store.monitor_store_id())
-            await Coordinator(settings, active, store, election, objects).run()
+        with contextlib.closing(LocalPermitSource({})) as permits:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(store.monitor_store_id())
+                await Coordinator(settings, active, store, objects, transport, permits).run(thread)

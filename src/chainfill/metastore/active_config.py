@@ -48,7 +48,7 @@ class ActiveConfig:
         """Read the stored config. Return whether it differs from the previous `config`."""
         key, previous = self._settings.config_key, self.config
         value = await self._store.get(CONFIG_KEY)
-        if value is not None:
+        if value is not None and value != self._value:
             if (stored := decode_config(key, value)) is None:
                 raise WrongSecretError
             chains = stored.chains

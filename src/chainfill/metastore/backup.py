@@ -12,7 +12,7 @@ import msgspec
 from chainfill.metastore.checksums import DamagedMetadataError, is_damaged
 from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, add_log_checksums, list_log_names
 from chainfill.metastore.connect import RESTORED_KEY, RESTORING
-from chainfill.metastore.coordinators import COORDINATOR_PREFIX
+from chainfill.metastore.coordinators import FENCE_PREFIX, LEGACY_COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
 from chainfill.metastore.key_leases import KEY_LEASE_PREFIX
 from chainfill.metastore.log_identity import draw_epoch_gap
@@ -105,7 +105,14 @@ async def _read_backup(store: MetadataStore) -> Backup:
         key: value
         for key, value in _exclude_nested_items(await _read_items_outside_logs(store)).items()
         if not key.startswith(
-            (ELECTION_PREFIX, COORDINATOR_PREFIX, KEY_LEASE_PREFIX, STORAGE_PREFIX, FORMAT_VERSION_KEY)
+            (
+                ELECTION_PREFIX,
+                FENCE_PREFIX,
+                LEGACY_COORDINATOR_PREFIX,
+                KEY_LEASE_PREFIX,
+                STORAGE_PREFIX,
+                FORMAT_VERSION_KEY,
+            )
         )
     }
     for key, value in items.items():

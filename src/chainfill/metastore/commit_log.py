@@ -54,10 +54,10 @@ def add_log_checksums(items: Mapping[str, bytes]) -> dict[str, bytes]:
     }
 
 
-async def list_log_names(store: MetadataStore) -> list[str]:
-    """Return the names of all logs, with one read of one key for each."""
+async def list_log_names(store: MetadataStore, name_prefix: str = "") -> list[str]:
+    """Return the names of the logs that start with `name_prefix`, with one read of one key for each."""
     names = []
-    start, end = get_prefix_range(LOG_PREFIX)
+    start, end = get_prefix_range(LOG_PREFIX + name_prefix)
     while items := await store.get_range(start, end, limit=1):
         names.append(items[0][0].split("/")[1])
         start = get_prefix_range(f"{LOG_PREFIX}{names[-1]}/")[1]

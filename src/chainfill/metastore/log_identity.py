@@ -37,7 +37,7 @@ async def decide_log_start(replica: ChainReplica, chain_name: str) -> list[Start
     """Return the operations that precede the first proposal of a term. `replica` is synchronized."""
     store, state = replica.store, replica.state
     other_epoch = -1
-    for chain_key in await list_log_names(store):
+    for chain_key in await list_log_names(store, f"{chain_name}-"):
         if chain_key != replica.chain_key and chain_key.rpartition("-")[0] == chain_name:
             await (other := ChainReplica(store, chain_key)).synchronize()
             other_epoch = max(other_epoch, other.state.feed.epoch)

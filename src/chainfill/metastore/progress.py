@@ -1,13 +1,19 @@
-"""What the leader is doing, published each second for status pages. No answer depends on it."""
+"""What the leaders are doing, published each second for status pages. No answer depends on it."""
 
+from collections import Counter
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
-from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.coordinators import LeaderTable, read_table
+from chainfill.metastore.store import MetadataStore, get_prefix_range
 
 PROGRESS_KEY = "progress"
+"""Up to format 3, that of the only leader. Its `topic_counts` are continued."""
+PROGRESS_PREFIX = PROGRESS_KEY + "/"
+"""Followed by the name of a coordinator process."""
 LOST_NODE_SECONDS = 3600.0
 """After this long without workers, a node is taken for removed."""
 
@@ -35,8 +41,18 @@ class ChainProgress(Struct, frozen=True):
     verification: VerificationProgress = VerificationProgress()
 
 
+class ChainTerm(Struct, frozen=True, array_like=True):
+    name: str | None
+    """None for a chain that is no longer configured."""
+    node: str
+    term: int
+
+
 class Progress(Struct, frozen=True):
+    """Of one coordinator, or merged from those of all."""
+
     leader: str
+    """If merged, the node of the process that leads the most chains."""
     term: int
     unix_time: float
     worker_counts: dict[str, int]
@@ -49,6 +65,11 @@ class Progress(Struct, frozen=True):
     """The Unix time at which each last had a connected worker."""
     topic_counts: dict[str, dict[int, int]] = {}
     """`TopicCounts.masks` by chain key. Each leader continues those of the previous one."""
+    terms: dict[str, ChainTerm] = {}
+    """By chain key."""
+
+
+_decoder = msgspec.msgpack.Decoder(Progress)
 
 
 def find_lost_worker_nodes(previous: Progress | None, worker_counts: dict[str, int]) -> dict[str, float]:
@@ -62,6 +83,39 @@ def find_lost_worker_nodes(previous: Progress | None, worker_counts: dict[str, i
     }
 
 
+def merge_progress(records: Mapping[str, Progress], table: LeaderTable) -> Progress:
+    """`records` is by process name. Until a chain's leader has published, the last one counts."""
+    ranks: dict[str, tuple[bool, int, str]] = {}
+    topic_counts: dict[str, dict[int, int]] = {}
+    for name, record in records.items():
+        for key, item in record.terms.items():
+            if (assignment := table.chains.get(key)) is not None and item.term <= assignment.term:
+                rank = (assignment.name, assignment.term) == (name, item.term), item.term, name
+                ranks[key] = max(rank, ranks.get(key, rank))
+        for key, masks in record.topic_counts.items():
+            merged = topic_counts.setdefault(key, {})
+            merged.update({topic: mask | merged.get(topic, 0) for topic, mask in masks.items()})
+    owners = {key: name for key, (_, _, name) in sorted(ranks.items())}
+    terms = {key: records[name].terms[key] for key, name in owners.items()}
+    indexed = [(key, item.name, records[owners[key]]) for key, item in terms.items() if item.name is not None]
+    if not indexed:
+        newest = max(records.values(), key=lambda record: record.unix_time)
+        return msgspec.structs.replace(newest, topic_counts=topic_counts)
+    ((main_name, _),) = Counter(owners[key] for key, _, _ in indexed).most_common(1)
+    return msgspec.structs.replace(
+        records[main_name],
+        term=max(item.term for item in terms.values()),
+        chains={name: record.chains[name] for _, name, record in indexed if name in record.chains},
+        failure_reasons={
+            key: record.failure_reasons[key] for key, _, record in indexed if key in record.failure_reasons
+        },
+        topic_counts=topic_counts,
+        terms=terms,
+    )
+
+
 async def get_progress(store: MetadataStore) -> Progress | None:
-    value = await store.get(PROGRESS_KEY)
-    return None if value is None else msgspec.msgpack.decode(value, type=Progress)
+    """Return the merged progress of all coordinators."""
+    items = await store.get_range(PROGRESS_KEY, get_prefix_range(PROGRESS_PREFIX)[1])
+    records = {key.removeprefix(PROGRESS_PREFIX): _decoder.decode(value) for key, value in items}
+    return merge_progress(records, await read_table(store)) if records else None

@@ -1,114 +1,126 @@
-"""The worker's connection to the leader. Open commit and permit requests survive a change of leader."""
+"""A worker's link to the leaders of all chains. Open commit and permit requests survive a change of leader.
+
+The worker is connected to every coordinator. One that leads a chain says so with `LeadChain`, and the
+worker *joins* the leader with the highest term. A chain's messages flow only on that connection, and only
+between its join and its release.
+"""
 
 import asyncio
-import contextlib
 import itertools
-import logging
 import random
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Sequence
-from typing import Any
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Any, Protocol
 
 import aiohttp
 from msgspec import Struct
+from msgspec.structs import replace
 
-from chainfill.metastore.election import Leader, wait_for_leader
+from chainfill.metastore.coordinators import LeaderTable, wait_for_table
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.protocol import (
-    LEADER_DECODER,
-    MAX_MESSAGE_BYTES,
     STORE_ID_HEADER,
-    WORKER_PATH,
+    AcceptJoin,
     AcquirePermit,
+    AssignTask,
+    AssignVerification,
     CancelPermit,
-    Channel,
+    CancelTask,
     CommitRequest,
     CommitResult,
     GrantPermit,
+    Heartbeat,
+    Hello,
+    JoinChain,
+    LeadChain,
     LeaderHeartbeat,
     LeaderMessage,
+    ReleaseChain,
     ReportCall,
     RevokePrefetchedPermits,
+    TaskFinished,
+    TaskStatus,
     VerificationReport,
-    get_batch_seconds,
     get_leader_idle_seconds,
     get_prefetch_lifetime,
-    get_worker_idle_seconds,
 )
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
-from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
+from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER
+from chainfill.worker.coordinator_connection import WATCH_SECONDS, CoordinatorConnection
 from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
-from chainfill.worker.standby_connections import KEEPALIVE_SECONDS, maintain_standby_connections
 from chainfill.worker.unsaved_findings import UnsavedFindings
 
-logger = logging.getLogger(__name__)
-
-MIN_RETRY_SECONDS = 0.05
-MAX_RETRY_SECONDS = 0.5
-INCOMPATIBLE_RETRY_SECONDS = 30.0
-CLOSE_SECONDS = 0.1
-CONNECT_TIMEOUT_SECONDS = 5.0
 PERMIT_DELAY_SECONDS = 0.05
-WATCH_SECONDS = 1.0
-SUSPICION_INTERVALS = 2
-"""After this much silence the worker reads who leads, in case its watch has missed an election."""
-SILENCE_INTERVALS = 7
 
 
-def _describe_incompatibility(leader: Leader, error: Exception) -> str | None:
-    """Return a message if `error` will recur until the operator acts."""
-    if isinstance(error, aiohttp.ClientConnectorCertificateError):
-        return f"The leader {leader.node} at {leader.tls_url} has another secret: {error.certificate_error}"
-    if (
-        isinstance(error, aiohttp.WSServerHandshakeError)
-        and error.headers
-        and VERSION_HEADER in error.headers
-    ):
-        return describe_version_mismatch(f"The leader {leader.node}", error.headers[VERSION_HEADER])
-    return None
+class LinkHandler(Protocol):
+    async def prepare_joins(self, chain_keys: Collection[str]) -> None:
+        """Read the config, since a leader may have a new one. May raise `MetadataUnavailableError`."""
+
+    def build_join(self, offer: LeadChain) -> tuple[JoinChain, list[TaskStatus]] | None:
+        """Return None if the leader has other endpoints than this worker. It then makes another offer."""
+
+    def leave_chain(self, chain_key: str) -> None:
+        """End what cannot outlast a change of the chain's leader."""
+
+    def build_heartbeat(self) -> Heartbeat: ...
+
+    def handle_message(self, message: LeaderMessage) -> None: ...
+
+
+@dataclass
+class _Route:
+    connection: CoordinatorConnection
+    offer: LeadChain
+    join_id: int = 0
+    """Set once `JoinChain` is sent."""
+    is_accepted: bool = False
 
 
 class LeaderLink:
     """Also the worker's `PermitSource`."""
 
     def __init__(
-        self,
-        store: MetadataStore,
-        tls_context: ssl.SSLContext,
-        start_session: Callable[[], Sequence[Struct]],
-        handle_message: Callable[[LeaderMessage], None],
-        refresh_config: Callable[[], Awaitable[None]],
+        self, store: MetadataStore, tls_context: ssl.SSLContext, hello: Hello, handler: LinkHandler
     ) -> None:
-        """`refresh_config` runs for each new leader, since a config change always starts a new term."""
-        self._refresh_config = refresh_config
+        self.unsaved_findings: defaultdict[str, UnsavedFindings] = defaultdict(UnsavedFindings)
+        """By chain name."""
         self._store = store
         self._tls_context = tls_context
-        self._start_session = start_session
-        self._handle_message = handle_message
-        self._channel: Channel[LeaderMessage] | None = None
+        self._hello = hello
+        self._handler = handler
+        self._connections: dict[tuple[str, str], tuple[CoordinatorConnection, asyncio.Task[None]]] = {}
+        """By the coordinator's name and URL."""
+        self._routes: dict[str, _Route] = {}
+        self._terms: dict[str, int] = {}
+        """Both by chain key."""
+        self._keys_by_name: dict[str, str] = {}
+        self._keys_by_task: dict[str, str] = {}
+        self._has_offers = asyncio.Event()
         self._requests: dict[int | str, tuple[Struct, asyncio.Future[Any]]] = {}
         self._permit_requests: dict[int, tuple[PermitRequest, float]] = {}
         """By `request_id`, with the start time."""
-        self._request_ids = itertools.count()
-        self._must_reconnect = False
-        self._worker_count = 0
+        self._request_ids = itertools.count(1)
         self._prefetched_permits = PrefetchedPermits()
-        self.unsaved_findings = UnsavedFindings()
 
     def send(self, message: Struct) -> None:
-        """Send a message that may be lost."""
-        if self._channel is not None:
-            self._channel.send(message)
+        """Send a message to the leader of its chain. It may be lost."""
+        if (route := self._find_route(message)) is not None and route.join_id:
+            route.connection.send(message)
+        if isinstance(message, TaskFinished):
+            self._keys_by_task.pop(message.task_id, None)
 
-    @property
-    def _leader_idle_seconds(self) -> float:
-        return get_leader_idle_seconds(self._worker_count)
+    def send_later(self, message: Struct) -> None:
+        if (route := self._find_route(message)) is not None and route.join_id:
+            route.connection.send_later(message)
 
-    @property
-    def is_idle(self) -> bool:
-        seconds = get_worker_idle_seconds(self._worker_count)
-        return self._channel is not None and time.monotonic() - self._channel.send_time > seconds
+    def send_heartbeats(self) -> None:
+        heartbeat = self._handler.build_heartbeat()
+        for connection, _ in self._connections.values():
+            connection.send_heartbeat(heartbeat)
 
     @property
     def is_waiting_for_permit(self) -> bool:
@@ -118,13 +130,10 @@ class LeaderLink:
             now - start_time > PERMIT_DELAY_SECONDS for _, start_time in self._permit_requests.values()
         )
 
-    def send_later(self, message: Struct) -> None:
-        if self._channel is not None:
-            self._channel.send_later(message, get_batch_seconds(self._worker_count))
-
-    def reconnect(self) -> None:
-        """Start a new session, in which the leader sends all that the worker has not loaded."""
-        self._must_reconnect = True
+    def rejoin_chain(self, chain_key: str) -> None:
+        """The leader then sends all that the worker has not loaded."""
+        if (route := self._leave_chain(chain_key)) is not None:
+            self._routes[chain_key] = _Route(route.connection, route.offer)
 
     async def acquire(self, request: PermitRequest) -> Permit:
         if (prefetched := self._prefetched_permits.take(request, time.monotonic())) is not None:
@@ -134,14 +143,15 @@ class LeaderLink:
         try:
             permit: Permit = await self._request(request_id, AcquirePermit(request_id, request))
         except asyncio.CancelledError:
-            self.send(CancelPermit(request_id))
+            if (route := self._find_route(AcquirePermit(request_id, request))) is not None:
+                route.connection.send(CancelPermit(request_id))
             raise
         finally:
             del self._permit_requests[request_id]
         return permit
 
     def report(self, report: CallReport) -> None:
-        self.unsaved_findings.add_report(report, time.monotonic())
+        self.unsaved_findings[report.chain].add_report(report, time.monotonic())
         if lowers_limits(report):
             self._release_prefetched_permits(report.chain)
             self.send(ReportCall(report))  # The other workers must learn of it at once.
@@ -159,141 +169,176 @@ class LeaderLink:
         return rejection_reason
 
     async def run(self) -> None:
-        async with aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=self._tls_context, keepalive_timeout=KEEPALIVE_SECONDS),
-            headers={
-                VERSION_HEADER: str(PROTOCOL_VERSION),
-                STORE_ID_HEADER: (self._store.store_id or b"").decode(),
-            },
-        ) as session:
-            leader = await wait_for_leader(self._store, None, self._wait_for_silence)
+        headers = {
+            VERSION_HEADER: str(PROTOCOL_VERSION),
+            STORE_ID_HEADER: (self._store.store_id or b"").decode(),
+        }
+        connector = aiohttp.TCPConnector(ssl=self._tls_context, limit=0)
+        async with (
+            aiohttp.ClientSession(connector=connector, headers=headers) as session,
+            asyncio.TaskGroup() as group,
+        ):
+            group.create_task(self._join_chains())
+            group.create_task(self._expire_state())
+            table = LeaderTable()
             while True:
-                async with asyncio.TaskGroup() as group:
-                    connecting = group.create_task(self._maintain_connection(session, leader))
-                    standbys = group.create_task(
-                        maintain_standby_connections(session, self._store, leader.tls_url)
+                table = await wait_for_table(self._store, table, self._wait_for_silence)
+                for key in self._connections.keys() - table.urls.items():
+                    self._connections.pop(key)[1].cancel()
+                for key in table.urls.items() - self._connections.keys():
+                    connection = CoordinatorConnection(
+                        *key, self._hello, self._handle_message, self._close_routes
                     )
-                    leader = await wait_for_leader(self._store, leader, self._wait_for_silence)
-                    connecting.cancel()
-                    standbys.cancel()
+                    self._connections[key] = connection, group.create_task(connection.run(session))
+
+    def _get_idle_seconds(self) -> float:
+        counts = (connection.worker_count for connection, _ in self._connections.values())
+        return get_leader_idle_seconds(max(counts, default=0))
+
+    async def _wait_for_silence(self) -> None:
+        """Return once a coordinator is silent, or a chain has lost its leader."""
+        while True:
+            await asyncio.sleep(self._get_idle_seconds() * random.uniform(1, 2))
+            connections = (connection for connection, _ in self._connections.values())
+            has_leaders = self._routes and all(key in self._routes for key in self._keys_by_task.values())
+            if not has_leaders or any(connection.is_silent() for connection in connections):
+                return
+
+    async def _expire_state(self) -> None:
+        while True:
+            await asyncio.sleep(WATCH_SECONDS)
+            self._release_prefetched_permits()
+            for route in self._routes.values():
+                if route.is_accepted and not route.connection.is_silent():
+                    self.unsaved_findings[route.offer.name].discard_saved(route.connection.receive_time)
+
+    async def _join_chains(self) -> None:
+        while await self._has_offers.wait():
+            self._has_offers.clear()
+            routes = {key: route for key, route in self._routes.items() if not route.join_id}
+            try:
+                await self._handler.prepare_joins(routes)
+            except MetadataUnavailableError:
+                await asyncio.sleep(self._get_idle_seconds() * random.random())
+                self._has_offers.set()
+                continue
+            for key, route in routes.items():
+                if self._routes.get(key) is route:
+                    self._join_chain(route)
+
+    def _join_chain(self, route: _Route) -> None:
+        offer, connection = route.offer, route.connection
+        if (messages := self._handler.build_join(offer)) is None:
+            return
+        join, statuses = messages
+        self._keys_by_name[offer.name], route.join_id = offer.chain, next(self._request_ids)
+        self._keys_by_task = {
+            task_id: key for task_id, key in self._keys_by_task.items() if key != offer.chain
+        }
+        self._keys_by_task.update((task.id, offer.chain) for task in join.tasks)
+        connection.send_heartbeat(self._handler.build_heartbeat())
+        for message in (replace(join, join_id=route.join_id), *statuses):
+            connection.send(message)
+        # They precede the open commit requests, whose blocks they may make suspect.
+        for report in self.unsaved_findings[offer.name].repeat_reports(time.monotonic()):
+            connection.send(ReportCall(report))
+
+    def _leave_chain(self, chain_key: str) -> _Route | None:
+        self._has_offers.set()  # The chain may have been removed from the config.
+        if (route := self._routes.pop(chain_key, None)) is not None:
+            self._release_prefetched_permits(route.offer.name)  # The next leader could not revoke them.
+            self._handler.leave_chain(chain_key)
+        return route
+
+    def _close_routes(self, connection: CoordinatorConnection) -> None:
+        for key in [key for key, route in self._routes.items() if route.connection is connection]:
+            self._leave_chain(key)
+
+    def _find_route(self, message: Struct) -> _Route | None:
+        match message:
+            case ReportCall(report):
+                key = self._keys_by_name.get(report.chain)
+            case AcquirePermit(_, request):
+                key = self._keys_by_name.get(request.chain)
+            case RevokePrefetchedPermits(chain_name):
+                key = self._keys_by_name.get(chain_name)
+            case GrantPermit(request_key) | CommitResult(request_key):
+                return (
+                    self._find_route(self._requests[request_key][0])
+                    if request_key in self._requests
+                    else None
+                )
+            case AssignTask(task) | AssignVerification(task):
+                key = task.chain
+            case _:
+                key = getattr(message, "chain", None) or self._keys_by_task.get(
+                    getattr(message, "task_id", "")
+                )
+        return self._routes.get(key or "")
 
     def _release_prefetched_permits(self, outdated_chain: str | None = None) -> None:
         for report in self._prefetched_permits.release(time.monotonic(), outdated_chain):
             self.send_later(ReportCall(report))
 
-    def _is_silent(self, interval_count: int = SUSPICION_INTERVALS) -> bool:
-        seconds = interval_count * self._leader_idle_seconds
-        return self._channel is None or time.monotonic() - self._channel.receive_time > seconds
-
-    async def _wait_for_silence(self) -> None:
-        while True:
-            await asyncio.sleep(self._leader_idle_seconds * random.uniform(1, 2))
-            if self._is_silent():
-                return
-
-    async def _maintain_connection(self, session: aiohttp.ClientSession, leader: Leader) -> None:
-        delay, has_config = MIN_RETRY_SECONDS, False
-        while True:
-            try:
-                if not has_config:
-                    await self._refresh_config()
-                    has_config = True
-                await self._run_session(session, leader)
-            except MetadataUnavailableError:
-                await asyncio.sleep(self._leader_idle_seconds * random.random())
-            except (aiohttp.ClientError, OSError) as error:
-                logger.debug("No connection to the leader: %r", error)
-                if (reason := _describe_incompatibility(leader, error)) is not None:
-                    logger.error("%s", reason)
-                    await asyncio.sleep(INCOMPATIBLE_RETRY_SECONDS)
-            await asyncio.sleep(delay * random.uniform(1, 2))
-            delay = min(1.5 * delay, MAX_RETRY_SECONDS)
-
     async def _request(self, key: int | str, message: Struct) -> Any:
         future = asyncio.get_running_loop().create_future()
         self._requests[key] = (message, future)
-        self.send(message)
+        if (route := self._find_route(message)) is not None and route.is_accepted:
+            route.connection.send(message)
         try:
             return await future
         finally:
             del self._requests[key]
 
-    async def _run_session(self, session: aiohttp.ClientSession, leader: Leader) -> None:
-        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-            socket = await session.ws_connect(
-                leader.tls_url + WORKER_PATH,
-                max_msg_size=MAX_MESSAGE_BYTES,
-                timeout=aiohttp.ClientWSTimeout(ws_close=CLOSE_SECONDS),
-            )
-        self._channel = channel = Channel(socket, LEADER_DECODER)
-        self._must_reconnect = False
-        self._prefetched_permits = (
-            PrefetchedPermits()
-        )  # This session could not revoke those of an earlier one.
-        try:
-            for message in self._start_session():
-                channel.send(message)
-            # They precede the open commit requests, whose blocks they may make suspect.
-            for report in self.unsaved_findings.repeat_reports(time.monotonic()):
-                channel.send(ReportCall(report))
-            self._repeat_requests([key for key in self._requests if key not in self._permit_requests])
-            async with asyncio.TaskGroup() as group:
-                receiver = group.create_task(self._receive_messages(channel, list(self._permit_requests)))
-                watcher = group.create_task(self._watch_session())
-                await asyncio.wait([receiver, watcher], return_when=asyncio.FIRST_COMPLETED)
-                receiver.cancel()
-                watcher.cancel()
-        finally:
-            self._channel = None
-            channel.close()
-            # A paused leader never drains the socket.
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(CLOSE_SECONDS):
-                    await socket.close()
+    def _handle_message(self, connection: CoordinatorConnection, message: LeaderMessage) -> None:
+        if isinstance(message, LeadChain):
+            if message.term >= self._terms.get(message.chain, 0):
+                self._leave_chain(message.chain)
+                self._terms[message.chain] = message.term
+                self._routes[message.chain] = _Route(connection, message)
+        elif isinstance(message, LeaderHeartbeat):
+            names = {
+                route.offer.name
+                for route in self._routes.values()
+                if route.connection is connection and route.is_accepted
+            }
+            if names:
+                self._prefetched_permits.lifetime_seconds = get_prefetch_lifetime(message.worker_count)
+                probed_chains = tuple(names.intersection(message.probed_chains))
+                self._handler.handle_message(replace(message, probed_chains=probed_chains))
+        elif (route := self._find_route(message)) is not None and route.connection is connection:
+            if isinstance(message, ReleaseChain):
+                self._leave_chain(message.chain)
+            elif isinstance(message, AcceptJoin):
+                if message.join_id == route.join_id:
+                    self._resume_requests(route)
+            elif route.is_accepted:
+                self._handle_chain_message(message)
 
-    def _repeat_requests(self, keys: Sequence[int | str]) -> None:
-        for message, future in (self._requests[key] for key in keys if key in self._requests):
-            if not future.done():
-                self.send(message)
+    def _resume_requests(self, route: _Route) -> None:
+        """The same frame cancels the stale tasks, so they get no permit."""
+        route.is_accepted = True
+        for request, future in self._requests.values():
+            if not future.done() and self._find_route(request) is route:
+                route.connection.send(request)
 
-    async def _receive_messages(self, channel: Channel[LeaderMessage], open_request_ids: list[int]) -> None:
-        """`open_request_ids` are repeated after the first frame, which cancels the stale tasks."""
-        with contextlib.suppress(ConnectionError):
-            while True:
-                previous_time, messages = channel.receive_time, await channel.receive()
-                if channel.receive_time - previous_time > SILENCE_INTERVALS * self._leader_idle_seconds:
-                    return  # The frame may be from before a pause, during which the tasks have moved.
-                self._repeat_requests(open_request_ids)
-                open_request_ids = []
-                for message in messages:
-                    match message:
-                        case GrantPermit(request_id, permit):
-                            self._accept_permit(request_id, permit)
-                        case RevokePrefetchedPermits(chain):
-                            self._release_prefetched_permits(chain)
-                        case CommitResult(record_id, rejection_reason):
-                            self._resolve(record_id, rejection_reason)
-                        case LeaderHeartbeat(worker_count=worker_count):
-                            self._worker_count = worker_count
-                            self._prefetched_permits.lifetime_seconds = get_prefetch_lifetime(worker_count)
-                            self._handle_message(message)
-                        case _:
-                            self._handle_message(message)
-
-    async def _watch_session(self) -> None:
-        """Return when the session should end."""
-        while not self._must_reconnect and not self._is_silent(SILENCE_INTERVALS):
-            await asyncio.sleep(WATCH_SECONDS)
-            self._release_prefetched_permits()
-            if self._channel is not None and not self._is_silent():
-                self.unsaved_findings.discard_saved(self._channel.receive_time)
-
-    def _accept_permit(self, request_id: int, permit: Permit) -> None:
-        """Prefetched permits are stored before `acquire` resumes, since the same frame may revoke them."""
-        if request_id in self._permit_requests:
-            self._prefetched_permits.add(self._permit_requests[request_id][0], permit, time.monotonic())
-            self._resolve(request_id, permit)
+    def _handle_chain_message(self, message: LeaderMessage) -> None:
+        match message:
+            case GrantPermit(request_id, permit):
+                # Stored before `acquire` resumes, since the same frame may revoke prefetched permits.
+                self._prefetched_permits.add(self._permit_requests[request_id][0], permit, time.monotonic())
+                self._resolve(request_id, permit)
+            case RevokePrefetchedPermits(chain):
+                self._release_prefetched_permits(chain)
+            case CommitResult(record_id, rejection_reason):
+                self._resolve(record_id, rejection_reason)
+            case _:
+                if isinstance(message, AssignTask | AssignVerification):
+                    self._keys_by_task[message.task.id] = message.task.chain
+                self._handler.handle_message(message)
+                if isinstance(message, CancelTask):
+                    self._keys_by_task.pop(message.task_id, None)
 
     def _resolve(self, key: int | str, result: object) -> None:
-        if key in self._requests and not (future := self._requests[key][1]).done():
+        if not (future := self._requests[key][1]).done():
             future.set_result(result)

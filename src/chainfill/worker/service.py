@@ -1,11 +1,12 @@
-"""The worker process: takes leased tasks from the leader and runs several at once."""
+"""The worker process: takes leased tasks from the chains' leaders and runs several at once."""
 
 import asyncio
 import contextlib
 import heapq
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from functools import partial
+from typing import Any
 
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.metastore.active_config import ActiveConfig
@@ -13,7 +14,7 @@ from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.repair_requests import is_object_repaired, report_corrupt_object
 from chainfill.metastore.store import MetadataStore
-from chainfill.model.config.model import Config, Endpoint
+from chainfill.model.config.model import ChainConfig, Config, Endpoint
 from chainfill.protocol import (
     AssignTask,
     AssignVerification,
@@ -22,14 +23,17 @@ from chainfill.protocol import (
     ChainUpdate,
     Heartbeat,
     Hello,
+    JoinChain,
+    LeadChain,
     LeaderHeartbeat,
     LeaderMessage,
     ShedTasks,
     SplitTask,
     Task,
     TaskFinished,
+    TaskStatus,
     VerificationTask,
-    WorkerMessage,
+    list_endpoint_labels,
 )
 from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -54,6 +58,7 @@ from chainfill.worker.tasks.spool import SpoolSpace
 from chainfill.worker.tasks.verification.runner import VerificationRunner
 
 TICK_SECONDS = 0.25
+CANCEL_TIMEOUT_SECONDS = 1.0
 MIN_CAPACITY = 3
 MAX_CAPACITY = 32
 GROWTH_DELAY_SECONDS = 8.0
@@ -76,13 +81,8 @@ class Worker:
         self._active = active
         self._store = store
         self._group = group
-        self._link = LeaderLink(
-            store,
-            settings.tls.create_client_context(),
-            self._start_session,
-            self._handle_message,
-            self._refresh_config,
-        )
+        hello = Hello(settings.name, settings.node)
+        self._link = LeaderLink(store, settings.tls.create_client_context(), hello, self)
         self._sinks = SinkPool()
         self._resources = WorkerResources(
             self._link,
@@ -92,20 +92,23 @@ class Worker:
             SpoolSpace(settings.scratch_directory),
             MergeBudget(spill_directory=settings.scratch_directory),
         )
+        self._chains: dict[str, ChainConfig] = {}
+        """By chain key, as of its last join."""
         self._views: dict[str, ChainView] = {}
         self._last_entries: dict[str, EntryId] = {}
         self._child_loaders: dict[str, asyncio.Task[None]] = {}
         self._boundaries: dict[str, FaultBoundary] = {}
         self._reported_keys: set[str] = set()
         self._discarded_chains: set[str] = set()
-        """Their messages are ignored until the next session, whose start releases the tasks among them."""
+        """Their messages are ignored until the next join, which releases the tasks among them."""
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
         self._verifications: dict[str, tuple[VerificationTask, asyncio.Task[None]]] = {}
-        self._probes: dict[Endpoint, asyncio.Task[object]] = {}
+        self._probes: dict[tuple[str, int], asyncio.Task[object]] = {}
+        """By chain key and endpoint index."""
+        self._cancelled_tasks: set[asyncio.Task[Any]] = set()
         self._capacity = MIN_CAPACITY
         self._fill_time = float("-inf")
         self._is_saturated = False
-        self._sent_heartbeat: Heartbeat | None = None
 
     async def run(self) -> None:
         self._group.create_task(self._link.run())
@@ -116,49 +119,71 @@ class Worker:
             self._adjust_capacity((cpu_now - cpu_time) / (now - wall_time))
             wall_time, cpu_time = now, cpu_now
             self._sinks.flush_due({})
-            heartbeat = self._build_heartbeat()
-            if heartbeat != self._sent_heartbeat or self._link.is_idle:
-                self._link.send(heartbeat)
-                self._sent_heartbeat = heartbeat
+            self._link.send_heartbeats()
 
-    async def _refresh_config(self) -> None:
+    async def prepare_joins(self, chain_keys: Collection[str]) -> None:
         """Permits name endpoints by index, so a task can't go on with the endpoints that it started with."""
-        previous, chains = self._list_endpoints(), self._active.config.chains
-        while self._probes:
-            self._probes.popitem()[1].cancel()
-        self._cancel_verifications()
         await self._active.refresh()
-        current = self._list_endpoints()
-        for chain_key in previous:
-            if current.get(chain_key) != previous[chain_key]:
-                self._abort_tasks(chain_key, "the endpoints of its chain have changed")
-        await asyncio.sleep(0)  # The aborted tasks send their last reports.
-        for name, chain in chains.items():
-            if current.get(chain.definition.key) != chain.endpoints:
-                self._link.unsaved_findings.discard_chain(name)
+        current = {chain.definition.key: chain for chain in self._active.config.chains.values()}
+        outdated = {
+            key: chain.definition.name
+            for key, chain in self._chains.items()
+            if key not in current or (key in chain_keys and current[key].endpoints != chain.endpoints)
+        }
+        for key in outdated:
+            self._abort_tasks(key, "the endpoints of its chain have changed")
+            del self._chains[key]
+        if self._cancelled_tasks:  # They send their last reports.
+            await asyncio.wait(self._cancelled_tasks, timeout=CANCEL_TIMEOUT_SECONDS)
+        for name in outdated.values():
+            self._link.unsaved_findings.pop(name, None)
+
+    def build_join(self, offer: LeadChain) -> tuple[JoinChain, list[TaskStatus]] | None:
+        key, chain = offer.chain, self._active.config.chains.get(offer.name)
+        if chain is None or (chain.definition.key, list_endpoint_labels(chain)) != (
+            key,
+            offer.endpoint_labels,
+        ):
+            return None
+        self._chains[key] = chain
+        self._discarded_chains.discard(key)
+        runners = [runner for runner, _ in self._runners.values() if runner.task.chain == key]
+        loaded = self._views[key].start_session() if key in self._views else None
+        join = JoinChain(
+            key, offer.run_id, [item.task for item in runners], loaded, self._last_entries.get(key)
+        )
+        return join, [runner.get_status() for runner in runners]
+
+    def leave_chain(self, chain_key: str) -> None:
+        """The leases of verifications end with their leader. They report often, so little is repeated."""
+        for task_id, (verification, _) in list(self._verifications.items()):
+            if verification.chain == chain_key:
+                self._cancel_task(self._verifications.pop(task_id)[1])
+        for key in [key for key in self._probes if key[0] == chain_key]:
+            self._cancel_task(self._probes.pop(key))
+
+    def _cancel_task(self, task: asyncio.Task[Any]) -> None:
+        if task.cancel():
+            self._cancelled_tasks.add(task)
+            task.add_done_callback(self._cancelled_tasks.discard)
 
     def _abort_tasks(self, chain_key: str, reason: str) -> None:
         for task_id, (runner, task) in list(self._runners.items()):
             if runner.task.chain == chain_key:
-                task.cancel()
+                self._cancel_task(task)
                 del self._runners[task_id]
                 self._link.send(TaskFinished(task_id, reason))
         for task_id, (verification, task) in list(self._verifications.items()):
             if verification.chain == chain_key:
-                task.cancel()
+                self._cancel_task(task)
                 del self._verifications[task_id]
                 self._link.send(TaskFinished(task_id, reason))
-
-    def _cancel_verifications(self) -> None:
-        """Their leases end with the connection. They report often, so little is repeated."""
-        while self._verifications:
-            self._verifications.popitem()[1][1].cancel()
 
     def _get_boundary(self, chain_key: str) -> FaultBoundary:
         if chain_key not in self._boundaries:
             self._boundaries[chain_key] = FaultBoundary(
                 f"Chain {chain_key} on {self._settings.name}",
-                lambda text: redact_endpoints(self._list_endpoints().get(chain_key, ()), text),
+                lambda text: redact_endpoints(self._get_endpoints(chain_key) or (), text),
             )
         return self._boundaries[chain_key]
 
@@ -170,7 +195,7 @@ class Worker:
 
     @contextlib.contextmanager
     def _guard_view(self, chain_key: str) -> Iterator[None]:
-        """An exception discards the chain's view, which the leader sends again in a new session."""
+        """An exception discards the chain's view, which the leader sends again after a new join."""
         try:
             yield
         except Exception as error:
@@ -179,14 +204,14 @@ class Worker:
             if self._views.pop(chain_key, None) is not None:
                 self._child_loaders.pop(chain_key).cancel()
             retry_seconds = self._boundaries[chain_key].retry_seconds
-            asyncio.get_running_loop().call_later(retry_seconds, self._link.reconnect)
+            asyncio.get_running_loop().call_later(retry_seconds, self._link.rejoin_chain, chain_key)
 
     async def _load_children(self, chain_key: str, view: ChainView) -> None:
         with self._guard_view(chain_key):
             await view.load_children(partial(self._handle_load_error, chain_key))
 
-    def _list_endpoints(self) -> dict[str, tuple[Endpoint, ...]]:
-        return {chain.definition.key: chain.endpoints for chain in self._active.config.chains.values()}
+    def _get_endpoints(self, chain_key: str) -> tuple[Endpoint, ...] | None:
+        return self._chains[chain_key].endpoints if chain_key in self._chains else None
 
     def _get_view(self, chain_key: str) -> ChainView:
         if chain_key not in self._views:
@@ -217,20 +242,10 @@ class Worker:
         ):
             self._capacity = min(MAX_CAPACITY, self._capacity + 1 + self._capacity // 4)
 
-    def _build_heartbeat(self) -> Heartbeat:
+    def build_heartbeat(self) -> Heartbeat:
         return Heartbeat(0 if self._sinks.is_full else self._capacity, self._sinks.get_error())
 
-    def _start_session(self) -> list[WorkerMessage]:
-        runners = [runner for runner, _ in self._runners.values()]
-        self._discarded_chains.clear()
-        self._cancel_verifications()
-        loaded = {name: view.start_session() for name, view in self._views.items()}
-        tasks = [runner.task for runner in runners]
-        hello = Hello(self._settings.name, self._settings.node, tasks, loaded, dict(self._last_entries))
-        self._sent_heartbeat = self._build_heartbeat()
-        return [hello, self._sent_heartbeat, *(runner.get_status() for runner in runners)]
-
-    def _handle_message(self, message: LeaderMessage) -> None:
+    def handle_message(self, message: LeaderMessage) -> None:
         match message:
             case LeaderHeartbeat(awaited_blocks, probed_chains=probed_chains):
                 for chain_name in probed_chains:
@@ -262,11 +277,13 @@ class Worker:
 
     def _start_probes(self, chain_name: str) -> None:
         """The reports of these calls tell the leader whether this node reaches the chain's endpoints."""
-        chain, transport = self._active.config.chains.get(chain_name), self._resources.transport
-        for index, endpoint in enumerate(chain.endpoints if chain else ()):
-            if chain and (endpoint not in self._probes or self._probes[endpoint].done()):
-                client = EndpointClient(chain, transport, self._link, index)
-                self._probes[endpoint] = self._group.create_task(client.call([build_header_call("latest")]))
+        for key, chain in self._chains.items():
+            for index in range(len(chain.endpoints) if chain.definition.name == chain_name else 0):
+                if (key, index) not in self._probes or self._probes[key, index].done():
+                    client = EndpointClient(chain, self._resources.transport, self._link, index)
+                    self._probes[key, index] = self._group.create_task(
+                        client.call([build_header_call("latest")])
+                    )
 
     def _shed_tasks(self, chain_key: str, task_count: int) -> None:
         """Stop the `task_count` tasks that give back the most calls."""
@@ -276,14 +293,14 @@ class Worker:
                 runner.stop()
 
     def _start_task(self, task: Task) -> None:
-        if (endpoints := self._list_endpoints().get(task.chain)) is None:
+        if (endpoints := self._get_endpoints(task.chain)) is None:
             self._link.send(TaskFinished(task.id, f"the config of chain {task.chain} has not arrived yet"))
             return
         runner = TaskRunner(task, self._views[task.chain], endpoints, self._resources)
         self._runners[task.id] = (runner, self._group.create_task(self._run_task(runner)))
 
     def _start_verification(self, task: VerificationTask) -> None:
-        if (endpoints := self._list_endpoints().get(task.chain)) is None:
+        if (endpoints := self._get_endpoints(task.chain)) is None:
             self._link.send(TaskFinished(task.id, f"the config of chain {task.chain} has not arrived yet"))
             return
         runner = VerificationRunner(task, self._views[task.chain], endpoints, self._resources, self._is_busy)
@@ -318,7 +335,7 @@ class Worker:
             self._sinks.set_error(error)
 
     async def _handle_load_error(self, chain: str, error: ObjectStoreError) -> None:
-        """A new session brings the repaired record. It cancels repair tasks, so it waits for their end."""
+        """A new join brings the repaired record. It cancels repair tasks, so it waits for their end."""
         if not isinstance(error, MissingObjectError | CorruptObjectError):
             await self._handle_store_error(chain, error)
         elif error.key not in self._reported_keys:
@@ -326,7 +343,7 @@ class Worker:
             await report_corrupt_object(self._store, chain, error.key)
         elif await is_object_repaired(self._store, chain, error.key):
             self._reported_keys.discard(error.key)
-            self._link.reconnect()
+            self._link.rejoin_chain(chain)
 
 
 async def run_worker(settings: ProcessSettings, config: Config) -> None:

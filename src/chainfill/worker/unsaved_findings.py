@@ -1,4 +1,4 @@
-"""The findings that a worker repeats to the next leader. No I/O and no clock."""
+"""The findings that a worker repeats to a chain's next leader. No I/O and no clock."""
 
 from collections import deque
 
@@ -38,9 +38,6 @@ class UnsavedFindings:
         """`leader_time` is that of the leader's last message."""
         while self._reports and self._reports[0][0] < leader_time - SAVE_SECONDS:
             self._reports.popleft()
-
-    def discard_chain(self, chain_name: str) -> None:
-        self._reports = deque(entry for entry in self._reports if entry[1].chain != chain_name)
 
     def repeat_reports(self, now: float) -> list[CallReport]:
         self._reports = deque((now, report) for _, report in self._reports)

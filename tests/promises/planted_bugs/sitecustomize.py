@@ -22,24 +22,24 @@ def remove_freshness_check():
 
 def remove_fencing():
     """A leader's writes are unconditional, so a deposed one keeps writing, and no reader notices."""
+    from chainfill.coordinator.service import Coordinator
     from chainfill.metastore.commit_log import CommitLog
-    from chainfill.metastore.election import Leadership
 
-    write, maintain = CommitLog._write, Leadership.maintain
+    write, decide_roles = CommitLog._write, Coordinator._decide_roles
 
     async def write_unconditionally(log, leadership, conditions, *arguments):
         leadership.conditions = {}
         await write(log, leadership, {}, *arguments)
 
-    async def maintain_unconditionally(leadership):
-        leadership.conditions = {}
-        await maintain(leadership)
+    def keep_terms(coordinator):
+        roles = coordinator._roles.items()
+        return decide_roles(coordinator) | {key: role for key, (role, _) in roles if role.assignment}
 
     async def read_unlimited_sequence(log):
         return 1 << 62
 
     replace("chainfill.metastore.commit_log.CommitLog._write", write_unconditionally)
-    replace("chainfill.metastore.election.Leadership.maintain", maintain_unconditionally)
+    replace("chainfill.coordinator.service.Coordinator._decide_roles", keep_terms)
     replace("chainfill.metastore.commit_log.CommitLog.read_last_sequence", read_unlimited_sequence)
     replace("chainfill.coordinator.committer.Committer._link_mutations", lambda _, entry: entry.mutations)
 

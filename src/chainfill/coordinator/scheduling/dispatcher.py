@@ -2,17 +2,17 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Iterable
 from functools import partial
 
 import msgspec
 
 from chainfill.coordinator.chain_leader import ChainLeader
-from chainfill.coordinator.scheduling.sessions import UnknownEntryError, WorkerSession
+from chainfill.coordinator.scheduling.sessions import WorkerSession
 from chainfill.coordinator.scheduling.task_assigner import (
     GROWTH_INTERVAL_SECONDS,
     SAVE_TIMEOUT_SECONDS,
@@ -20,7 +20,9 @@ from chainfill.coordinator.scheduling.task_assigner import (
 )
 from chainfill.coordinator.scheduling.verification_assigner import VerificationAssigner
 from chainfill.metastore.progress import ChainProgress
+from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import (
+    AcceptJoin,
     AcquirePermit,
     CancelPermit,
     CancelTask,
@@ -30,14 +32,18 @@ from chainfill.protocol import (
     CommitResult,
     Heartbeat,
     Hello,
+    JoinChain,
     LateChild,
+    LeadChain,
     LeaderHeartbeat,
+    ReleaseChain,
     ReportCall,
     TaskFinished,
     TaskStatus,
     VerificationReport,
     WorkerMessage,
     get_worker_idle_seconds,
+    list_endpoint_labels,
 )
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.reachability import LEADER_PROCESS
@@ -59,124 +65,115 @@ REVOCATION_INTERVAL_SECONDS = 1.0
 """Each revocation of prefetched permits costs every worker a round trip."""
 
 
-class _ChainGuard:
-    """Passes an exception from a loop that serves all chains to the `serve_chain` call of one."""
+class _ServedChain:
+    """As a context, it passes an exception from a loop that serves all chains to its `serve_chain` call."""
 
-    def __init__(self) -> None:
+    def __init__(self, chain: ChainLeader, offer: LeadChain, permits: LocalPermitSource) -> None:
+        self.chain = chain
+        self.offer = offer
+        self.sessions: dict[WorkerSession, dict[str, str]] = {}
+        """Of the workers that have joined the chain, each with its `verification_chains`."""
+        self.assigner = TaskAssigner(chain, permits, self.sessions.keys())
+        self.verifier = VerificationAssigner(chain, self.sessions)
         self.first_error: asyncio.Future[Exception] = asyncio.get_running_loop().create_future()
         self.worker_boundary = FaultBoundary("A worker")
-
-    def record_error(self, error: Exception) -> None:
-        if not self.first_error.done():
-            self.first_error.set_result(error)
+        self.adoption_time = time.monotonic()
+        self.adoption_deadline = self.adoption_time + (0 if chain.state.tip is None else MAX_ADOPTION_SECONDS)
+        self.revocation = (0, 0.0)
+        """The limits epoch and the time of the last revocation of prefetched permits."""
 
     def __enter__(self) -> None:
         pass
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> bool:
-        if isinstance(error, Exception):
-            self.record_error(error)
+        if isinstance(error, Exception) and not self.first_error.done():
+            self.first_error.set_result(error)
         return isinstance(error, Exception)
 
 
 class Dispatcher:
-    def __init__(self, chain_names: Iterable[str], permits: LocalPermitSource) -> None:
-        self._chain_names = frozenset(chain_names)
-        self._chains: dict[str, ChainLeader] = {}
-        """Those that are running, by name."""
+    def __init__(self, permits: LocalPermitSource) -> None:
         self._permits = permits
+        self._chains: dict[str, _ServedChain] = {}
+        """By chain key."""
+        self._chains_by_name: dict[str, _ServedChain] = {}
         self._sessions: dict[str, WorkerSession] = {}
-        self._assigners: dict[str, TaskAssigner] = {}
-        self._verifiers: dict[str, VerificationAssigner] = {}
-        self._guards: dict[str, _ChainGuard] = {}
-        """All three by chain key."""
-        self._verifications: dict[WorkerSession, dict[str, str]] = {}
-        """Like `WorkerSession.task_chains`, for the verification tasks of each open session."""
-        self._orphaned_tasks: list[tuple[WorkerSession, str]] = []
+        self._run_ids = itertools.count()
         self._is_running = True
-        self._adoption_time = self._heartbeat_time = self._probe_time = 0.0
+        self._heartbeat_time = self._probe_time = 0.0
+        self._changed_chains: set[_ServedChain] = set()
         self._has_changes = asyncio.Event()
         self._frame_slots = asyncio.Semaphore(FRAMES_PER_ITERATION)
         self._frame_count = 0
-        self._revocations = dict.fromkeys(self._chain_names, (0, 0.0))
-        """The limits epoch and the time of each chain's last revocation of prefetched permits."""
         self._connections: dict[asyncio.Task[object], Channel[WorkerMessage]] = {}
 
-    async def serve_chain(self, chain: ChainLeader) -> None:
-        """Assign the tasks of `chain` until cancelled, or raise the first exception of its scheduling."""
-        for session in self._sessions.values():
-            session.check_last_entry(chain.key, chain.state)
-        self._chains[chain.name] = chain
-        self._assigners[chain.key] = TaskAssigner(chain, self._permits, self._sessions.values())
-        self._verifiers[chain.key] = VerificationAssigner(chain, self._verifications)
-        self._guards[chain.key] = _ChainGuard()
-        chain.on_change = self._has_changes.set
-        try:
-            raise await self._guards[chain.key].first_error
-        finally:
-            del self._chains[chain.name], self._assigners[chain.key], self._guards[chain.key]
-            del self._verifiers[chain.key]
-            for session in self._sessions.values():
-                session.fetching_tasks.pop(chain.key, None)
-                for chain_keys in session.task_chains, self._verifications[session]:
-                    for task_id in [task_id for task_id, key in chain_keys.items() if key == chain.key]:
-                        del chain_keys[task_id]
-                        self._orphaned_tasks.append((session, task_id))
+    async def serve_chain(self, chain: ChainLeader, config: ChainConfig, term: int) -> None:
+        """Assign the tasks of `chain` until cancelled, or raise the first exception of its scheduling.
 
-    def cancel_orphaned_tasks(self) -> None:
-        """Cancel the tasks of failed chains. At the end of a term, the next leader adopts them instead."""
-        while self._orphaned_tasks:
-            session, task_id = self._orphaned_tasks.pop()
-            session.channel.send(CancelTask(task_id))
+        The workers then keep their tasks, for the next leader to adopt.
+        """
+        offer = LeadChain(chain.key, chain.name, term, next(self._run_ids), list_endpoint_labels(config))
+        served = _ServedChain(chain, offer, self._permits)
+        self._chains[chain.key] = self._chains_by_name[chain.name] = served
+        chain.on_change = partial(self._mark_changed, served)
+        for session in self._sessions.values():
+            session.channel.send(offer)
+        try:
+            raise await served.first_error
+        finally:
+            del self._chains[chain.key], self._chains_by_name[chain.name]
+            for session in self._sessions.values():
+                session.leave_chain(chain.key, chain.name)
+                session.channel.send(ReleaseChain(chain.key))
 
     def get_progress(self) -> dict[str, ChainProgress]:
         progress = {}
-        for name, chain in self._chains.items():
-            with self._guards[chain.key]:
-                progress[name] = chain.get_progress()
+        for name, served in self._chains_by_name.items():
+            with served:
+                progress[name] = served.chain.get_progress()
         return progress
-
-    def find_unreachable_chain(self) -> str | None:
-        """Return a chain whose endpoints answer the workers, but not the leader."""
-        reachability = self._permits.reachability
-        return next((name for name in self._chains if reachability[name].is_cut_off(LEADER_PROCESS)), None)
 
     def count_workers(self) -> dict[str, int]:
         return dict(Counter(session.node for session in self._sessions.values()))
 
+    def _mark_changed(self, served: _ServedChain) -> None:
+        self._changed_chains.add(served)
+        self._has_changes.set()
+
     async def run(self) -> None:
-        has_history = any(chain.state.tip is not None for chain in self._chains.values())
-        self._adoption_time = start_time = time.monotonic()
-        adoption_deadline = start_time + (MAX_ADOPTION_SECONDS if has_history else 0)
         try:
             while True:
                 now = time.monotonic()
                 if is_heartbeat_due := now - self._heartbeat_time >= HEARTBEAT_INTERVAL_SECONDS:
                     self._maintain_sessions(now)
+                changed, self._changed_chains = self._changed_chains, set()
                 self._has_changes.clear()
-                is_throttled = False
-                is_adopting = now < min(self._adoption_time + ADOPTION_SECONDS, adoption_deadline)
-                for assigner in self._assigners.values():
-                    with self._guards[assigner.chain.key]:
-                        self._revoke_prefetched_permits(assigner.chain.name, now)
-                        assigner.update_workers(is_heartbeat_due)
-                        is_throttled |= is_adopting or assigner.assign_tasks(now, is_heartbeat_due)
-                        if is_heartbeat_due and not is_adopting:
-                            assigner.rebalance_tasks()
-                        if not is_adopting:
-                            self._verifiers[assigner.chain.key].assign_tasks(now)
+                for served in self._chains.values():
+                    if is_heartbeat_due or served in changed or served.chain.scheduler.leases:
+                        with served:
+                            self._assign_tasks(served, now, is_heartbeat_due)
                 await asyncio.sleep(MIN_TICK_SECONDS)
-                if not is_throttled:
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(GROWTH_INTERVAL_SECONDS):
-                            await self._has_changes.wait()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(GROWTH_INTERVAL_SECONDS):
+                        await self._has_changes.wait()
         finally:
             self._is_running = False
             for connection in self._connections:
                 connection.cancel()
 
+    def _assign_tasks(self, served: _ServedChain, now: float, is_heartbeat_due: bool) -> None:
+        self._revoke_prefetched_permits(served, now)
+        served.assigner.update_workers(is_heartbeat_due)
+        is_adopting = now < min(served.adoption_time + ADOPTION_SECONDS, served.adoption_deadline)
+        if is_adopting or served.assigner.assign_tasks(now, is_heartbeat_due):
+            self._mark_changed(served)
+        if not is_adopting:
+            if is_heartbeat_due:
+                served.assigner.rebalance_tasks()
+            served.verifier.assign_tasks(now)
+
     async def serve_worker(self, channel: Channel[WorkerMessage]) -> None:
-        """Handle one connection until it ends, falls silent or the leadership ends."""
+        """Handle one connection until it ends, falls silent or the dispatcher stops."""
         connection = asyncio.current_task()
         assert connection is not None
         self._connections[connection] = channel
@@ -205,20 +202,24 @@ class Dispatcher:
             if isinstance(message, Hello):
                 session = self._open_session(message, channel)
             elif session is not None and self._sessions.get(session.name) is session:
-                try:
-                    self._handle_message(session, message)
-                except Exception:
-                    with self._guards.get(self._find_chain_key(session, message), contextlib.nullcontext()):
-                        raise
+                if (served := self._find_chain(session, message)) is None:
+                    self._handle_session_message(session, message)
+                else:
+                    with served:
+                        if isinstance(message, JoinChain):
+                            self._join_chain(session, served, message)
+                        elif session in served.sessions:
+                            self._handle_chain_message(session, served, message)
         return session
 
-    def _find_chain_key(self, session: WorkerSession, message: WorkerMessage) -> str:
-        """Return an empty string if `message` belongs to no running chain."""
-        if isinstance(message, ReportCall | AcquirePermit):
-            name = message.report.chain if isinstance(message, ReportCall) else message.request.chain
-            return self._chains[name].key if name in self._chains else ""
-        chain_keys = session.task_chains | self._verifications.get(session, {})
-        return getattr(message, "chain", "") or chain_keys.get(getattr(message, "task_id", ""), "")
+    def _find_chain(self, session: WorkerSession, message: WorkerMessage) -> _ServedChain | None:
+        if isinstance(message, ReportCall):
+            return self._chains_by_name.get(message.report.chain)
+        if isinstance(message, AcquirePermit):
+            return self._chains_by_name.get(message.request.chain)
+        task_id = getattr(message, "task_id", "")
+        chain_key = getattr(message, "chain", None) or session.task_chains.get(task_id)
+        return self._chains.get(chain_key or session.verification_chains.get(task_id, ""))
 
     async def _wait_for_turn(self, channel: Channel[WorkerMessage]) -> None:
         """`channel` is not read meanwhile, so the wait does not count as its silence."""
@@ -236,85 +237,97 @@ class Dispatcher:
     def _open_session(self, hello: Hello, channel: Channel[WorkerMessage]) -> WorkerSession:
         if hello.name in self._sessions:
             self._close_session(self._sessions[hello.name])
-        session = WorkerSession(hello, channel, self._permits)
-        for chain in self._chains.values():
-            try:
-                session.check_last_entry(chain.key, chain.state)
-            except UnknownEntryError as error:
-                self._guards[chain.key].record_error(error)
-                raise ConnectionError from error
-        self._sessions[hello.name], self._verifications[session] = session, {}
+        session = self._sessions[hello.name] = WorkerSession(hello, channel, self._permits)
         session.send_heartbeat(LeaderHeartbeat({}, len(self._sessions)))
-        for task in hello.tasks:
-            self._adoption_time = time.monotonic()
-            is_adopted = False
-            if task.chain in self._assigners:
-                with self._guards[task.chain]:
-                    is_adopted = self._assigners[task.chain].adopt_task(session, task)
-            if not is_adopted:
-                channel.send(CancelTask(task.id))
+        for served in self._chains.values():
+            channel.send(served.offer)
         return session
+
+    def _join_chain(self, session: WorkerSession, served: _ServedChain, join: JoinChain) -> None:
+        if join.run_id != served.offer.run_id:
+            return
+        self._leave_chain(session, served)
+        session.join_chain(join, served.chain.state)
+        served.sessions[session] = session.verification_chains
+        session.channel.send(AcceptJoin(join.chain, join.join_id))
+        for task in join.tasks:
+            served.adoption_time = time.monotonic()
+            if not served.assigner.adopt_task(session, task):
+                session.channel.send(CancelTask(task.id))
+        served.assigner.idle_sessions.add(session)
+        self._mark_changed(served)
+
+    def _leave_chain(self, session: WorkerSession, served: _ServedChain) -> None:
+        if session not in served.sessions:
+            return
+        chain = served.chain
+        with served:
+            for task_id in [task_id for task_id, key in session.task_chains.items() if key == chain.key]:
+                served.assigner.release_task(task_id)
+            for task_id in [
+                task_id for task_id, key in session.verification_chains.items() if key == chain.key
+            ]:
+                served.verifier.release_task(task_id)
+        del served.sessions[session]
+        session.leave_chain(chain.key, chain.name)
 
     def _close_session(self, session: WorkerSession) -> None:
         session.capacity = 0
-        session.permits.close()
-        for task_id, chain_key in list(session.task_chains.items()):
-            with self._guards[chain_key]:
-                self._assigners[chain_key].release_task(task_id)
-        for task_id, chain_key in list(self._verifications.get(session, {}).items()):
-            with self._guards[chain_key]:
-                self._verifiers[chain_key].release_task(task_id)
+        for served in self._chains.values():
+            self._leave_chain(session, served)
         if self._sessions.get(session.name) is session:
-            del self._sessions[session.name], self._verifications[session]
+            del self._sessions[session.name]
 
-    def _handle_message(self, session: WorkerSession, message: WorkerMessage) -> None:
+    def _handle_session_message(self, session: WorkerSession, message: WorkerMessage) -> None:
         match message:
-            case ReportCall() if message.report.chain in self._chain_names:
-                # Also while the chain restarts, or its permits would stay in flight.
-                self._permits.report(message.report, session.node)
-                if (chain := self._chains.get(message.report.chain)) is not None:
-                    chain.scheduler.call_count += message.report.call_count
-            case ChainFailed() if message.chain in self._guards:
-                self._guards[message.chain].worker_boundary.set_failure(message.reason, message.retry_seconds)
-            case TaskStatus() if (chain_key := session.task_chains.get(message.task_id)) is not None:
-                self._assigners[chain_key].update_task(message)
-                self._has_changes.set()
-            case AcquirePermit() if message.request.chain in self._chain_names:
-                session.permits.enqueue_request(message)
             case CancelPermit(request_id):
                 session.permits.cancel_request(request_id)
             case Heartbeat(capacity, error):
                 if capacity > session.capacity:
-                    self._has_changes.set()
-                    for assigner in self._assigners.values():
-                        assigner.idle_sessions.add(session)
+                    for served in self._chains.values():
+                        served.assigner.idle_sessions.add(session)
+                        self._mark_changed(served)
                 session.capacity = capacity
                 session.set_error(error)
-            case CommitRequest() if message.chain in self._assigners:
-                callback = partial(_send_commit_result, session, message.record.id)
-                self._assigners[message.chain].submit_commit_request(message, callback)
+
+    def _handle_chain_message(
+        self, session: WorkerSession, served: _ServedChain, message: WorkerMessage
+    ) -> None:
+        chain, assigner = served.chain, served.assigner
+        match message:
+            case ReportCall(report):
+                self._permits.report(report, session.node)
+                chain.scheduler.call_count += report.call_count
+            case AcquirePermit():
+                session.permits.enqueue_request(message)
+            case TaskStatus(task_id) if task_id in session.task_chains:
+                assigner.update_task(message)
+                self._mark_changed(served)
+            case CommitRequest():
+                assigner.submit_commit_request(
+                    message, partial(_send_commit_result, session, message.record.id)
+                )
             case TaskFinished(task_id, error) if task_id in session.task_chains:
-                assigner = self._assigners[session.task_chains[task_id]]
                 if error is not None:
                     logger.warning("A task of worker %s failed: %s", session.name, error)
-                    assigner.chain.record_task_failure(task_id, error)
-                with self._guards[assigner.chain.key]:
-                    assigner.release_task(task_id, is_finished=error is None)
-            case TaskFinished(task_id, error) if task_id in self._verifications[session]:
-                self._verifiers[self._verifications[session][task_id]].release_task(task_id, error)
-            case VerificationReport(task_id=task_id) if task_id in self._verifications[session]:
-                chain = self._assigners[self._verifications[session][task_id]].chain
+                    chain.record_task_failure(task_id, error)
+                assigner.release_task(task_id, is_finished=error is None)
+            case TaskFinished(task_id, error):
+                served.verifier.release_task(task_id, error)
+            case VerificationReport(task_id=task_id) if task_id in session.verification_chains:
                 chain.verification.submit_report(message, partial(_send_commit_result, session, message.id))
-            case LateChild() if message.chain in self._assigners:
-                self._assigners[message.chain].chain.report_late_child(message)
+            case LateChild():
+                chain.report_late_child(message)
+            case ChainFailed():
+                served.worker_boundary.set_failure(message.reason, message.retry_seconds)
 
-    def _revoke_prefetched_permits(self, chain_name: str, now: float) -> None:
-        epoch = self._permits.get_limits_epoch(chain_name)
-        revoked_epoch, revocation_time = self._revocations[chain_name]
+    def _revoke_prefetched_permits(self, served: _ServedChain, now: float) -> None:
+        epoch = self._permits.get_limits_epoch(served.chain.name)
+        revoked_epoch, revocation_time = served.revocation
         if epoch > revoked_epoch and now - revocation_time >= REVOCATION_INTERVAL_SECONDS:
-            self._revocations[chain_name] = (epoch, now)
-            for session in self._sessions.values():
-                session.permits.revoke_outdated_permits(chain_name, epoch)
+            served.revocation = (epoch, now)
+            for session in served.sessions:
+                session.permits.revoke_outdated_permits(served.chain.name, epoch)
 
     def _maintain_sessions(self, now: float) -> None:
         # After a stall of its own, the leader has yet to read what the workers sent.
@@ -323,13 +336,14 @@ class Dispatcher:
         self._heartbeat_time = now
         blocks = {}
         awaited_sessions: set[WorkerSession] = set()
-        for key, assigner in self._assigners.items():
-            with self._guards[key]:
-                self._move_unreachable_tasks(assigner)
-                blocks[key] = assigner.chain.list_awaited_blocks()
-                awaited_sessions |= assigner.check_awaited_tasks(blocks[key], now)
-                assigner.idle_sessions.rebuild(self._sessions.values())
-                assigner.chain.committer.worker_count = len(self._sessions)
+        for key, served in self._chains.items():
+            with served:
+                self._move_unreachable_tasks(served)
+                if served.chain.scheduler.leases:
+                    blocks[key] = served.chain.list_awaited_blocks()
+                awaited_sessions |= served.assigner.check_awaited_tasks(blocks.get(key, []), now)
+                served.assigner.idle_sessions.rebuild(served.sessions)
+                served.chain.committer.worker_count = len(served.sessions)
         heartbeat = LeaderHeartbeat(blocks, len(self._sessions))
         for session in self._sessions.values():
             if session in awaited_sessions or session.needs_heartbeat(heartbeat.worker_count, now):
@@ -343,7 +357,7 @@ class Dispatcher:
         sessions = {session.node: session for session in self._sessions.values()}
         undecided_chains = {
             name
-            for name in self._chains
+            for name in self._chains_by_name
             for node in (LEADER_PROCESS, *sessions)
             if self._permits.is_node_suspect(name, node)
             and (node == LEADER_PROCESS or not self._permits.reachability[name].is_cut_off(node))
@@ -351,18 +365,17 @@ class Dispatcher:
         for node, session in sessions.items():
             names = tuple(
                 name
-                for name in self._chains
+                for name in self._chains_by_name
                 if name in undecided_chains or self._permits.is_node_suspect(name, node)
             )
             if names:
                 session.send_heartbeat(msgspec.structs.replace(heartbeat, probed_chains=names))
 
-    def _move_unreachable_tasks(self, assigner: TaskAssigner) -> None:
+    def _move_unreachable_tasks(self, served: _ServedChain) -> None:
         """Take the chain's tasks from the nodes that can't reach its endpoints, if another node is left."""
-        key, reachability = assigner.chain.key, self._permits.reachability[assigner.chain.name]
-        sessions = self._sessions.values()
-        has_alternative = not all(reachability.is_cut_off(session.node) for session in sessions)
-        for session in sessions:
+        key, reachability = served.chain.key, self._permits.reachability[served.chain.name]
+        has_alternative = not all(reachability.is_cut_off(session.node) for session in served.sessions)
+        for session in served.sessions:
             if not (has_alternative and reachability.is_cut_off(session.node)):
                 session.unreachable_chains.discard(key)
             elif key not in session.unreachable_chains:
@@ -370,10 +383,10 @@ class Dispatcher:
                 logger.warning(
                     "Worker %s cannot reach the endpoints of chain %s; moving its tasks",
                     session.name,
-                    assigner.chain.name,
+                    served.chain.name,
                 )
                 for task_id in [task_id for task_id, chain in session.task_chains.items() if chain == key]:
-                    assigner.cancel_task(task_id)
+                    served.assigner.cancel_task(task_id)
 
     def _check_sessions(self, now: float) -> None:
         """Take tasks from workers that are silent, or can't save while others can."""
@@ -388,18 +401,17 @@ class Dispatcher:
         ]
         is_outage = len(failing) == len(self._sessions)
         error = next((session.error for session in self._sessions.values() if session.error), None)
-        for assigner in self._assigners.values():
-            assigner.is_storage_down = is_outage
         if not is_outage:
             for task_id, chain_key in [item for session in failing for item in session.task_chains.items()]:
-                with self._guards[chain_key]:
-                    self._assigners[chain_key].cancel_task(task_id)
-        for chain in self._chains.values():
-            chain.worker_error = self._guards[chain.key].worker_boundary.failure_reason
-            if not self._sessions:
-                chain.stall_detector.record_failure("no worker is connected to the leader", now)
+                with self._chains[chain_key]:
+                    self._chains[chain_key].assigner.cancel_task(task_id)
+        for served in self._chains.values():
+            served.assigner.is_storage_down = is_outage
+            served.chain.worker_error = served.worker_boundary.failure_reason
+            if not served.sessions:
+                served.chain.stall_detector.record_failure("no worker is connected to the leader", now)
             elif error is not None:
-                chain.stall_detector.record_failure(f"no worker can save segments: {error}", now)
+                served.chain.stall_detector.record_failure(f"no worker can save segments: {error}", now)
 
 
 def _send_commit_result(session: WorkerSession, record_id: str, rejection_reason: str | None) -> None:

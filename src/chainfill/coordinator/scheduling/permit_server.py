@@ -16,7 +16,7 @@ class PermitServer:
         self._permits = permits
         self._node = node
         self._send_message = send_message
-        self._timers: dict[int, asyncio.TimerHandle] = {}
+        self._timers: dict[int, tuple[asyncio.TimerHandle, PermitRequest]] = {}
         """By `request_id`, of the requests that wait for a Retry-After of this node alone."""
         self._requests: dict[int, tuple[int, PermitRequest]] = {}
         """By `request_id`, with the pool's ticket."""
@@ -26,16 +26,16 @@ class PermitServer:
     def enqueue_request(self, message: AcquirePermit) -> None:
         self._timers.pop(message.request_id, None)
         if pause_seconds := self._permits.get_node_pause_seconds(message.request.chain, self._node):
-            self._timers[message.request_id] = asyncio.get_running_loop().call_later(
-                max(pause_seconds, MIN_TIMER_DELAY), self.enqueue_request, message
-            )
+            delay = max(pause_seconds, MIN_TIMER_DELAY)
+            timer = asyncio.get_running_loop().call_later(delay, self.enqueue_request, message)
+            self._timers[message.request_id] = (timer, message.request)
             return
         ticket = self._permits.enqueue(message.request, partial(self._send_permit, message.request_id))
         self._requests[message.request_id] = (ticket, message.request)
 
     def cancel_request(self, request_id: int) -> None:
         if request_id in self._timers:
-            self._timers.pop(request_id).cancel()
+            self._timers.pop(request_id)[0].cancel()
         if request_id in self._requests:
             ticket, request = self._requests.pop(request_id)
             self._permits.cancel(request.chain, ticket)
@@ -50,9 +50,11 @@ class PermitServer:
             del self._prefetch_epochs[chain_name]
             self._send_message(RevokePrefetchedPermits(chain_name))
 
-    def close(self) -> None:
-        for request_id in [*self._timers, *self._requests]:
-            self.cancel_request(request_id)
+    def cancel_chain(self, chain_name: str) -> None:
+        self._prefetch_epochs.pop(chain_name, None)
+        for request_id, (_, request) in [*self._timers.items(), *self._requests.items()]:
+            if request.chain == chain_name:
+                self.cancel_request(request_id)
 
     def _send_permit(self, request_id: int, permit: Permit) -> None:
         _, request = self._requests.pop(request_id)

@@ -19,7 +19,9 @@ from chainfill.protocol import (
     ChainUpdate,
     Channel,
     Hello,
+    JoinChain,
     LeaderHeartbeat,
+    LoadedChildren,
     WorkerMessage,
     get_leader_idle_seconds,
 )
@@ -60,17 +62,26 @@ class WorkerSession:
         self.task_chains: dict[str, str] = {}
         self.fetching_tasks: defaultdict[str, set[str]] = defaultdict(set)
         """By chain. A task that only waits for a frontier or a commit takes no slot."""
+        self.verification_chains: dict[str, str] = {}
+        """Like `task_chains`, for the verification tasks."""
         self._known_worker_count = 0
-        self._last_entries = hello.last_entries
         self._known: defaultdict[str, _KnownState] = defaultdict(_KnownState)
-        for chain, loaded in hello.loaded_children.items():
-            self._known[chain] = _KnownState(loaded.branch_epoch, frontiers=loaded.frontiers)
 
-    def check_last_entry(self, chain: str, state: ChainState) -> None:
+    def join_chain(self, join: JoinChain, state: ChainState) -> None:
         """Raise unless `state` has the entry from which the worker has brought its tasks and children."""
-        entry = self._last_entries.get(chain)
-        if entry is not None and not state.has_entry(entry):
+        if (entry := join.last_entry) is not None and not state.has_entry(entry):
             raise UnknownEntryError(f"Worker {self.name} has state from the unknown entry {entry.sequence}")
+        loaded = join.loaded_children or LoadedChildren(0, {})
+        self._known[join.chain] = _KnownState(loaded.branch_epoch, frontiers=loaded.frontiers)
+
+    def leave_chain(self, chain_key: str, chain_name: str) -> None:
+        self.permits.cancel_chain(chain_name)
+        self.unreachable_chains.discard(chain_key)
+        self.fetching_tasks.pop(chain_key, None)
+        self._known.pop(chain_key, None)
+        for chain_keys in self.task_chains, self.verification_chains:
+            for task_id in [task_id for task_id, key in chain_keys.items() if key == chain_key]:
+                del chain_keys[task_id]
 
     def set_error(self, error: str | None) -> None:
         if self.error is None:
@@ -78,7 +89,7 @@ class WorkerSession:
         self.error = error
 
     def count_idle_slots(self, chain: str) -> int:
-        is_blocked = self.error or chain in self.unreachable_chains
+        is_blocked = self.error or chain in self.unreachable_chains or chain not in self._known
         return 0 if is_blocked else self.capacity - len(self.fetching_tasks[chain])
 
     def needs_heartbeat(self, worker_count: int, now: float) -> bool:
