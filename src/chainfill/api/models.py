@@ -116,7 +116,14 @@ class ReplicaHealth(Struct):
     """Its process answers. Without a quorum of etcd, no replica can be shown to be healthy."""
 
 
+class ChainLeader(Struct):
+    node: str
+    term: int
+
+
 class ClusterStatus(Struct):
+    """`leader` leads the most chains, and `term` is the highest one of any chain."""
+
     node: str
     leader: str | None
     term: int | None
@@ -124,6 +131,7 @@ class ClusterStatus(Struct):
     replicas: list[ReplicaHealth]
     under_replicated_segment_count: int
     lost_worker_nodes: dict[str, float] = {}
+    chain_leaders: dict[str, ChainLeader] = {}
 
 
 class Overview(Struct):

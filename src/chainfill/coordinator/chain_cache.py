@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 
 from chainfill.metastore.election import NotLeaderError
-from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.replica import ChainReplica, get_tick_delay
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.storage import BlobStore, ObjectStoreError
@@ -56,7 +56,7 @@ class ChainCache:
         with self.use_chain(chain_key) as (replica, children):
             while True:
                 with contextlib.suppress(MetadataUnavailableError, ObjectStoreError):
-                    await replica.synchronize()
+                    await replica.synchronize(is_batched=True)
                     for definition in replica.state.definitions:
                         await children.synchronize(replica.state.build_child_snapshot(definition))
-                await asyncio.sleep(STANDBY_INTERVAL_SECONDS)
+                await asyncio.sleep(get_tick_delay(STANDBY_INTERVAL_SECONDS))

@@ -55,6 +55,7 @@ from chainfill.supervisor.etcd_disk import (
     write_disk_owner,
 )
 from chainfill.supervisor.etcd_founding import FoundingFile
+from chainfill.supervisor.etcd_handover import RaftHandover
 from chainfill.supervisor.etcd_program import find_etcd
 from chainfill.supervisor.etcd_recovery import (
     BOOTSTRAP_TERM,
@@ -139,6 +140,7 @@ class EtcdMember:
         self._program: Path | None = None
         self._client = client
         self._reports = reports
+        self._handover = RaftHandover(plan, client, reports)
         self._others = [peer for peer in plan.metadata_peers if peer.name != plan.name]
         self._directory = plan.directory / "metadata"
         self._learner_marker = self._directory / "learner"
@@ -577,6 +579,7 @@ class EtcdMember:
             group.create_task(self._maintain_member())
             group.create_task(self._watch_database())
             group.create_task(self._watch_cluster())
+            group.create_task(self._handover.run())
 
     async def _watch_cluster(self) -> None:
         while True:

@@ -119,6 +119,10 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
 def _collect_cluster(cluster: models.ClusterStatus, progress: Progress | None) -> Iterator[Metric]:
     yield _create_metric("has_leader", "1 if a coordinator leads.", [], [([], cluster.leader is not None)])
     yield _create_metric("leader_term", "Rises with each election.", [], [([], cluster.term)])
+    terms = (([name, item.node], item.term) for name, item in cluster.chain_leaders.items())
+    yield _create_metric(
+        "chain_leader_term", "The term of the node that leads the chain.", ["chain", "node"], terms
+    )
     workers = (([node], count) for node, count in cluster.worker_counts.items())
     yield _create_metric("workers", "Workers connected to the leader.", ["node"], workers)
     replicas = (([item.role, item.address], item.healthy) for item in cluster.replicas)

@@ -65,6 +65,11 @@ async def describe_cluster(context: Context) -> models.ClusterStatus:
         progress.worker_counts,
         *health,
         progress.lost_worker_nodes,
+        {
+            item.name: models.ChainLeader(item.node, item.term)
+            for item in progress.terms.values()
+            if item.name
+        },
     )
 
 

@@ -1,0 +1,88 @@
+"""A leader hands over only to a peer that is much faster, and a chain does not go round."""
+
+import math
+
+import pytest
+
+from chainfill.coordinator.leadership.handover import HandoverPolicy, HeadFreshness, list_faster_peers
+from chainfill.metastore.manifest import ReportHead
+from chainfill.supervisor.etcd_handover import MemberSpeed, choose_successor
+
+FAST, SLOW, FAILED = (0.07, 0.06, 0.08), (0.5, 0.9, 0.4), (math.inf,) * 3
+
+
+@pytest.mark.parametrize(
+    ("own", "peer", "is_faster"),
+    [
+        (SLOW, FAST, True),
+        (FAILED, SLOW, True),
+        (SLOW, (0.07, 1.0, 0.08), True),
+        (FAST, FAST, False),
+        (SLOW, SLOW, False),
+        (FAILED, FAILED, False),
+        ((0.07, 1.2, 0.07), FAST, False),
+        (SLOW, FAST[:2], False),
+        (FAILED, (math.inf, 0.06, 0.06), False),
+    ],
+)
+def test_comparison_of_probes(own, peer, is_faster):
+    assert list_faster_peers(own, {"peer": peer}) == ["peer"] * is_faster
+
+
+@pytest.mark.parametrize(
+    ("own_seconds", "peer_seconds", "expected"),
+    [(0.26, (0.3, 0.004), 1), (0.26, (0.25, 0.2), None), (0.03, (0.001,), None)],
+)
+def test_raft_leadership_moves_only_to_a_much_faster_member(own_seconds, peer_seconds, expected):
+    peers = {f"n{index}": MemberSpeed(index, seconds) for index, seconds in enumerate(peer_seconds)}
+    assert choose_successor(MemberSpeed(9, own_seconds), peers) == (expected and f"n{expected}")
+
+
+def run_policy(policy, stale_loads, own, peer, start_time, seconds, cpu_share=0.1):
+    """Return the handovers, and the seconds during which a chain was probed."""
+    handovers, probe_seconds = {}, 0.0
+    for step in range(4 * seconds):
+        policy.update_policy(stale_loads, own, {"peer": peer}, cpu_share, start_time + step / 4)
+        handovers |= policy.handovers
+        probe_seconds += bool(policy.probed_chain) / 4
+    return handovers, probe_seconds
+
+
+def create_policy(is_handover=False):
+    policy = HandoverPolicy()
+    for key in ("busy", "quiet", "fresh"):
+        policy.start_term(key, is_handover, 0)
+    return policy
+
+
+@pytest.mark.parametrize(("cpu_share", "expected_keys"), [(0.1, {"busy", "quiet"}), (1.0, {"busy"})])
+def test_slow_leader_hands_over_its_stale_chains(cpu_share, expected_keys):
+    policy = create_policy()
+    handovers, _ = run_policy(policy, {"quiet": 0.1, "busy": 0.5}, SLOW, FAST, 0, 1, cpu_share)
+    assert handovers == dict.fromkeys(expected_keys, ("peer",))
+    assert policy.is_impaired(300)
+
+
+def test_fault_of_the_provider_moves_nothing_and_costs_few_probes():
+    handovers, probe_seconds = run_policy(create_policy(), {"busy": 0.5}, FAILED, FAILED, 0, 3600)
+    assert not handovers and 0 < probe_seconds < 3600 / 7
+
+
+def test_chain_that_was_handed_over_moves_again_only_after_it_was_fresh():
+    policy = create_policy(is_handover=True)
+    assert run_policy(policy, {"busy": 0.5}, SLOW, FAST, 0, 300) == ({}, 0)
+    run_policy(policy, {}, (), (), 300, 11)
+    assert run_policy(policy, {"busy": 0.5}, SLOW, FAST, 311, 1)[0] == {"busy": ("peer",)}
+
+
+@pytest.mark.parametrize(
+    ("report_interval", "lag", "has_backlog", "is_stale"),
+    [(3, 0, False, False), (5, 0, False, True), (1, 6, False, True), (20, 0, True, False)],
+)
+def test_head_is_stale_when_readers_would_refuse_it(report_interval, lag, has_backlog, is_stale):
+    """One entry and one block a second. The watermark is `lag` blocks behind."""
+    freshness, report, results = HeadFreshness(0), None, []
+    for now in range(1, 60):
+        report = ReportHead(now, now, now) if now % report_interval == 0 else report
+        results.append(freshness.observe_chain(now, report, now - lag, has_backlog, now))
+    assert any(results[10:]) == is_stale
