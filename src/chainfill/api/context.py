@@ -39,6 +39,8 @@ from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 
 HEAD_POLL_INTERVAL_SECONDS = 1.0
+HEAD_INDEX_DELAY_SECONDS = 0.1
+"""Subscribers and sinks get a new block before it is indexed for lookups."""
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
 
 
@@ -81,6 +83,7 @@ class Chain:
     async def _index_head(self) -> None:
         while True:
             await self.reader.replica.wait_for_change(HEAD_POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(HEAD_INDEX_DELAY_SECONDS)
             if self.reader.get_indexing_state()[0] == "live" and (
                 snapshot := self.reader.get_active_snapshot()
             ):

@@ -109,7 +109,13 @@ class ChainFollower:
         update = self._client.fetch_update(schema.cursor, waits_for_change=waits_for_change)
         writer = TableWriter(schema, self._client, update, self._history)
         try:
-            writer.correct_tables(self._get_load_seconds(schema, update))
+            # At the head, the only load saves the cursor, so that a block waits for one commit.
+            if (
+                writer.needs_correction()
+                or not self._has_reached_head
+                or len(self._plan_loads(schema, update)) != 1
+            ):
+                writer.correct_tables(self._get_load_seconds(schema, update))
         except BlockedTableError as error:
             if is_first_update and not is_temporary_error(error.cause):
                 raise error.cause from None  # A mistake in the set-up, and there is no copy to keep current.

@@ -59,13 +59,18 @@ class TableWriter:
         self._update = update
         self._history = history
         self._tables = {convert_name(table.name): table for table in update.tables}
+        for name in schema.list_tables():
+            history.last_row_blocks.setdefault(name, schema.get_backlog(name).last_block)
+
+    def needs_correction(self) -> bool:
+        """False if the update only adds blocks, so that the first `load_rows` can save its cursor."""
+        names = self._schema.list_tables() | self._tables.keys()
+        return bool(list_isolated_tables(self._schema, self._history)) or any(map(self._is_outdated, names))
 
     def correct_tables(self, long_range_seconds: float) -> None:
         """Apply the update's changes and save its cursor, in one transaction."""
         schema, update = self._schema, self._update
         isolated_names = list_isolated_tables(schema, self._history)
-        for name in schema.list_tables():
-            self._history.last_row_blocks.setdefault(name, schema.get_backlog(name).last_block)
         names = (schema.list_tables() | self._tables.keys()) - isolated_names
         outdated_names = set(filter(self._is_outdated, names))
         with self._measure_transaction(outdated_names, None), schema.open_transaction(update.tables):
@@ -86,6 +91,8 @@ class TableWriter:
         with self._measure_transaction(names, load.block_count), self._schema.open_transaction(load.tables):
             watermark = self._copy_rows(load, min(deadline, time.monotonic() + seconds))
             self._schema.save_watermarks(dict.fromkeys(names, watermark))
+            if self._schema.cursor != self._update.cursor:
+                self._schema.save_cursor(self._update)
 
     def reduce_backlog(self, name: str, deadline: float) -> None:
         """Do as much of a table's deferred correction as fits into one transaction."""
