@@ -10,6 +10,8 @@ from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.sources.get_logs.cap_check import CapCheck
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
+from chainfill.rpc.failures import Failure
 from chainfill.rpc.log_filter import build_head_filter
 from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_index, open_nodes, refuse
@@ -85,7 +87,7 @@ def are_caps_corroborated(result_caps, logs_per_block):
     check, query = CapCheck(), RangeQuery(0, 20)
     for log_count in result_caps:
         response = RangeResponse(query, np.arange(log_count) // logs_per_block, log_count, True, False)
-        if check.is_corroborated(response, log_count):
+        if check.is_corroborated(response, log_count, EndpointLimits()):
             return True
         assert check.record_suspect(response, 0)
         query = check.take_query()
@@ -100,6 +102,21 @@ def test_caps_of_two_backends_do_not_corroborate_each_other(suspect_count, logs_
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It equals a constant log rate")
 def test_caps_of_three_backends_do_not_corroborate_each_other():
     assert not are_caps_corroborated([1_000, 950, 900], logs_per_block=50)
+
+
+@pytest.mark.parametrize(
+    ("last_block", "log_count", "truncation_count", "is_whole"),
+    [(99, 500, None, True), (100, 500, None, False), (99, 400, None, False), (99, 500, 500, False)],
+)
+def test_only_a_response_that_fills_the_stated_cap_within_its_hint_needs_no_repetition(
+    last_block, log_count, truncation_count, is_whole
+):
+    check = CapCheck()
+    refusal = Failure(Outcome.TOO_MANY_RESULTS, "too many", stated_limit=500, suggested_range=(0, 99))
+    check.record_failure(RangeQuery(0, 150), refusal)
+    response = RangeResponse(RangeQuery(0, last_block), np.arange(log_count) // 6, log_count, True, False)
+    limits = EndpointLimits(truncation_count=truncation_count)
+    assert check.is_corroborated(response, log_count, limits) == is_whole
 
 
 def cap_by_address(result_caps, rare_indexes):

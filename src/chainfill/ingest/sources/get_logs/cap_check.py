@@ -4,11 +4,16 @@ Such a *suspect* response may lack logs of any block. Its query is repeated with
 logs. A cap would fill that response up to the same count, whereas a complete one has fewer logs.
 If that count is round too, it may be another backend's cap, so the query is narrowed a second time.
 
+A response with the stated cap's count is no suspect if a refusal has just suggested its range: the endpoint
+has then counted that no more logs exist.
+
 See journal/bug-cap-that-drops-inner-logs.md.
 """
 
 from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, RangeQuery, RangeResponse
 from chainfill.rpc.endpoints.limits import is_round_count
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
+from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import is_near_count
 
 
@@ -24,17 +29,24 @@ class CapCheck:
         """The narrower query has not been sent."""
         self._avoided_block_count = 0
         """At a constant log rate, every range of this width has the same suspect count."""
+        self._hint: tuple[RangeQuery, int] | None = None
+        """The range that the last refusal has suggested, and the cap that it has stated."""
 
-    def is_corroborated(self, response: RangeResponse, known_count: int) -> bool:
+    def is_corroborated(self, response: RangeResponse, known_count: int, limits: EndpointLimits) -> bool:
         """`known_count` counts the logs that all responses, including `response`, have in its blocks."""
-        return (
-            self._agrees_with_suspect(response)
-            and len(response.blocks) == known_count
-            and (
-                self._has_larger_suspect
-                or not any(map(is_round_count, (known_count, response.raw_log_count)))
-            )
+        if len(response.blocks) != known_count:
+            return False
+        has_round_count = any(map(is_round_count, (known_count, response.raw_log_count)))
+        return (self._fills_hint(response) and limits.truncation_count is None) or (
+            self._agrees_with_suspect(response) and (self._has_larger_suspect or not has_round_count)
         )
+
+    def _fills_hint(self, response: RangeResponse) -> bool:
+        if self._hint is None:
+            return False
+        (hinted, stated_cap), query = self._hint, response.query
+        is_within_hint = hinted.first_block <= query.first_block and query.last_block <= hinted.last_block
+        return is_within_hint and len(response.blocks) == response.raw_log_count == stated_cap
 
     def _agrees_with_suspect(self, response: RangeResponse) -> bool:
         if (suspect := self._suspect) is None:
@@ -72,8 +84,13 @@ class CapCheck:
         is_due, self.is_due = self.is_due, False
         return self._query if is_due else None
 
-    def record_rate_limit(self, query: RangeQuery) -> None:
-        self.is_due |= query == self._query
+    def record_failure(self, query: RangeQuery, failure: Failure) -> None:
+        if failure.outcome is Outcome.RATE_LIMITED:
+            self.is_due |= query == self._query
+        elif failure.outcome is Outcome.TOO_MANY_RESULTS:
+            self._hint = None
+            if (last_block := query.get_suggested_end(failure)) is not None and failure.stated_limit:
+                self._hint = RangeQuery(query.first_block, last_block), failure.stated_limit
 
     def record_usable_response(self) -> None:
         if not self.is_due:

@@ -34,8 +34,8 @@ from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
-MAX_WINDOW_QUERIES = 128
-"""More would share their checks better, but a worker that dies loses all of them."""
+WINDOW_QUERIES, RATE_LIMITED_WINDOW_QUERIES = 128, 512
+"""More would share their checks better, but delay the commits, and a worker that dies loses all of them."""
 MIN_CORROBORATED_BLOCKS = 8
 """A range of this width still has new blocks after `CapCheck` has narrowed it twice."""
 
@@ -124,12 +124,13 @@ class FilterCursor:
         insertion = self.buffer.add_logs(logs)
         if logs:
             self._sizer.bytes_per_log = logs.nbytes / len(logs)
-        if self._cap_check.is_corroborated(response, self.buffer.count_logs(*query[:2])):
+        limits = self._limits[endpoint_index]
+        if self._cap_check.is_corroborated(response, self.buffer.count_logs(*query[:2]), limits):
             response = response._replace(is_corroborated=True)
         summary, refuted = self.proof.add_response(
             response, known_block, insertion.new_count > 0, endpoint_index, is_fallback, batch.is_forward
         )
-        limits, has_progressed = self._limits[endpoint_index], self.proof.next_block > start_block
+        has_progressed = self.proof.next_block > start_block
         is_refuted = any(claim.response is summary for claim in refuted)
         is_unusable = response.is_arbitrary_subset(limits) or (is_refuted and not summary.is_confirmation)
         is_suspect = batch.is_forward and is_unusable and response.is_sequential and not is_refuted
@@ -153,13 +154,13 @@ class FilterCursor:
                 self._bounds.oversized_blocks.add(blocks.item(len(blocks) // 2))
             elif not insertion.new_count and (blocks[0] == blocks[-1] or not is_unusable or new_count <= 2):
                 self._bounds.oversized_blocks.add(blocks.item(0))
-            if is_unusable:
+            if is_unusable and not batch.is_forward:
+                # A narrower forward query may find no new log, and leave the same gap.
+                self._gaps.block_limit = max(1, query.block_count // 2)
+            if is_unusable and (batch.is_forward or not self.has_read_ahead):
                 self.forward_block, self._has_retreated = start_block, True
                 self._clear_window()
                 self._sizer.limit_block_count(new_count // 2)
-                if not batch.is_forward:
-                    # A narrower forward query may find no new log, and leave the same gap.
-                    self._gaps.block_limit = max(1, query.block_count // 2)
         self._record_progress(start_block)
         return insertion, refuted
 
@@ -171,8 +172,7 @@ class FilterCursor:
         )
         is_too_large = self._sizer.record_failure(failure, query, first_new_block, batch.is_forward)
         self._bounds.has_missed_block |= failure.outcome is Outcome.UNKNOWN_BLOCK
-        if failure.outcome is Outcome.RATE_LIMITED:
-            self._cap_check.record_rate_limit(query)
+        self._cap_check.record_failure(query, failure)
         if not batch.is_forward and (is_too_large or self._sizer.failure_count >= FAILURES_BEFORE_SHRINKING):
             self._gaps.record_failure(query, failure, is_too_large)
         if is_too_large and failure.outcome is not Outcome.RANGE_TOO_WIDE:
@@ -295,10 +295,9 @@ class FilterCursor:
             # Only the log after the gap is worth waiting for.
             gap = next(self.proof.iterate_gaps(block))
             return not gap.ends_at_log and block - gap.first_block < (limits.max_range or math.inf)
-        if (
-            len(self._window) >= MAX_WINDOW_QUERIES
-            or self.buffer.log_count * self._sizer.bytes_per_log >= self._bounds.task.get_max_bytes(limits)
-        ):
+        if len(self._window) >= (
+            RATE_LIMITED_WINDOW_QUERIES if limits.has_rate_limit else WINDOW_QUERIES
+        ) or self.buffer.log_count * self._sizer.bytes_per_log >= self._bounds.task.get_max_bytes(limits):
             return False
         return self._gaps.can_wait(block, limits)
 

@@ -293,9 +293,9 @@ class GapPlanner:
                 else 0
             )
         elif limits.max_range and not attempt_count:
-            # It may bridge further gaps.
+            # It may bridge further gaps, but stays below the counts that are suspect.
             blocks = self._buffer.list_blocks(first_block, first_block + max_count - 1)
-            last_block = int(np.max(blocks[: 4 * MIN_HIDDEN_CAP][:-1], initial=last_block))
+            last_block = int(np.max(blocks[: 2 * MIN_HIDDEN_CAP][:-1], initial=last_block))
         query = self._bounds.clip_query(
             first_block, max(last_block, gap.first_block), gap.first_block, limits
         )
