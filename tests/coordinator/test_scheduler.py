@@ -232,3 +232,44 @@ def test_a_task_that_scans_or_waits_for_the_rate_is_not_stalled(scanned_block, b
     scheduler.sizer.observe_load(load, 20)
 
     assert scheduler.choose_stalled_tasks(20) == expected_ids
+
+
+def create_rate_limited_task(last_block=900_000, idle_rate=0):
+    """The task has made 500 calls in 50,000 blocks. Return the scheduler after one second at `idle_rate`."""
+    _, scheduler = create_scheduler()
+    assert scheduler.adopt_task(Task("all", "test", DEFINITION.version, 0, 0, last_block, 0b111, 0b110))
+    for now in (0, 1):
+        scheduler.sizer.observe_load(BackfillLoad(True, True, 4, 1, last_block, idle_rate=idle_rate), now)
+    report_density(scheduler, 50_000, 0.01)
+    return scheduler
+
+
+def report_density(scheduler, next_block, calls_per_block):
+    last_block = scheduler.leases["all"].task.last_block
+    remaining_calls = calls_per_block * (last_block + 1 - next_block)
+    scheduler.update_task(
+        TaskStatus("all", next_block, last_block, remaining_calls, scanned_block=next_block - 1)
+    )
+
+
+@pytest.mark.parametrize(
+    ("last_block", "idle_rate", "is_split"), [(200_000, 5, False), (200_000, 10, True), (52_000, 500, False)]
+)
+def test_task_is_split_under_a_rate_limit_once_unused_calls_exceed_the_cost(last_block, idle_rate, is_split):
+    scheduler = create_rate_limited_task(last_block, idle_rate)
+    assert scheduler.choose_splits(4, True) == ["all"] * is_split
+    assert scheduler.sizer.idle_calls == idle_rate - 8 * is_split
+
+
+@pytest.mark.parametrize(("dense_block_count", "is_split"), [(10, False), (2_000, True)])
+def test_lasting_density_but_no_burst_makes_a_task_oversized_under_a_rate_limit(dense_block_count, is_split):
+    scheduler = create_rate_limited_task(200_000)
+    report_density(scheduler, 50_000 + dense_block_count, 1.0)
+    assert scheduler.choose_oversized_tasks() == ["all"] * is_split
+
+
+@pytest.mark.parametrize(("next_block", "is_split"), [(60_000, True), (150_000, False)])
+def test_task_is_oversized_if_too_many_bytes_would_wait_for_the_frontier(next_block, is_split):
+    scheduler = create_rate_limited_task(200_000)
+    scheduler.update_task(TaskStatus("all", next_block, 200_000, waiting_bytes=500 << 20))
+    assert scheduler.choose_oversized_tasks() == ["all"] * is_split

@@ -13,7 +13,7 @@ Rules:
 from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from heapq import nlargest
 from itertools import takewhile
 
@@ -31,6 +31,7 @@ from chainfill.coordinator.scheduling.gaps import (
 from chainfill.coordinator.scheduling.task_sizer import (
     MIN_SPLIT_CALLS,
     SMALL_WORKER_COUNT,
+    MeanDensity,
     Measurements,
     TaskSizer,
 )
@@ -41,12 +42,13 @@ from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.protocol import Task, TaskStatus
 
-MAX_DISCOVERY_SHARE = 0.08
+MAX_DISCOVERY_SHARE, MAX_RATE_LIMITED_DISCOVERY_SHARE = 0.08, 0.03
 """Discovery is a separate pass where it adds at most this share to the calls."""
+MIN_PREMATURE_IDLE_CALLS = 30
+"""Under a rate limit, data tasks follow a moving frontier only once this many calls have gone unused."""
 CALLS_PER_SPLIT = 32
 FREE_SPLIT_COUNT = 8
 """A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
-MIN_TRANSIENT_SPLIT_CALLS = 250
 MAX_SHARED_FILTER_COUNT = 16
 """A worker has no memory for two tasks with more filters, so the second would only wait."""
 STALLED_SPLIT_SECONDS = 10.0
@@ -70,6 +72,7 @@ class Lease:
     is_splitting: bool = False
     stall_time: float | None = None
     """When `choose_stalled_tasks` first saw the task at its current block."""
+    mean_density: MeanDensity = field(default_factory=MeanDensity)
 
 
 class Scheduler:
@@ -208,6 +211,11 @@ class Scheduler:
             lease.is_splitting, lease.stall_time = False, None
         if status.scanned_block > lease.status.scanned_block:
             lease.stall_time = None
+        if status.remaining_calls and lease.status.scanned_block < status.scanned_block < status.last_block:
+            block_count = status.scanned_block - max(lease.status.scanned_block, lease.task.first_block - 1)
+            call_count = block_count * status.remaining_calls / (status.last_block - status.scanned_block)
+            lease.mean_density.add(call_count, block_count)
+            self.sizer.get_measurements(lease.task.event_mask).mean_density.add(call_count, block_count)
         lease.status = status
         if status.hint is not None:
             self.sizer.get_measurements(lease.task.event_mask).add(status)
@@ -283,15 +291,17 @@ class Scheduler:
             if not lease.is_splitting
             and not lease.task.replaces
             and (has_empty_worker or lease.status.calls_per_task <= MAX_SHARED_FILTER_COUNT)
-            and self.sizer.is_worth_splitting(lease.status, is_forced)
         ]
-        if self.sizer.is_spare_rate_transient:
-            # One slow response explains it if there are few tasks. A second task pays only beside a long one.
-            calls = [
-                lease.status.remaining_calls for lease in self.leases.values() if lease.status.is_fetching
-            ]
-            if len(calls) == 2 or (len(calls) == 1 and calls[0] < MIN_TRANSIENT_SPLIT_CALLS):
-                return []
+        if self.sizer.has_known_limit:
+            count = min(idle_slot_count, 1 + len(self.leases) // 4)
+            return _start_splits(
+                [
+                    lease
+                    for lease in nlargest(count, candidates, key=self._estimate_remaining_calls)
+                    if self.sizer.take_idle_calls(lease.status, self._estimate_remaining_calls(lease))
+                ]
+            )
+        candidates = [lease for lease in candidates if self.sizer.is_worth_splitting(lease.status, is_forced)]
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
         if self.sizer.is_rate_limited:
@@ -333,7 +343,7 @@ class Scheduler:
                 RECEIPTS_TASK_SCALE,
             )
         last_block = self._get_last_block(definition)
-        data = self._find_data_gap(definition, last_block, limits.has_spare_rate)
+        data = self._find_data_gap(definition, last_block, limits)
         timelines = self._list_fetched_timelines(definition, RecordKind.CHILDREN)
         if not limits.allows_topic_scans:
             # Without topic scans a nested factory can only be asked for by address, so its level waits.
@@ -349,9 +359,8 @@ class Scheduler:
             ):
                 return data
             timelines = self._list_fetched_timelines(definition, *RecordKind)
-            return find_gap(
-                timelines, first_block, self._choose_end(self.sizer.data, definition, first_block)
-            )
+            end = self._choose_end(self.sizer.data, definition, first_block)
+            return find_gap(timelines, first_block, end)
         # Under a range cap the cost of discovery is known, so it runs whenever data tasks wait for it.
         is_discovery_due = self._can_start(self.sizer.discovery) if limits.range_cap is None else data is None
         if not is_discovery_due:
@@ -362,13 +371,17 @@ class Scheduler:
         return find_gap(timelines, first_block, end)
 
     def _find_data_gap(
-        self, definition: ChainDefinition, last_block: int, has_spare_rate: bool
+        self, definition: ChainDefinition, last_block: int, limits: ProviderLimits
     ) -> Gap | None:
         timelines = self._list_fetched_timelines(definition, RecordKind.EVENTS)
         first_block = find_lowest_unclaimed(timelines)
         if first_block > last_block or not self._can_start(self.sizer.data):
             return None
-        gap = find_gap(timelines, first_block, self._choose_end(self.sizer.data, definition, first_block))
+        end = self._choose_end(self.sizer.data, definition, first_block)
+        gap = find_gap(timelines, first_block, end)
+        has_spare_rate = limits.has_spare_rate and (
+            not self.sizer.has_known_limit or self.sizer.idle_calls >= MIN_PREMATURE_IDLE_CALLS
+        )
         frontier = self._state.coverage.get_frontier(definition, gap.event_mask)
         # While the rate is in use, a task that a moving frontier cuts short would only add partial responses.
         is_premature = not has_spare_rate and frontier < gap.last_block and self._is_discovering(frontier + 1)
@@ -398,7 +411,10 @@ class Scheduler:
         nearest = self.sizer.data.find_nearest(first_block)
         if nearest is None:
             return True
-        return 1 / range_cap > max(MAX_DISCOVERY_SHARE * nearest.calls_per_block, nearest.discovery_gain)
+        max_calls_per_block = MAX_DISCOVERY_SHARE * nearest.calls_per_block
+        if self.sizer.has_known_limit:
+            max_calls_per_block = MAX_RATE_LIMITED_DISCOVERY_SHARE * self.sizer.data.mean_density.get_value()
+        return 1 / range_cap > max(max_calls_per_block, nearest.discovery_gain)
 
     def _has_stored_part(self, definition: ChainDefinition, block_number: int) -> bool:
         """Whether a scan for a new child source, or a new part of one, would also return saved events."""
@@ -540,7 +556,15 @@ class Scheduler:
         return min(backfill_end_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
 
     def _is_oversized(self, lease: Lease) -> bool:
-        return self.sizer.is_oversized(lease.task, lease.status)
+        return self.sizer.is_oversized(lease.task, lease.status, self._estimate_remaining_calls(lease))
+
+    def _estimate_remaining_calls(self, lease: Lease) -> float:
+        """A task's own estimate follows each burst, and under a rate limit a needless split wastes calls."""
+        status, measurements = lease.status, self.sizer.get_measurements(lease.task.event_mask)
+        density = lease.mean_density.get_value(measurements.mean_density.get_value())
+        if not (self.sizer.has_known_limit and density):
+            return status.remaining_calls
+        return density * (status.last_block - max(status.scanned_block, status.next_block - 1))
 
 
 def _start_splits(leases: list[Lease]) -> list[str]:

@@ -149,10 +149,13 @@ class TaskAssigner:
             scheduler.count_remaining_blocks(),
             scheduler.call_count,
             self._permits.has_spare_rate(chain.name),
+            0 if self._permits.get_waiting_count(chain.name) else self._permits.get_idle_rate(chain.name),
+            self._permits.get_range_cap(chain.name),
         )
         scheduler.sizer.observe_load(load, now)
         self._is_paced = load.has_rate_limit or (load.is_paced and not scheduler.sizer.ignores_slow_start)
-        range_cap = self._permits.get_range_cap(chain.name)
+        # The pending record of a cancelled task would collide with those of its successor.
+        range_cap = None if self._pending_requests else load.range_cap
         for task_id in scheduler.find_costly_discovery(range_cap) + scheduler.find_excess_tasks():
             self.cancel_task(task_id)
         if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
@@ -217,7 +220,7 @@ class TaskAssigner:
                     self._request_splits(scheduler.choose_stalled_tasks(now), is_forced=True)
                 return False
             if self._is_paced:
-                self._growth_time, is_growth_due = now, False
+                self._growth_time, is_growth_due, scheduler.sizer.idle_calls = now, False, 0.0
             child_record_count += self._assign_task(session, task)
             if child_record_count >= MAX_CHILD_RECORDS_PER_TICK:
                 break

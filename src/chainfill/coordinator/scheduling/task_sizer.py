@@ -10,18 +10,29 @@ from chainfill.protocol import Task, TaskStatus
 TASK_CALLS = 48
 TASK_OVERHEAD_RATIO = 16
 """Calls per filter of a task, since the first and the last response of each filter are partly empty."""
-RATE_LIMITED_TASK_SCALE = 12
-"""Under a rate limit calls are scarcer than workers, so tasks are this much longer."""
+PACED_TASK_SCALE, RATE_LIMITED_TASK_SCALE = 12, 32
+"""While calls are paced, and under a known rate limit, they are scarcer than workers, so tasks are longer."""
 RATE_LIMIT_MEMORY_SECONDS = 3.0
 """While a rate is being learned, pacing comes and goes. Each pause would cut all work into short tasks."""
 MAX_UNGATED_TASK_CALLS = 720
-"""Bounds the logs of one task that wait for the frontier."""
+MAX_UNGATED_TASK_BYTES = 1 << 30
+"""Without and with a known rate limit, they bound the logs of one task that wait for the frontier."""
 MAX_TASK_OVERSIZE = 2.5
 SPAN_GROWTH = 16
 """A task spans at most this many times the longest earlier one, since density and caps can surprise."""
 MIN_SPLIT_CALLS = 4
 LASTING_SPARE_SECONDS = 2.5
 """One slow response leaves part of a known rate unused for less than this."""
+SPLIT_CALLS, SPLIT_CALLS_PER_FILTER = 6, 2
+"""About what one more task costs. Under a rate limit a task is split once as many calls have gone unused."""
+SPLIT_CHECK_CALLS = 16
+"""Under a range cap, the gaps at the ends of a task may also need their own checks."""
+MIN_SPLIT_GAIN = 4
+"""And only if it has this many times those calls left."""
+IDLE_MEMORY_SECONDS = 20.0
+DENSITY_MEMORY_CALLS = 500
+PRIOR_DENSITY_CALLS = 60
+"""In the density of one task, that of all tasks counts as this many calls."""
 MIN_BACKLOG_BLOCKS = 10_000
 """This many blocks may need far more calls than their task has estimated so far."""
 HINT_BUCKET_BITS = 10
@@ -50,6 +61,26 @@ class BackfillLoad(NamedTuple):
     call_count: int = 0
     """Made so far."""
     has_spare_rate: bool = True
+    idle_rate: float = 0.0
+    """The calls per second that go unused while no request waits."""
+    range_cap: int | None = None
+
+
+class MeanDensity:
+    """Calls per block over the last few hundred calls. A single burst or empty epoch hardly moves it."""
+
+    def __init__(self) -> None:
+        self.call_count = self.block_count = 0.0
+
+    def add(self, call_count: float, block_count: int) -> None:
+        decay = math.exp(-call_count / DENSITY_MEMORY_CALLS)
+        self.call_count = decay * self.call_count + call_count
+        self.block_count = decay * self.block_count + block_count
+
+    def get_value(self, prior: float = 0.0) -> float:
+        """Return `prior` if nothing is measured. If positive, it counts as `PRIOR_DENSITY_CALLS`."""
+        prior_calls, prior_blocks = (PRIOR_DENSITY_CALLS, PRIOR_DENSITY_CALLS / prior) if prior else (0, 0.0)
+        return (self.call_count + prior_calls) / max(1.0, self.block_count + prior_blocks)
 
 
 class Measurements:
@@ -58,6 +89,7 @@ class Measurements:
     def __init__(self) -> None:
         self.longest_span = 0
         self.finished_count = 0
+        self.mean_density = MeanDensity()
         self._density_sum = 0.0
         self._buckets: list[int] = []
         self._statuses: dict[int, TaskStatus] = {}
@@ -86,6 +118,10 @@ class TaskSizer:
         self.discovery = Measurements()
         self.data = Measurements()
         self.is_rate_limited = False
+        self.has_known_limit = False
+        """It stays set while the limiter tests whether the limit has risen."""
+        self.idle_calls = 0.0
+        """Of a known rate, those that have gone unused since the last split."""
         self.task_scale = 1
         self._busy_time = -math.inf
         """When the rate was last used up, or not known."""
@@ -99,6 +135,8 @@ class TaskSizer:
         self.is_large_backfill = False
         """And it has no rate limit, so an idle worker costs more than the calls of a split."""
         self._limit_time = self._pacing_time = float("-inf")
+        self._observation_time = math.inf
+        self._range_cap: int | None = None
 
     def observe_load(self, load: BackfillLoad, now: float) -> None:
         self.is_limit_new = load.has_rate_limit and self.ignores_slow_start
@@ -120,6 +158,11 @@ class TaskSizer:
         # Otherwise pacing counts as a limit, since the first rejected call can take many seconds to come.
         is_paced = now - self._pacing_time <= RATE_LIMIT_MEMORY_SECONDS
         self.is_rate_limited = has_limit or (is_paced and not self.ignores_slow_start)
+        self._range_cap = load.range_cap
+        self.has_known_limit = has_limit or (self.has_known_limit and is_paced)
+        seconds, self._observation_time = max(0.0, now - self._observation_time), now
+        idle_calls = self.idle_calls * math.exp(-seconds / IDLE_MEMORY_SECONDS) + seconds * load.idle_rate
+        self.idle_calls = idle_calls if self.has_known_limit and load.task_count else 0.0
         self._busy_time = self._busy_time if load.has_rate_limit and load.has_spare_rate else now
         self.is_spare_rate_transient = load.has_rate_limit and now - self._busy_time < LASTING_SPARE_SECONDS
 
@@ -132,7 +175,10 @@ class TaskSizer:
         """Return the end of a task from `first_block`, in a backfill that ends at `last_block`."""
         span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
         nearest = measurements.find_nearest(first_block)
-        if nearest is not None and nearest.calls_per_block > 0:
+        density = measurements.mean_density.get_value() or 1 / (self._range_cap or math.inf)
+        if self.has_known_limit and density:
+            span = min(span, max(1, int(self._get_task_calls(nearest or TaskStatus("", 0, 0)) / density)))
+        elif nearest is not None and nearest.calls_per_block > 0:
             span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
         task_count = self.discovery_task_count if measurements is self.discovery else self._data_task_count
         if task_count > 1:
@@ -149,6 +195,14 @@ class TaskSizer:
         min_calls = max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.is_rate_limited else 0)
         return status.remaining_calls >= min_calls
 
+    def take_idle_calls(self, status: TaskStatus, remaining_calls: float) -> bool:
+        """Return whether the unused calls pay for a split of the task, and if so charge it to them."""
+        split_calls = SPLIT_CALLS + SPLIT_CALLS_PER_FILTER * status.calls_per_task
+        split_calls += SPLIT_CHECK_CALLS * (self._range_cap is not None)
+        if is_paid := self.idle_calls >= split_calls and remaining_calls >= MIN_SPLIT_GAIN * split_calls:
+            self.idle_calls -= split_calls
+        return is_paid
+
     def is_far_from_end(self, task: Task, status: TaskStatus) -> bool:
         has_many_blocks = status.last_block - status.next_block >= MIN_BACKLOG_BLOCKS
         if self.is_rate_limited:
@@ -156,12 +210,17 @@ class TaskSizer:
         is_unmeasured = status.next_block == task.first_block
         return has_many_blocks if is_unmeasured else status.remaining_calls > self._get_task_calls(status)
 
-    def is_oversized(self, task: Task, status: TaskStatus) -> bool:
+    def is_oversized(self, task: Task, status: TaskStatus, remaining_calls: float) -> bool:
         max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(status)
-        if task.pending_discovery_mask:
+        fetched_share = (status.next_block - task.first_block) / (task.last_block + 1 - task.first_block)
+        if task.pending_discovery_mask and not self.has_known_limit:
             max_calls = min(max_calls, self.task_scale * MAX_UNGATED_TASK_CALLS)
-        return status.remaining_calls > max_calls and not task.replaces
+        elif status.waiting_bytes > max(0.25, fetched_share) * MAX_UNGATED_TASK_BYTES:
+            max_calls = TASK_CALLS
+        return remaining_calls > max_calls and not task.replaces
 
     def _get_task_calls(self, nearest: TaskStatus) -> float:
         call_count = self.task_scale * max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task)
-        return call_count * (RATE_LIMITED_TASK_SCALE if self.is_rate_limited else 1)
+        if self.has_known_limit:
+            return call_count * RATE_LIMITED_TASK_SCALE
+        return call_count * (PACED_TASK_SCALE if self.is_rate_limited else 1)

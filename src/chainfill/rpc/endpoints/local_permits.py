@@ -138,6 +138,10 @@ class LocalPermitSource:
         """Whether more concurrent requests would get more calls through."""
         return self._pool.has_spare_rate(chain, self._loop.time())
 
+    def get_idle_rate(self, chain: str) -> float:
+        """Return the calls per second that have recently gone unused."""
+        return self._pool.get_idle_rate(chain, self._loop.time())
+
     def get_range_cap(self, chain: str) -> int | None:
         """Return the widest block range that a healthy endpoint accepts, or None if no cap is known."""
         return self._pool.get_range_cap(chain)

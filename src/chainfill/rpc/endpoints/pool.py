@@ -348,6 +348,10 @@ class EndpointPool:
             not limiter.has_limit or limiter.get_idle_share(now) > MIN_SPARE_SHARE for limiter in limiters
         )
 
+    def get_idle_rate(self, chain_name: str, now: float) -> float:
+        limiters = {state.limiter for state in self._get_usable_endpoints(chain_name)}
+        return sum(limiter.rate * limiter.get_idle_share(now) for limiter in limiters)
+
     def get_range_cap(self, chain_name: str) -> int | None:
         caps = [state.caps.get_range_cap() for state in self._get_usable_endpoints(chain_name)]
         return None if None in caps else max(cap or 0 for cap in caps)
