@@ -1,6 +1,9 @@
 """Which blocks the leader has to verify for a series of responses."""
 
+import random
+
 import numpy as np
+import pytest
 
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.columns import ROW_COLUMNS
@@ -55,3 +58,47 @@ def test_repeated_block_is_verified():
     for _ in range(3):
         record_response(links, [50])
         assert list_numbers(links) == [50]
+
+
+def test_filters_that_share_a_block_above_the_record_share_a_header():
+    links = HashLinks()
+    record_response(links, range(0, 101, 10))
+    record_response(links, range(0, 100, 7))
+    assert list_numbers(links, 70) == [100]
+    assert list_numbers(links, 71) == [100, 98]
+
+
+def test_block_that_was_listed_serves_all_records_below_it():
+    links = HashLinks()
+    record_response(links, range(0, 101, 10))
+    assert list_numbers(links, 20) == [100]
+    record_response(links, range(100, 201, 10))
+    assert (list_numbers(links, 100), list_numbers(links, 110)) == ([100], [200])
+
+
+def test_commit_ends_the_runs_within_its_record():
+    links = HashLinks()
+    for number in 10, 20, 30:
+        record_response(links, [number])
+    assert list_numbers(links, 25) == [20, 10]
+    assert list_numbers(links, 26) == [20, 10]
+    links.record_commit(26)
+    assert list_numbers(links, 40) == [30]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_record_passes_with_a_response_of_a_fork(seed):
+    rng = random.Random(seed)
+    for _ in range(50):
+        links, fork_block, fork_ranges = HashLinks(), rng.randrange(100), []
+        for last_block in range(9, 100, 10):
+            for _ in range(rng.randrange(4)):
+                start = rng.randrange(max(0, last_block - 10), last_block + 20)
+                blocks = sorted(rng.sample(range(start, start + 30), rng.randint(1, 12)))
+                is_fork = rng.random() < 0.1
+                record_response(links, blocks, fork_block if is_fork else 10**9)
+                fork_ranges += [(blocks[0], blocks[-1])] * (is_fork and blocks[-1] >= fork_block)
+            if any(log.block_hash[-1] for log in links.list_unverified_blocks(last_block)):
+                break
+            assert fork_block > last_block or all(first > last_block for first, _ in fork_ranges)
+            links.record_commit(last_block)

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 CALLS_PER_CHECK = 1_000
 """Bounds the calls that are wasted on another network while no commit asks for a check."""
 MIN_INTERVAL_SECONDS = 0.25
-CALLS_PER_COMMIT = 250
+CALLS_PER_COMMIT = 1_000
 MAX_COMMIT_DELAY_SECONDS = 20.0
 """While calls are scarce, commits share a check until one of these is reached. The delay starts lower."""
 RETRY_SECONDS = 1.0

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from chainfill.coordinator.record_checks.hash_batches import HashBatches
 from chainfill.coordinator.record_checks.network_guard import NetworkGuard
 from chainfill.coordinator.record_checks.network_state import RETRY_SECONDS
 from chainfill.coordinator.record_checks.stopped_forks import StoppedForks
@@ -29,6 +30,7 @@ from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
+from chainfill.runtime.tasks import discard_task
 from chainfill.storage.blob_store import gather_or_cancel
 
 logger = logging.getLogger(__name__)
@@ -54,6 +56,7 @@ class RecordVerifier:
         self._state = state
         self._clients = [client.select_endpoint(index, 0) for index in range(len(client.chain.endpoints))]
         self._client = client
+        self._batches = HashBatches(client)
         self._guard = guard
         self._forks = [
             StoppedForks(state, client, index, partial(guard.get_sample_count, index))
@@ -161,10 +164,8 @@ class RecordVerifier:
                 verification = _Verification(anchor.number, self._state.branch_epoch)
                 with contextlib.suppress(RpcError):
                     numbers = sorted({*missing, *(block.block_number for block in due)})
-                    served = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index, 0)
-                    if served is None:
+                    if (served := await self._fetch_hashes(numbers, anchor, endpoint_index)) is None:
                         continue
-                    served |= await self._forks[endpoint_index].fetch_linked_hashes(numbers, anchor)
                     hashes.update({number: served.get(number) for number in missing})
                     verdicts = await gather_or_cancel(
                         self._verify_block(endpoint_index, block, served.get(block.block_number), anchor)
@@ -184,6 +185,17 @@ class RecordVerifier:
             guard.call_when_verified(is_verified.set)
             await is_verified.wait()
         return f"no endpoint confirms the hash of block {pending[0].block_number}"
+
+    async def _fetch_hashes(
+        self, numbers: list[int], anchor: Anchor, endpoint_index: int
+    ) -> dict[int, bytes] | None:
+        """The search for stopped backends runs meanwhile, so that the first commit does not wait for it."""
+        linking = asyncio.create_task(self._forks[endpoint_index].fetch_linked_hashes(numbers, anchor))
+        try:
+            served = await self._batches.fetch_hashes(numbers, anchor, endpoint_index)
+            return None if served is None else served | await linking
+        finally:
+            discard_task(linking)
 
     async def _verify_block(
         self, endpoint_index: int, block: ReferenceLog, header_hash: bytes | None, anchor: Anchor

@@ -363,6 +363,7 @@ class TaskRunner:
         )
         if (reason := await self._resources.link.request_commit(request)) is not None:
             raise TaskError(f"blocks {record.first_block} to {record.last_block} were rejected: {reason}")
+        self._client.hash_links.record_commit(record.last_block)
 
 
 async def _fill_spool(ranges: AsyncGenerator[FetchedRange, None], spool: Spool) -> None:
