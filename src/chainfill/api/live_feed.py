@@ -119,10 +119,14 @@ class LiveFeed:
         reader = self._reader
         previous_summary: object = None
         heartbeat_time = time.monotonic()
+        watermarks: list[int | None] = []
+        watermark_sequence = -1
         while True:
             await reader.replica.wait_for_change(CHECK_INTERVAL_SECONDS)
             now, state = time.monotonic(), reader.replica.state
-            watermarks = [state.get_watermark(definition) for definition in state.definitions]
+            if state.sequence != watermark_sequence:
+                watermark_sequence = state.sequence
+                watermarks = [state.get_watermark(definition) for definition in state.definitions]
             if self._is_confirmed():
                 self._confirmation_time = now
             if now - heartbeat_time >= HEARTBEAT_SECONDS - CHECK_INTERVAL_SECONDS:
