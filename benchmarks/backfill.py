@@ -18,6 +18,7 @@ import time
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
+from itertools import pairwise
 from pathlib import Path
 
 from cryptography import x509
@@ -68,6 +69,7 @@ def parse_options(arguments=None):
     add("--timeout", type=float, default=3600, help="seconds")
     add("--max-worker-mib", type=float, default=float("inf"), help="fail above this peak resident size")
     add("--directory", type=Path, help="keep data and logs in this new directory")
+    add("--timeline", type=float, metavar="SECONDS", help="print busy cores and progress at this interval")
     add("--json", type=Path, help="also write the figures and the progress samples to this file")
     return parser.parse_args(arguments)
 
@@ -92,6 +94,42 @@ class FaultSchedule:
         progress = self._timeline.event_count / self._expected_event_count
         while self.pending_faults and self.pending_faults[0][0] <= progress:
             self.pending_faults.pop(0)[1]()
+
+
+class LoadTimeline:
+    """Shows when which role is busy, beside the progress of the first chain."""
+
+    def __init__(self, interval, monitor, timeline):
+        self._interval, self._monitor, self._timeline = interval, monitor, timeline
+        self._start_time = time.monotonic()
+        self._samples = [Counter()]
+
+    def record_due_sample(self):
+        seconds = time.monotonic() - self._start_time
+        if seconds >= len(self._samples) * self._interval:
+            self._monitor.sample()
+            counters, status = self._timeline.simulator.get("counters"), self._timeline.status or {}
+            sample = Counter({role: usage.cpu_seconds for role, usage in self._monitor.get_usage().items()})
+            sample.update(
+                seconds=seconds,
+                simulator=counters["cpu_seconds"],
+                calls=counters["calls"],
+                served=counters["logs_served"] / 1e6,
+                saved=self._timeline.event_count / 1e6,
+                frontier=100 * (status.get("discovery_frontier") or 0) / self._timeline.initial_head_block,
+            )
+            self._samples.append(sample)
+
+    def format_rows(self):
+        """Roles have their busy cores, calls and million logs are per second, and the others are totals."""
+        rates = [*self._monitor.get_usage(), "simulator", "calls", "served"]
+        totals = ["saved", "frontier"]
+        rows = [" ".join(f"{name[:6]:>6}" for name in ["s", *rates, *totals])]
+        for earlier, later in pairwise(self._samples):
+            seconds = later["seconds"] - earlier["seconds"]
+            values = [later["seconds"], *((later[name] - earlier[name]) / seconds for name in rates)]
+            rows.append(" ".join(f"{value:6.1f}" for value in [*values, *map(later.__getitem__, totals)]))
+        return rows
 
 
 def measure_stored_bytes(indexer):
@@ -206,10 +244,13 @@ def run_benchmark(options, directory):
             indexer.process.check_running()
             if faults:
                 faults.inject_due_faults()
+            if options.timeline:
+                load.record_due_sample()
 
         start_time = time.time()
         indexer.start(wait=False)
         with ResourceMonitor(indexer) as monitor:
+            load = LoadTimeline(options.timeline, monitor, timelines[0])
             try:
                 wall_seconds = follow_backfill(timelines, start_time, options.timeout, check_indexer)
             except WaitTimeoutError:
@@ -217,6 +258,7 @@ def run_benchmark(options, directory):
                     f"timeout of {options.timeout:g} s: {describe_progress(timelines[0])}"
                 ) from None
         counters = [chain.get("counters") for chain in simulator.chains]
+        activities = [timeline.clients[0].get_if_available("activity") or {} for timeline in timelines]
         floors = [compute_floor(timeline.simulator, timeline.initial_head_block) for timeline in timelines]
         for chain in simulator.chains:
             chain.post("provider", requests_per_second=None)
@@ -242,6 +284,9 @@ def run_benchmark(options, directory):
             "calls": sum(counter["calls"] for counter in counters),
             "refused_calls": sum(counter["refused_calls"] for counter in counters),
             "calls_by_method": sum_calls_by_method(counters),
+            "calls_by_purpose": sum(
+                (Counter(item.get("calls_by_purpose")) for item in activities), Counter()
+            ),
             "calls_by_method_until_verified": sum_calls_by_method(
                 chain.get("counters") for chain in simulator.chains
             ),
@@ -249,6 +294,7 @@ def run_benchmark(options, directory):
             "simulator_cpu_seconds": sum(counter["cpu_seconds"] for counter in counters),
             "floor_calls": sum(calls for calls, _ in floors),
             "floor_seconds": max(floor_seconds, default=None),
+            "timeline": load.format_rows() if options.timeline else [],
             "samples": {
                 timeline.simulator.chain: [dataclasses.astuple(sample) for sample in timeline.samples]
                 for timeline in timelines
@@ -287,7 +333,7 @@ def print_report(result):
         "bytes per event": f"{result['stored_bytes'] / event_count:.1f} (one replica, indexes included)",
         "simulator": f"{result['simulator_cpu_seconds']:.1f} CPU s, not counted above",
     }
-    print("", *(f"{name + ':':<23}{value}" for name, value in rows.items()), sep="\n")
+    print("", *(f"{name + ':':<23}{value}" for name, value in rows.items()), *result["timeline"], sep="\n")
 
 
 def main():
