@@ -18,6 +18,7 @@ class Initialize:
     """Whether to refuse to start if no RPC endpoint is reachable."""
     is_resumed: bool = False
     """The data directory has been in use, so a wrong chain id only stalls its chain."""
+    uses_etcd: bool = False
     pickled_config: bytes | None = None
     """Set for a replacement fork server, which must not see later edits of the file."""
 

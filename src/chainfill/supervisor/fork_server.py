@@ -57,6 +57,10 @@ class _ForkServer:
 
     def serve(self) -> None:
         """Handle requests and report exits until the supervisor closes the connection."""
+        if self._options.uses_etcd:
+            # Each child would otherwise import them, which takes 0.1 s.
+            import_module("chainfill.metastore.backends.etcd.store")
+            import_module("chainfill.storage.object_store.replicated.store")
         # These load while the stores start. The API loads on request, so that indexing starts sooner.
         for role in self._options.roles & {Role.COORDINATOR, Role.WORKER}:
             self._load_role(role)

@@ -121,8 +121,9 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     requires_endpoint = deployment.is_self_contained and not is_resumed
     # Before the file is loaded, so that the loaded content is at least this new.
     file_time = get_modification_time(options.config_path)
+    uses_etcd = not isinstance(metadata, SqliteLocation)
     forks = ForkClient(
-        Initialize(options.config_path, roles, options.is_json_log, requires_endpoint, is_resumed)
+        Initialize(options.config_path, roles, options.is_json_log, requires_endpoint, is_resumed, uses_etcd)
     )
 
     # The stack unwinds in reverse: the indexer stops while its stores still run.
@@ -130,9 +131,16 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         for plan in plans:
             await _check_ports(plan, cleanup)
         cleanup.push_async_callback(forks.close)
-        await forks.connect()
-        # Imported while the fork server loads its kernels, so that it does not delay the start.
+        connection = asyncio.create_task(forks.connect())
+        await asyncio.sleep(0)
+        # Imported while the fork server imports its own modules, so that they do not delay the start.
         from chainfill.supervisor.certificates import write_certificates
+        from chainfill.supervisor.config_publishing import StartingNode
+        from chainfill.supervisor.config_warning import report_config_differences
+
+        if uses_etcd:
+            from chainfill.supervisor.store_servers import create_etcd_members, create_garage_nodes
+        await connection
 
         with _explain_os_errors(directory):
             if not is_resumed or (options.stores_only and new_marker.exists()):
@@ -143,9 +151,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             write_store_access(directory, plans[0])
             for plan in plans:
                 write_certificates(plan)
-        if not isinstance(metadata, SqliteLocation):
-            from chainfill.supervisor.store_servers import create_etcd_members, create_garage_nodes
-
+        if uses_etcd:
             with _explain_os_errors(directory):
                 members = await create_etcd_members(plans, cleanup, options.stores_only)
                 garage_nodes = await create_garage_nodes(plans)
@@ -166,9 +172,6 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
             checks = await cleanup.enter_async_context(asyncio.TaskGroup())
             checks.create_task(check_replication_factor(plans[0]))
-        from chainfill.supervisor.config_publishing import StartingNode
-        from chainfill.supervisor.config_warning import report_config_differences
-
         names, chains = [plan.name for plan in plans], forks.config.chains
         node = StartingNode(
             names,
