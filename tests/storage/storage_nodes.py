@@ -30,12 +30,14 @@ from tests.harness.waiting import wait_until_async
 
 
 class StorageCluster:
-    def __init__(self, directory, chain_key="chain"):
+    def __init__(self, directory, chain_key="chain", socket_nodes=()):
         self.chain_key = chain_key
         self.directory = directory
         (plan,) = plan_embedded(CommonOptions(directory, 8080, 1, 1, "127.0.0.1", None)).nodes
         write_certificates(plan)
-        self.location = ReplicatedLocation(plan.stores.metadata, plan.tls, 3, {})
+        self.location = ReplicatedLocation(
+            plan.stores.metadata, plan.tls, 3, {}, socket_directory=directory, socket_nodes=socket_nodes
+        )
         self.settings = ProcessSettings(
             "", "", plan.stores.metadata, self.location, 3, directory, directory, plan.tls
         )

@@ -9,6 +9,7 @@ import socket
 import ssl
 from collections import Counter
 from math import comb
+from random import Random
 
 import aiohttp
 import pytest
@@ -30,6 +31,7 @@ from chainfill.storage.object_store import local
 from chainfill.storage.object_store.replicated.client import StorageClient
 from chainfill.storage.object_store.replicated.messages import Deletion, NodeStatus
 from chainfill.storage.object_store.replicated.placement import build_copysets, choose_targets
+from chainfill.storage.object_store.replicated.shared_content import SharedContent
 from chainfill.storage.segment_backup import register_absent_nodes
 from chainfill.storage_node import copy_sender
 from tests.storage.storage_nodes import StorageCluster
@@ -106,6 +108,35 @@ async def test_upload_that_arrives_damaged_leaves_no_file(cluster):
     with pytest.raises(ObjectStoreError, match="arrived damaged"):
         await cluster.objects.client.write_copy(node, blob, b"x" + data[1:])
     assert await cluster.objects.list_keys("chain") == []
+
+
+@pytest.mark.parametrize("can_open", [True, False])
+async def test_objects_reach_the_nodes_of_this_machine_through_memory(tmp_path, monkeypatch, can_open):
+    def open_file(shared):
+        descriptors.append(shared.descriptor)
+        return original(shared if can_open else SharedContent(shared.process_id, shared.descriptor, 0))
+
+    descriptors, original = [], SharedContent.open_file
+    monkeypatch.setattr(SharedContent, "open_file", open_file)
+    async with contextlib.aclosing(StorageCluster(tmp_path, socket_nodes=("a", "b"))) as cluster:
+        await cluster.start_nodes("abc")
+        # The second object leaves the end of the first in the memory file.
+        for size in 9_000_001, 5_300_000:
+            data = Random(size).randbytes(size)
+            await cluster.objects.put(key := f"chain.0/0/{size}.parquet", data)
+            copies = [path.read_bytes() for path in tmp_path.glob(f"[abc]/{key}")]
+            assert len(copies) >= 2
+            assert all(copy == data for copy in copies)
+        assert len(set(descriptors)) == 1
+
+        node, client = await cluster.get_node("a"), cluster.objects.client
+        blob = ObjectBlob("chain.0/0/damaged.parquet", len(data), compute_checksum(data))
+        with (
+            client.share_content([node], data[::-1]) as shared,
+            pytest.raises(ObjectStoreError, match="damaged"),
+        ):
+            await client.write_copy(node, blob, data[::-1], shared)
+        assert not list(tmp_path.glob(f"a/{blob.key}*"))
 
 
 async def test_silent_node_is_passed_over_by_reads_and_writes(cluster):

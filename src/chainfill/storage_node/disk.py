@@ -6,7 +6,7 @@ import logging
 import os
 import secrets
 import shutil
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -19,7 +19,7 @@ from chainfill.runtime.files import write_file
 from chainfill.runtime.key_derivation import derive_key
 from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
-from chainfill.storage.object_store.local import DirectoryStore
+from chainfill.storage.object_store.local import Block, DirectoryStore
 from chainfill.storage.object_store.replicated.messages import Deletion, Inventory, NodeStatus
 from chainfill.storage_node.deletion_fence import DeletionFence
 
@@ -37,15 +37,19 @@ ReceiveBlock = Callable[[int], Coroutine[Any, Any, bytes]]
 """Given the number of bytes that an object still lacks, returns at least one of them."""
 
 
-def _pull_blocks(
-    blob: ObjectBlob, receive_block: ReceiveBlock, loop: asyncio.AbstractEventLoop
-) -> Iterator[bytes]:
-    """Yield the content to a writer thread as it arrives, and raise at its end unless it is intact."""
-    digest, remaining_size = xxhash.xxh3_64(), blob.size
-    while remaining_size > 0:
-        block = asyncio.run_coroutine_threadsafe(receive_block(remaining_size), loop).result()
+def pull_blocks(size: int, receive_block: ReceiveBlock, loop: asyncio.AbstractEventLoop) -> Iterator[bytes]:
+    """Yield the content to a writer thread as it arrives."""
+    while size > 0:
+        block = asyncio.run_coroutine_threadsafe(receive_block(size), loop).result()
+        size -= len(block)
+        yield block
+
+
+def _check_blocks(blob: ObjectBlob, blocks: Iterable[Block]) -> Iterator[Block]:
+    """Raise after the last of `blocks` unless they are intact."""
+    digest = xxhash.xxh3_64()
+    for block in blocks:
         digest.update(block)
-        remaining_size -= len(block)
         yield block
     if digest.intdigest() != blob.checksum:
         raise ObjectStoreError(blob.key, f"its {blob.size} bytes arrived damaged")
@@ -91,8 +95,8 @@ class Disk:
         keys = frozenset([key for directory in directories for key in await self.files.list_keys(directory)])
         return Inventory(status, version, keys - {DISK_ID_FILE} - self.corrupt_keys)
 
-    async def store_copy(self, blob: ObjectBlob, receive_block: ReceiveBlock) -> None:
-        """Return once the disk has a verified and synced copy."""
+    async def store_copy(self, blob: ObjectBlob, blocks: Iterable[Block]) -> None:
+        """Return once the disk has a verified and synced copy. A thread reads `blocks` if it needs them."""
         if self.get_status().free_bytes < blob.size and not (self._directory / blob.key).exists():
             raise ObjectStoreError(blob.key, f"the disk has no space for {blob.size} bytes")
         self._pending_bytes += blob.size
@@ -102,12 +106,8 @@ class Disk:
                     # Its writer may have been killed between the rename and the sync.
                     await self.files.sync_directory(blob.key)
                 else:
-                    loop = asyncio.get_running_loop()
-                    await loop.run_in_executor(
-                        self._writers,
-                        self.files.write_blocks,
-                        blob.key,
-                        _pull_blocks(blob, receive_block, loop),
+                    await asyncio.get_running_loop().run_in_executor(
+                        self._writers, self.files.write_blocks, blob.key, _check_blocks(blob, blocks)
                     )
                 self.corrupt_keys.discard(blob.key)
                 self._fence.record_confirmation(blob.key)

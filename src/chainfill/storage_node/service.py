@@ -21,11 +21,13 @@ from chainfill.model.config.model import Config
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings, ReplicatedLocation
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.local import read_aligned_blocks
 from chainfill.storage.object_store.replicated.client import get_transfer_timeout, open_socket_address
 from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion, get_key_prefix
+from chainfill.storage.object_store.replicated.shared_content import SharedContent
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
 from chainfill.storage_node.copy_sender import CopySender
-from chainfill.storage_node.disk import Disk
+from chainfill.storage_node.disk import Disk, pull_blocks
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +69,7 @@ class StorageService:
                 web.get("/{disk_id}/inventory/{key:.*}", self._send_inventory),
                 web.get("/{disk_id}/objects/{key:.+}", self._send_copy),
                 web.put("/{disk_id}/objects/{key:.+}", self._receive_copy),
+                web.post("/{disk_id}/objects/{key:.+}", self._read_shared_copy),
                 web.post("/{disk_id}/verify", self._verify_copy),
                 web.post("/{disk_id}/fetch", self._fetch_copy),
                 web.post("/{disk_id}/delete", self._delete_copies),
@@ -126,7 +129,22 @@ class StorageService:
         blob = ObjectBlob(
             request.match_info["key"], request.content_length or 0, int(request.query["checksum"])
         )
-        await self._disk.store_copy(blob, receive_block)
+        await self._disk.store_copy(blob, pull_blocks(blob.size, receive_block, asyncio.get_running_loop()))
+        return web.Response()
+
+    async def _read_shared_copy(self, request: web.Request) -> web.Response:
+        if request.secure:
+            raise web.HTTPForbidden(text="memory is shared only through the Unix socket")
+        blob = ObjectBlob(
+            request.match_info["key"], int(request.query["size"]), int(request.query["checksum"])
+        )
+        shared = msgspec.msgpack.decode(await request.read(), type=SharedContent)
+        try:
+            file = shared.open_file()
+        except OSError:
+            raise MissingObjectError(blob.key) from None
+        with file:
+            await self._disk.store_copy(blob, read_aligned_blocks(file, blob.size))
         return web.Response()
 
     async def _verify_copy(self, request: web.Request) -> web.Response:
@@ -135,7 +153,10 @@ class StorageService:
 
     async def _fetch_copy(self, request: web.Request) -> web.Response:
         blob = await _read_blob(request)
-        await self._disk.store_copy(blob, lambda _: self._peers.read_whole_blob(blob))
+        blocks = pull_blocks(
+            blob.size, lambda _: self._peers.read_whole_blob(blob), asyncio.get_running_loop()
+        )
+        await self._disk.store_copy(blob, blocks)
         return web.Response()
 
     async def _delete_copies(self, request: web.Request) -> web.Response:

@@ -8,15 +8,17 @@ import mmap
 import os
 import secrets
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from chainfill.runtime.files import sync_path
 from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.interface import ObjectStore
 
 Result = TypeVar("Result")
+Block = bytes | memoryview
+"""A view is from `read_aligned_blocks`."""
 
 MIN_DIRECT_WRITE_BYTES = 1 << 20
 DIRECT_WRITE_BYTES = 4 << 20
@@ -30,15 +32,8 @@ def _read_file_range(path: Path, start: int, stop: int) -> bytes:
         return file.read(max(0, min(stop, os.fstat(file.fileno()).st_size) - start))
 
 
-def _write_past_page_cache(descriptor: int, data: bytes) -> int:
-    """Write the whole pages of `data` with O_DIRECT, as far as the file system allows. Return their size.
-
-    Allocating page cache takes most of the CPU time of a write (journal/direct-replication.md).
-    """
-    size, written_size = len(data) - len(data) % mmap.PAGESIZE, 0
-    if sys.platform != "linux" or size < MIN_DIRECT_WRITE_BYTES:
-        return 0
-    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+@contextlib.contextmanager
+def _borrow_aligned_buffer() -> Iterator[memoryview]:
     try:
         buffer = _aligned_buffers.pop()
     except IndexError:
@@ -47,14 +42,40 @@ def _write_past_page_cache(descriptor: int, data: bytes) -> int:
         with contextlib.suppress(OSError):
             pages.madvise(mmap.MADV_HUGEPAGE)
         buffer = memoryview(pages)
+    try:
+        yield buffer
+    finally:
+        _aligned_buffers.append(buffer)
+
+
+def read_aligned_blocks(file: BinaryIO, size: int) -> Iterator[memoryview]:
+    """Yield up to `size` bytes of `file` for `write_blocks`. Each block overwrites the previous one."""
+    with _borrow_aligned_buffer() as buffer:
+        while count := os.readv(file.fileno(), [buffer[:size]]):
+            yield buffer[:count]
+            size -= count
+
+
+def _write_past_page_cache(descriptor: int, data: Block) -> int:
+    """Write the whole pages of `data` with O_DIRECT, as far as the file system allows. Return their size.
+
+    Allocating page cache takes most of the CPU time of a write (journal/direct-replication.md).
+    """
+    size, written_size = len(data) - len(data) % mmap.PAGESIZE, 0
+    if sys.platform != "linux" or size < MIN_DIRECT_WRITE_BYTES:
+        return 0
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
     # A failure that is not about O_DIRECT recurs when the caller writes the rest.
     with contextlib.suppress(OSError):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
-        while chunk := memoryview(data)[written_size:size][: len(buffer)]:
-            buffer[: len(chunk)] = chunk
-            written_size += os.write(descriptor, buffer[: len(chunk)])
+        if isinstance(data, memoryview):
+            written_size = os.write(descriptor, data[:size])
+        else:
+            with _borrow_aligned_buffer() as buffer:
+                while chunk := memoryview(data)[written_size:size][: len(buffer)]:
+                    buffer[: len(chunk)] = chunk
+                    written_size += os.write(descriptor, buffer[: len(chunk)])
     fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
-    _aligned_buffers.append(buffer)
     return written_size
 
 
@@ -99,7 +120,7 @@ class DirectoryStore(ObjectStore):
         """Make the name of an existing object durable."""
         await self._run(key, lambda: sync_path((self._root / key).parent))
 
-    def write_blocks(self, key: str, blocks: Iterable[bytes]) -> None:
+    def write_blocks(self, key: str, blocks: Iterable[Block]) -> None:
         """The blocking form of `put`. If `blocks` raises, nothing is stored."""
         path = self._root / key
         self._create_directory(path.parent)

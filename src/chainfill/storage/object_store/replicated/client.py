@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from typing import Any
 
 import aiohttp
@@ -21,6 +21,11 @@ from chainfill.storage.object_store.replicated.messages import (
     Inventory,
     NodeStatus,
     get_key_prefix,
+)
+from chainfill.storage.object_store.replicated.shared_content import (
+    MIN_SHARED_BYTES,
+    MemoryFiles,
+    SharedContent,
 )
 
 STATUS_TIMEOUT_SECONDS = 3.0
@@ -88,6 +93,7 @@ class StorageClient:
         context = location.tls.create_client_context()
         self._session = _create_session(_ShieldedConnector(ssl=context, limit=0, keepalive_timeout=60))
         self._descriptors = contextlib.ExitStack()
+        self._memory_files = self._descriptors.enter_context(contextlib.closing(MemoryFiles()))
         self._local_sessions = {
             name: _create_session(
                 aiohttp.UnixConnector(
@@ -117,13 +123,26 @@ class StorageClient:
         timeout, parameters = get_transfer_timeout(stop - start), {"start": start, "stop": stop}
         return await self._request(node, "GET", f"objects/{key}", key, timeout, params=parameters)
 
-    async def write_copy(self, node: StorageNode, blob: ObjectBlob, data: bytes) -> None:
+    def share_content(
+        self, nodes: Iterable[StorageNode], data: bytes
+    ) -> contextlib.AbstractContextManager[SharedContent | None]:
+        """Return a context for the last argument of `write_copy`."""
+        is_shared = len(data) >= MIN_SHARED_BYTES and any(node.name in self._local_sessions for node in nodes)
+        return self._memory_files.share_content(data) if is_shared else contextlib.nullcontext()
+
+    async def write_copy(
+        self, node: StorageNode, blob: ObjectBlob, data: bytes, shared: SharedContent | None = None
+    ) -> None:
+        target = f"objects/{blob.key}", blob.key, get_transfer_timeout(blob.size)
+        if shared is not None and node.name in self._local_sessions:
+            parameters, body = {"checksum": blob.checksum, "size": blob.size}, msgspec.msgpack.encode(shared)
+            with contextlib.suppress(MissingObjectError):
+                await self._request(node, "POST", *target, params=parameters, data=body)
+                return
         await self._request(
             node,
             "PUT",
-            f"objects/{blob.key}",
-            blob.key,
-            get_transfer_timeout(blob.size),
+            *target,
             params={"checksum": blob.checksum},
             headers={"Content-Length": str(len(data))},
             data=_split_content(data),

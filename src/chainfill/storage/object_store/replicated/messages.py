@@ -6,11 +6,13 @@
 | `GET /<disk id>/inventory/<prefix>` | `Inventory` |
 | `GET /<disk id>/objects/<key>?start&stop` | The bytes of a copy, unverified |
 | `PUT /<disk id>/objects/<key>?checksum` | Verifies and syncs a new copy |
+| `POST /<disk id>/objects/<key>?checksum&size` with a `SharedContent` | The same, from memory |
 | `POST /<disk id>/verify` with an `ObjectBlob` | Checks the copy, and discards a corrupt one |
 | `POST /<disk id>/fetch` with an `ObjectBlob` | Ensures an intact and synced copy |
 | `POST /<disk id>/delete` with a `Deletion` | Deletes copies |
 
-A node refuses requests for another disk id. `MISSING_STATUS` means that no intact copy exists.
+A node refuses requests for another disk id. `MISSING_STATUS` means that no intact copy exists,
+or that it cannot open the `SharedContent`.
 """
 
 from msgspec import Struct

@@ -61,12 +61,13 @@ class ReplicatedStore(ObjectStore):
 
     async def write_blob(self, blob: ObjectBlob, data: bytes) -> ObjectBlob:
         targets = await self._choose_targets(blob)
-        holders, errors = await ask_nodes(
-            targets,
-            lambda node: self.client.write_copy(node, blob, data),
-            self._is_majority,
-            WRITE_GRACE_SECONDS,
-        )
+        with self.client.share_content(targets, data) as shared:
+            holders, errors = await ask_nodes(
+                targets,
+                lambda node: self.client.write_copy(node, blob, data, shared),
+                self._is_majority,
+                WRITE_GRACE_SECONDS,
+            )
         if not self._is_majority(holders):
             reasons = "; ".join(error.reason for error in errors)
             raise ObjectStoreError(
