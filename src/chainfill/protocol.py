@@ -15,6 +15,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
+from chainfill.ingest.sources.portal.messages import PortalAccess, PortalReport
 from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
@@ -69,6 +70,8 @@ class Task(Struct, frozen=True):
     """Sources that have stored events in the task's blocks, which it must not fetch again."""
     settled_logs: dict[int, PackedLogs] = {}
     """By block number. They replace what the provider returns for a block whose saved rows were wrong."""
+    portal: PortalAccess | None = None
+    """Set if the task reads from the chain's portal."""
 
     @property
     def is_merge(self) -> bool:
@@ -179,6 +182,7 @@ class TaskStatus(Struct, frozen=True, tag=0):
     """The task has asked for all logs through this block, though their completeness may be unproven."""
     topic_counts: dict[int, int] = {}
     """The worker's `TopicCounts.masks` for the chain."""
+    portal: PortalReport | None = None
 
     @property
     def is_fetching(self) -> bool:
@@ -231,6 +235,7 @@ class CommitRequest(Struct, frozen=True, tag=3):
     settled_blocks: tuple[int, ...] = ()
     """See `Repair`."""
     level: AssuranceLevel = AssuranceLevel.FETCHED
+    is_from_portal: bool = False
 
 
 class TaskFinished(Struct, frozen=True, tag=4):

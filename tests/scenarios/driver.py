@@ -16,6 +16,7 @@ from chainfill.testbed.ports import PortRange
 from tests.scenarios.chain import CREATION_EVENT, EVENT, FACTORY, OWN, SECOND, TOPIC, ChainData
 from tests.scenarios.deployment import run_deployment
 from tests.scenarios.faults import Stage
+from tests.scenarios.portal import Portal
 from tests.scenarios.provider import Provider, Timeline
 from tests.scenarios.scenario import Outcome
 from tests.scenarios.virtual_time import Clock, run_in_background
@@ -43,7 +44,7 @@ def _format_options(options, separator):
     return "".join(f"{separator}{key} = {json.dumps(value)}" for key, value in options.items())
 
 
-def format_config(scenario, entries):
+def format_config(scenario, entries, portal_url=None):
     """`entries` are pairs of a URL and an `Endpoint`."""
     chain = scenario.chain
     urls = ", ".join(f'{{ url = "{url}"{_format_options(item.options, ", ")} }}' for url, item in entries)
@@ -55,7 +56,7 @@ def format_config(scenario, entries):
     events = [*(next(events) for _ in range(scenario.topic_count - 1)), EVENT]
     lines = [
         f"[chains.test]\nchain_id = {chain.chain_id}\nrpc_urls = [{urls}]",
-        _format_options(scenario.chain_options, "\n"),
+        _format_options(scenario.chain_options | ({"portal_url": portal_url} if portal_url else {}), "\n"),
         f"[sources.Contract]\nevents = {json.dumps(events)}",
         f"chains.test = {{ addresses = {json.dumps(addresses)}, start_block = {scenario.start_block} }}",
     ]
@@ -170,6 +171,8 @@ class ScenarioRun:
             Provider(self._data, self._timeline, endpoint.faults, seed + index)
             for index, endpoint in enumerate(self._endpoints)
         ]
+        self._portal = Portal(self._data, self._timeline, scenario.portal_faults or (), seed)
+        self._portal_url = None
         self._ports = PortRange()
         self._max_lag_blocks = 0
         self._seconds = 0.0
@@ -183,7 +186,7 @@ class ScenarioRun:
         entries = zip(self._urls, self._endpoints, strict=True)
         entries = [(url, endpoint) for url, endpoint in entries if is_restarted or not endpoint.is_added]
         path = self._directory / "chainfill.toml"
-        path.write_text(format_config(self._scenario, entries))
+        path.write_text(format_config(self._scenario, entries, self._portal_url))
         arguments = path, self._directory / "data", self._ports.first_port
         for delay in restart_delays:
             async with run_in_background(run_deployment(*arguments)):
@@ -271,6 +274,11 @@ class ScenarioRun:
             for server in servers:
                 await server.start_server(access_log=None)
             self._urls = [str(server.make_url("/")) for server in servers]
+            if self._scenario.portal_faults is not None:
+                await (portal_server := RawTestServer(self._portal.handle_request)).start_server(
+                    access_log=None
+                )
+                self._portal_url = str(portal_server.make_url("/datasets/test"))
             session = await self._stack.enter_async_context(aiohttp.ClientSession())
             events = [event for event in self._data.events if event[0] >= self._scenario.start_block]
             assert events, "the chain has no event"
@@ -291,6 +299,13 @@ class ScenarioRun:
         if outcome in COMPLETE_OUTCOMES and self._is_recheck_pending():
             outcome = Outcome.UNCHECKED
             details.append(f"rechecked_block is {observer.status['rechecked_block']}")
-        details += filter(None, [observer.status.get("stall_reason"), observer.status.get("last_error")])
+        details += filter(
+            None,
+            [
+                observer.status.get("stall_reason"),
+                observer.status.get("last_error"),
+                observer.status.get("portal_warning"),
+            ],
+        )
         had_wrong_read = bool(observer.first_wrong_read)
         return Result(outcome, "; ".join(details), had_wrong_read, self._count_calls(), self._seconds)

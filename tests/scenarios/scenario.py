@@ -66,6 +66,8 @@ class Scenario:
     journal: str | None = None
     endpoint_options: dict = field(default_factory=dict)
     other_endpoints: list[Endpoint] = field(default_factory=list)
+    portal_faults: list | None = None
+    """With a list, the chain has a `portal_url`."""
     chain_options: dict = field(default_factory=dict)
     start_block: int = 0
     address_count: int | None = 1

@@ -5,6 +5,7 @@ from typing import Any
 from msgspec import UNSET, Struct, UnsetType
 
 from chainfill.metastore.manifest import ChangeReason
+from chainfill.metastore.progress import PortalProgress, PortalUse
 from chainfill.query.snapshots import IndexingState
 
 
@@ -50,6 +51,8 @@ class ChainStatus(Struct):
     verification_warning: str | None
     repaired_block_count: int
     source_warnings: list[str] = []
+    portal_state: PortalUse | None = None
+    portal_warning: str | None = None
 
 
 class ChainList(Struct):
@@ -105,6 +108,7 @@ class ChainActivity(Struct):
     calls_by_purpose: dict[str, int]
     weight_by_purpose: dict[str, float]
     """In `eth_getLogs` calls."""
+    portal: PortalProgress | None = None
 
 
 class ReplicaHealth(Struct):

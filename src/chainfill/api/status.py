@@ -204,6 +204,8 @@ def _build_chain_status(
         repaired_block_count=state.assurance.repaired_block_count,
         finality_warning=state.get_finality_warning(),
         assurance_warning=progress.assurance_warning if progress else None,
+        portal_state=progress.portal.state if progress and progress.portal else None,
+        portal_warning=progress.portal.warning if progress and progress.portal else None,
     )
 
 
@@ -235,6 +237,7 @@ async def describe_activity(context: Context, chain: Chain) -> models.ChainActiv
         in_flight_ranges=progress.in_flight_ranges if progress else [],
         rollbacks=_describe_rollbacks(state),
         endpoints=[item | _sum_calls_by_purpose([item]) for item in endpoints],
+        portal=progress.portal if progress else None,
         **_sum_calls_by_purpose(endpoints),
     )
 

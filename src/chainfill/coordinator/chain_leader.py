@@ -24,6 +24,7 @@ from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.coordinator.maintenance.verification.driver import VerificationDriver
 from chainfill.coordinator.maintenance.verification.passes import get_pass_name
+from chainfill.coordinator.portal.driver import PortalDriver
 from chainfill.coordinator.progress.reporter import ProgressReporter
 from chainfill.coordinator.progress.stall_detector import StallDetector
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
@@ -101,11 +102,14 @@ class ChainLeader:
         self.state = replica.state
         self.scheduler = Scheduler(self.state, create_id)
         self.committer = Committer(self.state, replica.log, leadership, self._handle_commit)
+        self.portal = PortalDriver(
+            ChainClient(chain, transport, permits), replica, leadership, permits, self.scheduler.portal
+        )
         self._suspect_ranges = SuspectRanges(
             self.key,
             self.state,
             self.scheduler.repairs,
-            partial(permits.list_trust_states, self.name),
+            lambda: [*permits.list_trust_states(self.name), self.portal.trust],
             [
                 get_pass_name(VerificationMethod.RECHECK, chain.endpoints, index)
                 for index in range(len(chain.endpoints))
@@ -195,6 +199,7 @@ class ChainLeader:
             group.create_task(self._numbering.run())
             group.create_task(check_deployments(self._store, self._client))
             group.create_task(self.verification.run())
+            group.create_task(self.portal.run())
             group.create_task(
                 maintain_copies(
                     self.key, self.state.objects, self.committer, self._objects, self._has_backlog
@@ -209,6 +214,7 @@ class ChainLeader:
 
     async def resume_repairs(self) -> None:
         """Call before workers connect, so that their running repair tasks are adopted."""
+        await self.portal.load_state()
         self._suspect_ranges.resume_repairs()
         self._saved_repair_progress = {
             request: progress
@@ -302,7 +308,17 @@ class ChainLeader:
             self._permits.allows_topic_scans(self.name),
             self._permits.has_spare_rate(self.name),
         )
-        if (task := self.scheduler.lease_task(limits, max_waiting_bytes)) is None:
+        return self._add_settled_logs(self.scheduler.lease_task(limits, max_waiting_bytes))
+
+    def lease_portal_task(self) -> Task | None:
+        return (
+            self._add_settled_logs(self.scheduler.lease_portal_task())
+            if self.state.objects.namespace
+            else None
+        )
+
+    def _add_settled_logs(self, task: Task | None) -> Task | None:
+        if task is None:
             return None
         wrong_blocks = self.verification.planner.wrong_blocks
         logs = wrong_blocks.get_settled_logs(task.definition_version, task.first_block, task.last_block)
@@ -331,7 +347,8 @@ class ChainLeader:
         progress, verification = self.progress.get_progress(), self.verification.get_progress()
         for endpoint, block_number in zip(progress.endpoints, verification.checked_blocks, strict=True):
             endpoint["checked_block"] = block_number
-        return replace(progress, verification=verification)
+        portal = self.portal.get_progress(len(self.scheduler.list_portal_leases()))
+        return replace(progress, verification=verification, portal=portal)
 
     def list_awaited_blocks(self) -> list[tuple[RecordKind, int]]:
         sources = [source for definition in self.state.definitions for source in definition.sources]
@@ -343,6 +360,8 @@ class ChainLeader:
     def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
         receiver = self.committer if request.difference is None else self.repairs
         submit = partial(receiver.submit_commit_request, callback=callback)
+        if request.is_from_portal:
+            submit = partial(self.portal.submit_record, submit, callback)
         if request.replaces and request.difference is None:
             submit(request)  # A merge has fetched nothing.
         else:
@@ -357,6 +376,9 @@ class ChainLeader:
 
     def record_task_failure(self, task_id: str, error: str) -> None:
         """The cause may be a reorg below the base, and an immediate retry would only spend calls."""
+        if (lease := self.scheduler.leases[task_id]).task.portal is not None:
+            self.portal.record_task_failure(lease.status, error)
+            return
         if not self.scheduler.leases[task_id].task.is_repair:  # A repair has its own backoff.
             self._merge_time = self._failure_time = time.monotonic()
         self._head.request_poll()
@@ -369,7 +391,7 @@ class ChainLeader:
 
     def is_at_head(self) -> bool:
         """Whether readers should get answers for `latest`."""
-        return not (self._has_backlog() or self._is_finished())
+        return not (self._has_backlog() or self._is_finished() or self.scheduler.list_portal_leases())
 
     def _has_backlog(self) -> bool:
         return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
@@ -428,6 +450,7 @@ class ChainLeader:
         for operation in operations:
             self.scheduler.repairs.handle_commit(operation)
             self._suspect_ranges.handle_commit(operation)
+            self.portal.handle_commit(operation)
             self.verification.planner.wrong_blocks.handle_commit(operation)
             if isinstance(operation, Append) and not operation.is_head:
                 self.stall_detector.reset(time.monotonic())

@@ -84,7 +84,7 @@ def _add_stored_labels(chain: ChainConfig, stored: ChainConfig, config_key: byte
         digest = hmac.digest(label_key, encode_identity(original), "sha256")
         label = f"{get_host(original)}#{digest[:12].hex()}"
         endpoints.append(dataclasses.replace(endpoint, stored_label=label))
-    return ChainConfig(chain.definition, tuple(endpoints))
+    return dataclasses.replace(chain, endpoints=tuple(endpoints))
 
 
 def _list_stored_labels(config: Config) -> list[object]:

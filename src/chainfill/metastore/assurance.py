@@ -106,6 +106,13 @@ class Assurance:
             blocks.overlaps(first_block, last_block) for _, blocks in self._marks[WRONG_MARK].list_sets()
         )
 
+    def find_wrong_block(self, first_block: int, last_block: int) -> int | None:
+        """Return the lowest one in the range, for any source."""
+        numbers = (
+            blocks.find_first_present(first_block) for _, blocks in self._marks[WRONG_MARK].list_sets()
+        )
+        return min((number for number in numbers if number <= last_block), default=None)
+
     def has_changed_since(self, sequence: int, first_block: int, last_block: int) -> bool:
         """Tell whether an entry after `sequence` may have removed or changed rows of the blocks."""
         return any(

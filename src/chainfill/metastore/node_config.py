@@ -13,9 +13,15 @@ import secrets
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
-from chainfill.metastore.stored_config import ProviderConfig, StoredConfig, get_host, hash_identity
+from chainfill.metastore.stored_config import (
+    ProviderConfig,
+    StoredConfig,
+    collect_portals,
+    get_host,
+    hash_identity,
+)
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint
 
 NODE_START_PREFIX = "config/starts/"
@@ -31,6 +37,7 @@ class FileChain(Struct, frozen=True):
     """One for each of `endpoints`. An id that is not stored binds nothing."""
     key: str = ""
     """`ChainDefinition.key`. The URLs serve no other `chain_id`."""
+    portal: Endpoint | UnsetType = UNSET
 
 
 class NodeStart(Struct, frozen=True):
@@ -52,7 +59,7 @@ def summarize_file(
         providers = stored.providers if is_stored else ProviderConfig()
         earlier = previous[name] if name in previous and previous[name].key == key else None
         endpoint_ids = bind_endpoints(chain.endpoints, providers.index_endpoints(name), earlier)
-        summary[name] = FileChain(chain.definition.version, chain.endpoints, endpoint_ids, key)
+        summary[name] = FileChain(chain.definition.version, chain.endpoints, endpoint_ids, key, chain.portal)
     return summary
 
 
@@ -85,7 +92,11 @@ def bind_endpoints(
 def build_node_chains(stored: StoredConfig, file: Mapping[str, FileChain]) -> dict[str, ChainConfig]:
     """Return the chains that are in use on a node that has started with `file`."""
     return {
-        name: ChainConfig(definition, _choose_endpoints(stored.providers, definition, file.get(name)))
+        name: ChainConfig(
+            definition,
+            _choose_endpoints(stored.providers, definition, file.get(name)),
+            _choose_portal(stored.providers, definition, file.get(name)),
+        )
         for name, definition in stored.definitions.items()
     }
 
@@ -114,6 +125,21 @@ def _choose_endpoints(
     return tuple(endpoints)
 
 
+def _choose_portal(
+    providers: ProviderConfig, definition: ChainDefinition, local: FileChain | None
+) -> Endpoint | UnsetType:
+    stored = providers.portals.get(name := definition.name, UNSET)
+    if local is None or local.key != definition.key or name in providers.applied_chains:
+        return stored
+    if stored and local.portal and hash_identity(local.portal) not in providers.removed_digests.get(name, ()):
+        return local.portal
+    return stored
+
+
+def _hash_urls(chain: ChainConfig | FileChain) -> set[bytes]:
+    return set(map(hash_identity, [*chain.endpoints, *([chain.portal] if chain.portal else [])]))
+
+
 def can_fast_forward(
     stored: StoredConfig, previous: NodeStart, store_id: bytes, is_new_directory: bool, file_time: float
 ) -> bool:
@@ -127,9 +153,9 @@ def can_fast_forward(
     if stored.applied_time != previous.applied_time and file_time <= stored.applied_time:
         return False
     in_use = build_node_chains(stored, previous.chains)
-    return {name: (chain.definition.version, chain.endpoints) for name, chain in in_use.items()} == {
-        name: (chain.version, chain.endpoints) for name, chain in previous.chains.items()
-    }
+    return {
+        name: (chain.definition.version, chain.endpoints, chain.portal) for name, chain in in_use.items()
+    } == {name: (chain.version, chain.endpoints, chain.portal) for name, chain in previous.chains.items()}
 
 
 def fast_forward_config(
@@ -140,6 +166,7 @@ def fast_forward_config(
 ) -> StoredConfig:
     """Return the config with `chains`, whose summary is `file`. `previous` is the file before the edit."""
     old, new = stored.providers, ProviderConfig(file_layouts=stored.providers.file_layouts)
+    new.portals = collect_portals(chains)
     for name, chain in chains.items():
         new.endpoints[name], new.endpoint_ids[name] = chain.endpoints, file[name].endpoint_ids
         if name not in stored.definitions or stored.definitions[name].key != chain.definition.key:
@@ -149,6 +176,6 @@ def fast_forward_config(
         if chain.endpoints == previous[name].endpoints:
             # This node's own URLs would make every endpoint lose its saved state.
             new.endpoints[name] = old.endpoints[name]
-        removed = old.removed_digests.get(name, set()) | set(map(hash_identity, previous[name].endpoints))
-        new.removed_digests[name] = removed - set(map(hash_identity, chain.endpoints))
+        removed = old.removed_digests.get(name, set()) | _hash_urls(previous[name])
+        new.removed_digests[name] = removed - _hash_urls(chain)
     return StoredConfig({name: chain.definition for name, chain in chains.items()}, new, stored.applied_time)

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -26,6 +26,23 @@ class VerificationProgress(Struct, frozen=True):
     warning: str | None = None
 
 
+PortalUse = Literal["idle", "examining", "streaming", "failing", "rejected", "unused"]
+
+
+class PortalProgress(Struct, frozen=True):
+    label: str
+    state: PortalUse
+    warning: str | None
+    stream_count: int
+    assigned_ranges: list[tuple[int, int]]
+    request_count: int
+    refused_count: int
+    error_count: int
+    byte_count: int
+    log_count: int
+    sample_count: int
+
+
 class ChainProgress(Struct, frozen=True):
     in_flight_ranges: list[tuple[int, int]]
     """Blocks whose events are leased to a worker."""
@@ -39,6 +56,7 @@ class ChainProgress(Struct, frozen=True):
     assurance_warning: str | None = None
     """Why the newest blocks were saved without a proof."""
     verification: VerificationProgress = VerificationProgress()
+    portal: PortalProgress | None = None
 
 
 class ChainTerm(Struct, frozen=True, array_like=True):

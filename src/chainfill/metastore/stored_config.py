@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from chainfill.metastore.checksums import PLAIN_FORMAT_VERSIONS, add_checksum, remove_checksum
 from chainfill.metastore.store import FORMAT_VERSION_KEY, MetadataStore
@@ -49,11 +49,16 @@ class ProviderConfig(Struct):
     """`hash_identity` of the endpoints that an edit has removed from a file. No node uses them as its own."""
     file_layouts: dict[str, dict[bytes, list[int | None]]] = {}
     """Of format 3, for the nodes that have yet to be upgraded. See `legacy_config`."""
+    portals: dict[str, Endpoint] = {}
 
     def index_endpoints(self, chain_name: str) -> dict[int, Endpoint]:
         """Return the chain's endpoints by id, in their order."""
         endpoints = self.endpoints.get(chain_name, ())
         return dict(zip(self.endpoint_ids.get(chain_name, range(len(endpoints))), endpoints, strict=True))
+
+
+def collect_portals(chains: Mapping[str, ChainConfig]) -> dict[str, Endpoint]:
+    return {name: chain.portal for name, chain in chains.items() if chain.portal}
 
 
 def get_host(endpoint: Endpoint) -> str:
@@ -77,13 +82,17 @@ class StoredConfig(Struct):
     @classmethod
     def from_chains(cls, chains: dict[str, ChainConfig], is_applied: bool) -> "StoredConfig":
         endpoints = {name: chain.endpoints for name, chain in chains.items()}
-        providers = ProviderConfig(endpoints, set(chains) if is_applied else set())
+        providers = ProviderConfig(
+            endpoints, set(chains) if is_applied else set(), portals=collect_portals(chains)
+        )
         return cls({name: chain.definition for name, chain in chains.items()}, providers)
 
     @property
     def chains(self) -> dict[str, ChainConfig]:
         return {
-            name: ChainConfig(definition, self.providers.endpoints.get(name, ()))
+            name: ChainConfig(
+                definition, self.providers.endpoints.get(name, ()), self.providers.portals.get(name, UNSET)
+            )
             for name, definition in self.definitions.items()
         }
 
@@ -99,7 +108,8 @@ class StoredConfig(Struct):
             for name, chain in chains.items()
             if name in self.definitions and self.definitions[name].key == chain.definition.key
         }
-        return StoredConfig(self.definitions, ProviderConfig(endpoints), self.applied_time)
+        portals = collect_portals({name: chains[name] for name in endpoints})
+        return StoredConfig(self.definitions, ProviderConfig(endpoints, portals=portals), self.applied_time)
 
 
 class _Record(Struct):

@@ -3,6 +3,7 @@
 import numpy as np
 
 from chainfill.ingest.sources.get_logs.density_forecast import ForecastErrors
+from chainfill.ingest.sources.portal.parser import parse_lines
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.logs.batch import MIN_LAZY_ROW_COUNT, LogBatch
 from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
@@ -18,6 +19,10 @@ from chainfill.verification.warm_up import warm_up_verification
 
 def _warm_up_parsing() -> None:
     parse_response(b"[]")
+
+
+def _warm_up_portal_parsing() -> None:
+    parse_lines(b"")
 
 
 def _warm_up_encoding() -> None:
@@ -57,4 +62,5 @@ WARM_UP_STEPS: Steps = (
     _warm_up_summaries,
     _warm_up_lazy_merging,
     warm_up_verification,
+    _warm_up_portal_parsing,
 )

@@ -9,6 +9,7 @@ from tests.scenarios.table import (
     numbering,
     old_forks,
     omissions,
+    portal,
     pruning,
     reported,
     verification,
@@ -26,6 +27,7 @@ _MODULES = (
     numbering,
     old_forks,
     combined,
+    portal,
 )
 _CASES = [
     (f"{module.__name__.rpartition('.')[2]}/{row.name}/{variant}", (row, variant))

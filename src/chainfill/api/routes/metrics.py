@@ -48,6 +48,15 @@ ENDPOINT_METRICS = {
     "endpoint_errors_total": ("error_count", "Calls that failed."),
     "endpoint_omissions_total": ("omission_count", "Answers that proved to lack logs."),
 }
+PORTAL_METRICS = {
+    "portal_streams": ("stream_count", "Tasks that read from the portal."),
+    "portal_requests_total": ("request_count", "Requests sent."),
+    "portal_refused_requests_total": ("refused_count", "Requests refused for their rate."),
+    "portal_errors_total": ("error_count", "Requests that failed."),
+    "portal_bytes_total": ("byte_count", "Compressed bytes received."),
+    "portal_logs_total": ("log_count", "Logs received."),
+    "portal_samples_total": ("sample_count", "Windows in which an endpoint has agreed."),
+}
 CALL_METRICS = {
     "endpoint_calls_total": ("count", "Calls sent."),
     "endpoint_call_weight_total": ("weight", "Their cost, in eth_getLogs calls."),
@@ -135,6 +144,13 @@ def _collect_cluster(cluster: models.ClusterStatus, progress: Progress | None) -
     for name, (field, description) in ENDPOINT_METRICS.items():
         samples = ((labels, item[field]) for labels, item in endpoints)
         yield _create_metric(name, description, ["chain", "endpoint"], samples)
+    portals = [([name], chain.portal) for name, chain in chains.items() if chain.portal]
+    healthy = ((labels, portal.warning is None) for labels, portal in portals)
+    yield _create_metric("portal_healthy", "1 unless the status has a portal_warning.", ["chain"], healthy)
+    for name, (field, description) in PORTAL_METRICS.items():
+        yield _create_metric(
+            name, description, ["chain"], ((key, getattr(item, field)) for key, item in portals)
+        )
     for name, (field, description) in CALL_METRICS.items():
         calls = (
             ([*labels, entry["method"], entry["purpose"]], entry[field])

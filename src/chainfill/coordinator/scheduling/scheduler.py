@@ -20,6 +20,7 @@ from itertools import takewhile
 import msgspec
 
 from chainfill.coordinator.maintenance.repair.tracker import RepairTarget, RepairTracker
+from chainfill.coordinator.portal.planner import PortalPlanner, is_near_end
 from chainfill.coordinator.scheduling.copy_planner import CopyPlanner
 from chainfill.coordinator.scheduling.gaps import (
     Gap,
@@ -35,6 +36,7 @@ from chainfill.coordinator.scheduling.task_sizer import (
     Measurements,
     TaskSizer,
 )
+from chainfill.ingest.sources.portal.messages import PortalAccess
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_gate_mask, select_sources
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
@@ -86,6 +88,7 @@ class Scheduler:
         self.waiting_bytes = 0
         self.call_count = 0
         self.sizer = TaskSizer()
+        self.portal = PortalPlanner()
         self._split_count = 0
         self._has_seen_range_cap = False
         self._state = state
@@ -125,7 +128,7 @@ class Scheduler:
     def has_backlog(self, definition: ChainDefinition) -> bool:
         """Whether the backfill is so far from its end that calls for the head would be wasted."""
         return self.has_unleased_blocks(definition) or any(
-            self.sizer.is_far_from_end(lease.task, lease.status)
+            self.sizer.is_far_from_end(lease.task, lease.status) and not is_near_end(lease.status)
             for lease in self.leases.values()
             if lease.definition.version == definition.version and not lease.task.replaces
         )
@@ -148,6 +151,18 @@ class Scheduler:
                 )
                 return self._lease(definition, gap)
         return None
+
+    def lease_portal_task(self) -> Task | None:
+        for definition in self._list_served_definitions():
+            timelines = self._list_uncopied_timelines(definition, *RecordKind)
+            last_block = self._get_last_block(definition)
+            if gap := self.portal.choose_gap(definition, timelines, self._state.coverage, last_block):
+                return self._lease(definition, gap, portal=self.portal.access)
+        return None
+
+    def list_portal_leases(self) -> list[Lease]:
+        """Return those that still read from the portal."""
+        return [lease for lease in self.leases.values() if lease.task.portal and lease.status.is_fetching]
 
     def lease_children_repair(self) -> Task | None:
         """Lease a repair of children, unless it lies above a running one, which cannot wait for it."""
@@ -175,6 +190,7 @@ class Scheduler:
         if (
             definition is None
             or task.id in self.leases
+            or task.portal is not None
             or task.fetch_epoch != state.fetch_epoch
             or state.is_abandoned(task.branch_epoch, task.last_block)
         ):
@@ -263,7 +279,7 @@ class Scheduler:
             lease.task.id
             for lease in self.leases.values()
             if lease.task.child_mask
-            and not (lease.task.event_mask or lease.task.replaces)
+            and not (lease.task.event_mask or lease.task.replaces or lease.task.portal)
             and lease.task.last_block - lease.status.next_block > MIN_SPLIT_CALLS * range_cap
             and self._should_combine(lease.definition, lease.task.first_block, range_cap)
         ]
@@ -480,6 +496,11 @@ class Scheduler:
     def _list_fetched_timelines(
         self, definition: ChainDefinition, *kinds: RecordKind
     ) -> list[SourceCoverage]:
+        return list(map(self.portal.exclude_blocks, self._list_uncopied_timelines(definition, *kinds)))
+
+    def _list_uncopied_timelines(
+        self, definition: ChainDefinition, *kinds: RecordKind
+    ) -> list[SourceCoverage]:
         timelines = self._list_timelines(definition, *kinds)
         if not self._can_copy():
             return timelines
@@ -491,6 +512,7 @@ class Scheduler:
         gap: Gap,
         replaces: tuple[ManifestEntry, ...] = (),
         inputs: tuple[ManifestEntry, ...] | None = None,
+        portal: PortalAccess | None = None,
     ) -> Task:
         state = self._state
         gate_mask = get_gate_mask(definition, RecordKind.EVENTS, gap.event_mask)
@@ -514,6 +536,7 @@ class Scheduler:
             hint=nearest.hint if nearest else None,
             replaces=replaces,
             inputs=inputs,
+            portal=portal,
             keeps_block_counts=gap.last_block > (state.backfill_end_block or 0),
             saved_mask=0 if replaces else self._get_saved_mask(definition, gap),
         )

@@ -65,6 +65,7 @@ class TaskAssigner:
             return
         self._adopted_ids.discard(status.task_id)
         self.chain.progress.record_status(status)
+        self.chain.portal.record_status(self._scheduler.leases[status.task_id].status, status)
         self._scheduler.update_task(status)
         if not status.is_fetching:
             self._free_slot(self._owners[status.task_id], status.task_id)
@@ -162,6 +163,7 @@ class TaskAssigner:
             self._assign_task(session, task)
         if considers_merges and scheduler.repairs.has_requests and self.idle_sessions.peek() is None:
             self._assign_children_repair()
+        self._assign_portal_tasks()
         self._request_splits(scheduler.choose_oversized_tasks())
         return self._fill_idle_slots(now)
 
@@ -177,6 +179,26 @@ class TaskAssigner:
                 break
             session.channel.send(ShedTasks(self.chain.key, count))
             empty_count -= count
+
+    def _assign_portal_tasks(self) -> None:
+        """They use next to none of the endpoints' rate, so that does not pace them."""
+        scheduler, portal = self._scheduler, self._scheduler.portal
+        if portal.has_changed:
+            for task_id in portal.find_displaced_tasks(
+                (item.task, item.status) for item in scheduler.leases.values()
+            ):
+                self.cancel_task(task_id)
+        leases = scheduler.list_portal_leases() if portal.blocks else []
+        for _ in range(portal.count_streams(len(self._sessions)) - len(leases)):
+            if (session := self.idle_sessions.peek()) is None:
+                return
+            if (task := self.chain.lease_portal_task()) is None:
+                split_id = portal.choose_split(lease.status for lease in leases)
+                if split_id is not None and not any(lease.is_splitting for lease in leases):
+                    scheduler.leases[split_id].is_splitting = True
+                    self._request_splits([split_id])
+                return
+            self._assign_task(session, task)
 
     def _assign_children_repair(self) -> None:
         """Exceed a worker's capacity, since the tasks in all slots may wait for the damaged children."""

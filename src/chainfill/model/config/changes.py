@@ -61,3 +61,5 @@ def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[
             yield f"{key} changed"
     if old_chain.endpoints != new_chain.endpoints:
         yield "rpc_urls changed"
+    if old_chain.portal != new_chain.portal:
+        yield "portal_url changed"

@@ -12,7 +12,7 @@ from yarl import URL
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.method_weights import build_weight_setting
 from chainfill.model.config.model import Config, Endpoint
-from chainfill.model.config.schema import EndpointTable, convert_table
+from chainfill.model.config.schema import EndpointTable, PortalTable, convert_table
 
 MIN_SECRET_LENGTH = 6
 
@@ -67,9 +67,20 @@ def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint
     return tuple(endpoints.values())
 
 
+def build_portal(entry: object, key: str) -> Endpoint:
+    """Convert the value of `portal_url`."""
+    table = convert_table({"url": entry} if isinstance(entry, str) else entry, PortalTable, key)
+    url, headers = _expand_variables(table.url, key).strip(), _build_headers(table.headers, f"{key}.headers")
+    host = _validate_url(url, "http", headers, key)
+    if urlsplit(url).path.rstrip("/").endswith(("/stream", "/finalized-stream", "/datasets")):
+        raise ConfigError(f"{key}: expected the URL of a dataset, which ends in /datasets/NAME")
+    return Endpoint(url, host, headers=headers or UNSET)
+
+
 def build_log_redactions(config: Config) -> dict[str, str]:
     """Map each URL and header value to its replacement in the log."""
     endpoints = [endpoint for chain in config.chains.values() for endpoint in chain.endpoints]
+    endpoints += [chain.portal for chain in config.chains.values() if chain.portal]
     redactions = {secret: "***" for endpoint in endpoints for secret in list_header_secrets(endpoint)}
     return redactions | {url: endpoint.label for endpoint in endpoints for url in endpoint.list_urls()}
 

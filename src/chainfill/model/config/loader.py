@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from chainfill.model.config.endpoints import build_endpoints
+from chainfill.model.config.endpoints import build_endpoints, build_portal
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.graph import build_definition
 from chainfill.model.config.model import ApiConfig, ChainConfig, Config
@@ -56,6 +56,9 @@ def parse_config(text: str, base_directory: Path, reads_endpoints: bool = True) 
         name: ChainConfig(
             build_definition(name, table, sources),
             build_endpoints(table.rpc_urls, f"chains.{name}.rpc_urls") if reads_endpoints else (),
+            build_portal(table.portal_url, f"chains.{name}.portal_url")
+            if reads_endpoints and table.portal_url is not msgspec.UNSET
+            else msgspec.UNSET,
         )
         for name, table in tables.items()
     }

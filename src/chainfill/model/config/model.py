@@ -139,6 +139,8 @@ class Endpoint:
 class ChainConfig:
     definition: ChainDefinition
     endpoints: tuple[Endpoint, ...]
+    portal: Endpoint | UnsetType = UNSET
+    """A dataset of SQD Portal. Only its URL, label and headers are used."""
 
 
 @dataclass(frozen=True)

@@ -32,6 +32,12 @@ class ChainTable(Struct):
     required_assurance: AssuranceName = "fetched"
     recheck: bool = True
     receipts_root: bool = True
+    portal_url: str | dict[str, Any] | UnsetType = UNSET
+
+
+class PortalTable(Struct):
+    url: str
+    headers: dict[str, str] = {}
 
 
 class EndpointTable(Struct):

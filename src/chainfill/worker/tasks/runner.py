@@ -16,6 +16,7 @@ from chainfill.ingest.log_source import FetchedRange, LogSource
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
+from chainfill.ingest.sources.portal.source import PortalSource
 from chainfill.ingest.sources.receipts.source import ReceiptsSource
 from chainfill.metastore.coverage import BlockSet, get_gate_mask, get_parent_mask, split_by_depth
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
@@ -109,6 +110,8 @@ class TaskRunner:
         finally:
             for spool in self._spools:
                 spool.close()
+            if self.task.portal is not None:
+                self._resources.link.send(self.get_status())  # It tells why the stream has failed.
 
     def split(self, is_forced: bool = False) -> bool:
         """Give the upper half of the unfetched blocks back."""
@@ -140,6 +143,7 @@ class TaskRunner:
             row_count=self._row_count,
             scanned_block=self._reported_block,
             topic_counts=dict(self._view.children.topic_counts.masks),
+            portal=fetcher.build_report() if isinstance(fetcher, PortalSource) else None,
         )
         if fetcher is not None and self.is_fetching and self._reported_block >= task.first_block:
             status = msgspec.structs.replace(status, remaining_calls=fetcher.remaining_calls)
@@ -181,6 +185,8 @@ class TaskRunner:
     def _create_source(self, source_mask: int) -> LogSource:
         task, is_discovery = self.task, not self.task.event_mask
         scope = source_mask, task.pending_discovery_mask, task.first_block, task.last_block
+        if task.portal is not None:
+            return PortalSource(self._client, self._matcher, *scope, task.portal, creation_only=is_discovery)
         if self._definition.required_level is AssuranceLevel.PROVEN:
             return ReceiptsSource(self._client, self._matcher, *scope, creation_only=is_discovery)
         return RangeFetcher(
@@ -359,7 +365,15 @@ class TaskRunner:
         )
         level = AssuranceLevel.PROVEN if is_proven else AssuranceLevel.FETCHED
         request = CommitRequest(
-            task.chain, task.id, context, record, replaces, difference, blocks, level=level
+            task.chain,
+            task.id,
+            context,
+            record,
+            replaces,
+            difference,
+            blocks,
+            level=level,
+            is_from_portal=task.portal is not None,
         )
         if (reason := await self._resources.link.request_commit(request)) is not None:
             raise TaskError(f"blocks {record.first_block} to {record.last_block} were rejected: {reason}")
