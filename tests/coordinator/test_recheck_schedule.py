@@ -1,6 +1,13 @@
 """When the blocks that the follower has saved without a proof are read again."""
 
-from chainfill.coordinator.head.recheck_schedule import DELAY_SECONDS, MAX_WINDOW_BLOCKS, RecheckSchedule
+import pytest
+
+from chainfill.coordinator.head.recheck_schedule import (
+    DELAY_SECONDS,
+    MAX_WINDOW_BLOCKS,
+    SAMPLE_SECONDS,
+    RecheckSchedule,
+)
 
 
 def build_schedule():
@@ -36,3 +43,14 @@ def test_watched_block_is_read_at_doubling_intervals_until_it_is_complete():
             read_times.append(now)
             schedule.finish_watch(item, len(read_times) == 3, now)
     assert read_times == [10, 30, 70]
+
+
+@pytest.mark.parametrize(
+    ("log_count", "expected"), [(0, range(100, 130)), (1_000, range(100, 120)), (50_000, range(100, 101))]
+)
+def test_sample_has_all_blocks_of_its_interval_up_to_a_number_of_logs(log_count, expected):
+    schedule = RecheckSchedule()
+    for second in range(3):
+        schedule.sample_blocks(range(100 + 10 * second, 110 + 10 * second), log_count, second)
+    assert schedule.list_watched_blocks(SAMPLE_SECONDS - 1) == []
+    assert [item.blocks for item in schedule.list_watched_blocks(SAMPLE_SECONDS)] == [expected]

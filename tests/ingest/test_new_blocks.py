@@ -8,11 +8,14 @@ import msgspec
 import pytest
 
 from chainfill.ingest.blocks.block_query import fetch_transaction_logs
+from chainfill.ingest.head import block_reader
+from chainfill.ingest.head.block_reader import PROBATION_QUERY_COUNT
 from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from chainfill.runtime import offloading
 from tests.harness.head_reader import read_head_blocks
 from tests.ingest.faulty_node import open_nodes
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys
@@ -34,6 +37,7 @@ from tests.scenarios.faults import (
     Reply,
     Route,
     When,
+    match_all,
     replace_blooms,
 )
 from tests.scenarios.provider import Provider, Timeline
@@ -41,6 +45,8 @@ from tests.scenarios.provider import Provider, Timeline
 LOG_FILTER = LogFilter((bytes.fromhex(TOPIC[2:]),), pack_addresses([bytes.fromhex(OWN[2:])]))
 CHAIN = Chain(400, own=[*range(2, 401, 2)] * 2, other=range(1, 401))
 ETHEREUM = replace(CHAIN, chain_id=1)
+PROVEN = AssuranceLevel.PROVEN
+OTHER_TRANSACTION = {"transactionHash": format_hash(5, 0)}
 
 pytestmark = pytest.mark.usefixtures("disable_hedging")
 
@@ -68,6 +74,47 @@ async def test_block_costs_one_query_and_its_receipts_if_its_bloom_matches():
     assert [len(read.logs) for read in reads] == [2, 0] * 5
     assert {(read.level, read.needs_recheck) for read in reads} == {(AssuranceLevel.PROVEN, False)}
     assert provider.call_counts == {"eth_getBlockByNumber": 10, "eth_getBlockReceipts": 5, "eth_getLogs": 10}
+
+
+async def test_block_of_a_known_chain_costs_its_receipts_or_else_a_query():
+    async with open_chain(ETHEREUM) as (provider, read_blocks):
+        for number in range(300, 300 + PROBATION_QUERY_COUNT):
+            await read_blocks(number)
+        provider.call_counts.clear()
+        reads = [await read_blocks(number) for number in range(380, 390)]
+    assert [(len(read.logs), read.level) for read in reads[:2]] == [(2, PROVEN), (0, PROVEN)]
+    assert provider.call_counts == {"eth_getBlockByNumber": 10, "eth_getBlockReceipts": 5, "eth_getLogs": 5}
+
+
+@pytest.mark.parametrize(
+    ("faults", "has_root", "expected_header_count"),
+    [([], True, 0), ([], False, 1), ([Alter(match_all, OTHER_TRANSACTION, Route.RECEIPTS)], True, 1)],
+)
+async def test_announced_header_is_read_again_unless_its_root_proves_the_block(
+    faults, has_root, expected_header_count
+):
+    async with open_chain(CHAIN, *faults, has_root=has_root) as (provider, read_blocks):
+        await read_blocks(398)
+        expected = await read_blocks(400)
+        header = await provider.client.get_header(400, 0)
+        announced = msgspec.structs.replace(header, transaction_count=None, transaction_checksums=None)
+        provider.call_counts.clear()
+        read = await read_head_blocks(provider.client, [announced], LOG_FILTER)
+    assert (read.logs, read.level) == (expected.logs, expected.level)
+    assert provider.call_counts["eth_getBlockByHash"] == expected_header_count
+
+
+async def test_long_read_is_divided_by_its_transactions_and_runs_in_threads(monkeypatch):
+    async with open_chain(CHAIN) as (provider, read_blocks):
+        expected = await read_blocks(301, 100)
+        monkeypatch.setattr(block_reader, "RECEIPTS_PER_PART", 30)
+        monkeypatch.setattr(offloading, "MIN_OFFLOADED_BYTES", 0)
+        provider.call_counts.clear()
+        read = await read_blocks(301, 100)
+        assert provider.call_counts["eth_getLogs"] == 5
+        with pytest.raises(RpcError, match="too many logs"):
+            await read_blocks(301, 100, max_log_count=99)
+    assert (len(read.logs), read.logs, read.level) == (100, expected.logs, PROVEN)
 
 
 async def test_stale_bloom_hides_no_log_on_a_known_chain():

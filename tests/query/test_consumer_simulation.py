@@ -13,7 +13,7 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from chainfill.coordinator.head.indexer import build_head_records
+from chainfill.coordinator.head.indexer import plan_head_records
 from chainfill.coordinator.head.prefetcher import BlockLogs
 from chainfill.coordinator.scheduling.copy_planner import CopyPlanner
 from chainfill.coordinator.scheduling.gaps import find_gap, find_lowest_unclaimed, list_timelines
@@ -92,9 +92,9 @@ class OperatedChain(StoredChain):
             await (index := ChildIndex(self.blobs)).synchronize(self.state.get_snapshot(parts))
             block_logs = BlockLogs(logs.slice_blocks(gap.first_block, gap.last_block), [])
             fingerprints = tuple(key for record in inputs for key in record.sources if key)
-            for builder in build_head_records(index, parts, gap, block_logs, bytes(32), 1 << 20):
+            for plan in plan_head_records(index, parts, gap, block_logs, bytes(32), 1 << 20):
                 context = FetchContext(parts.version, 0, LAST_BLOCK, input_fingerprints=fingerprints)
-                self.run_operation(Append(await builder.save(self.blobs, parts.key, 0), context))
+                self.run_operation(Append(await plan.save(self.blobs, parts.key, 0), context))
         # The leader repairs these blocks of a source that returns. Here that finds no difference.
         if fingerprints := tuple(
             self.state.unchecked_blocks.keys() & {item.fingerprint for item in parts.sources}

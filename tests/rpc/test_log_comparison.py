@@ -1,12 +1,13 @@
 """Responses that number one log in different ways."""
 
+import random
 from dataclasses import replace
 
 import pytest
 
 from chainfill.ingest.verification import compare_logs
 from chainfill.rpc.errors import InvalidResponseError
-from chainfill.rpc.log_comparison import merge_responses, subtract_logs
+from chainfill.rpc.log_comparison import match_any_hash, match_logs, merge_responses, subtract_logs
 from chainfill.rpc.log_filter import UNFILTERED, build_head_filter
 from tests.harness.head_reader import fetch_head_logs
 from tests.model.logs.builders import Log, build_batch
@@ -115,3 +116,31 @@ async def test_oversized_block_is_numbered_by_eth_getlogs_where_its_addresses_al
     async with open_client(Provider([7] * 45, head_block=10, other_blocks=[7] * 45)) as (client, _):
         logs = await fetch_head_logs(client, await client.get_headers([7], 0), UNFILTERED, 0)
     assert logs.transaction_index.tolist() == [0] * 90
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_log_is_paired_with_the_first_unused_equal_one(seed):
+    generator = random.Random(seed)
+
+    def draw_logs():
+        for index in range(generator.randrange(80)):
+            yield Log(
+                generator.randrange(2),
+                0,
+                index,
+                data=bytes(generator.choice([0, 3, 11])) + generator.choice([b"", b"a"]),
+                topics=(bytes(32),) * generator.randrange(2),
+                transaction_hash=generator.choice([b"x", b"y"]) * 32,
+            )
+
+    prefix = list(draw_logs())
+    logs, other = [*prefix, *draw_logs()], [*prefix, *draw_logs()]
+    expected, unused = [-1] * len(logs), dict(enumerate(other))
+    for match, ignored in (match_logs, {}), (match_any_hash, {"transaction_hash": None}):
+        for row, log in enumerate(logs):
+            key = replace(log, log_index=0, **ignored)
+            rows = (index for index, item in unused.items() if replace(item, log_index=0, **ignored) == key)
+            if expected[row] < 0:
+                expected[row] = next(rows, -1)
+                unused.pop(expected[row], None)
+        assert match(build_batch(logs), build_batch(other)).tolist() == expected

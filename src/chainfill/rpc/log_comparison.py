@@ -5,31 +5,20 @@ values, so a position identifies a log only within one response. A transaction m
 responses are compared as multisets.
 """
 
-from collections import defaultdict, deque
-from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
+from chainfill.model.logs.content import pair_rows
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.validation import sort_logs
-
-_CONTENT_COLUMNS = ("block_number", "transaction_hash", "address", "topic_count", "topics")
 
 
 def match_logs(logs: LogBatch, other: LogBatch) -> NDArray[np.int64]:
     """Return for each row of `logs` the row of `other` with the same log, or -1. No row is used twice."""
-    if _has_equal_content(logs, other):
-        return np.arange(len(logs))
-    if not len(logs) or not len(other):
-        return np.full(len(logs), -1)
-    rows_by_key: defaultdict[bytes, deque[int]] = defaultdict(deque)
-    for row, key in enumerate(_iterate_keys(other)):
-        rows_by_key[key].append(row)
-    candidates = (rows_by_key.get(key) for key in _iterate_keys(logs))
-    return np.array([rows.popleft() if rows else -1 for rows in candidates], np.int64)
+    return pair_rows(logs, other)
 
 
 def subtract_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
@@ -64,6 +53,8 @@ def merge_responses(preferred: LogBatch, other: LogBatch) -> LogBatch:
     That is `preferred`, unless `other` has more of the block's logs. Raises `InvalidResponseError` if a block
     has two hashes, or if each response lacks logs of a block and their numberings contradict each other.
     """
+    if not (preferred and other):
+        return preferred or other
     _check_block_hashes(preferred, other)
     extended_blocks = other.block_number[match_any_hash(other, preferred) < 0]
     if not len(extended_blocks):
@@ -85,11 +76,11 @@ def match_any_hash(logs: LogBatch, other: LogBatch) -> NDArray[np.int64]:
     """Like `match_logs`, but then pair the rest by content, since routes may differ in transaction hashes."""
     matches = match_logs(logs, other)
     rows = np.flatnonzero(matches < 0)
-    if len(rows) and len(other_rows := np.setdiff1d(np.arange(len(other)), matches)):
-        remainders = logs.take(rows), other.take(other_rows)
-        for remainder in remainders:
-            remainder.transaction_hash[:] = 0
-        found = match_logs(*remainders)
+    if len(rows) and len(other) > len(logs) - len(rows):
+        is_unused = np.ones(len(other), np.bool_)
+        is_unused[matches[matches >= 0]] = False
+        other_rows = np.flatnonzero(is_unused)
+        found = pair_rows(logs.take(rows), other.take(other_rows), compares_transactions=False)
         matches[rows] = np.where(found < 0, -1, other_rows[found])
     return matches
 
@@ -99,18 +90,3 @@ def _check_block_hashes(logs: LogBatch, other: LogBatch) -> None:
     is_different = (logs.block_hash[rows] != other.block_hash[other_rows]).any(axis=1)
     if is_different.any():
         raise InvalidResponseError(f"the logs of block {blocks[is_different][0]} have two hashes")
-
-
-def _has_equal_content(logs: LogBatch, other: LogBatch) -> bool:
-    size = logs.data_offsets[-1]
-    return all(
-        np.array_equal(getattr(logs, name), getattr(other, name))
-        for name in (*_CONTENT_COLUMNS, "data_offsets")
-    ) and np.array_equal(logs.data[:size], other.data[:size])
-
-
-def _iterate_keys(logs: LogBatch) -> Iterator[bytes]:
-    columns = [getattr(logs, name).reshape(len(logs), -1).view(np.uint8) for name in _CONTENT_COLUMNS]
-    data, offsets = logs.data.tobytes(), logs.data_offsets.tolist()
-    for row, fixed_size_fields in enumerate(np.hstack(columns)):
-        yield fixed_size_fields.tobytes() + data[offsets[row] : offsets[row + 1]]

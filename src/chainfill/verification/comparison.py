@@ -11,23 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.columns import (
-    ADDRESS,
-    BLOCK_HASH,
-    BLOCK_NUMBER,
-    DATA,
-    DATA_OFFSETS,
-    STRIDES,
-    TOPIC_COUNT,
-    TOPICS,
-    TRANSACTION_HASH,
-)
-from chainfill.model.logs.gather import get_column_address, get_row_count
-from chainfill.runtime.jit import inline_subroutine, kernel
-from chainfill.runtime.memory import WORD_SIZE, get_address, load8, load64, multiply_wrapping, shift_right
-
-_MULTIPLIER = 0x5851F42D4C957F2D
-_ADDRESS_SIZE, _TOPICS_SIZE = STRIDES[ADDRESS], STRIDES[TOPICS]
+from chainfill.model.logs.content import HASH_MULTIPLIER, hash_rows
 
 
 class LogHashes(NamedTuple):
@@ -93,46 +77,11 @@ class BlockDifferences(NamedTuple):
     """The fetched logs have one that is not stored."""
 
 
-@inline_subroutine
-def _mix(state: int, value: int) -> int:
-    """It is a bijection of each argument, so logs that differ in one word never collide."""
-    product = multiply_wrapping(state ^ value, _MULTIPLIER)
-    return product ^ shift_right(product, 29)
-
-
-@inline_subroutine
-def _mix_bytes(state: int, start: int, size: int) -> int:
-    for address in range(start, start + size - 7, 8):
-        state = _mix(state, load64(address))
-    for address in range(start + (size & -8), start + size):
-        state = _mix(state, load8(address))
-    return _mix(state, size)
-
-
-@kernel
-def _hash_rows(logs: bytes, seed: int, block_hash_size: int, output: NDArray[np.int64]) -> None:
-    descriptor = get_address(logs)
-    blocks, addresses = get_column_address(descriptor, BLOCK_NUMBER), get_column_address(descriptor, ADDRESS)
-    topic_counts, topics = get_column_address(descriptor, TOPIC_COUNT), get_column_address(descriptor, TOPICS)
-    offsets, data = get_column_address(descriptor, DATA_OFFSETS), get_column_address(descriptor, DATA)
-    transactions = get_column_address(descriptor, TRANSACTION_HASH)
-    block_hashes = get_column_address(descriptor, BLOCK_HASH)
-    for row in range(get_row_count(descriptor)):
-        state = _mix(_mix(1, seed), load64(blocks + 8 * row))
-        state = _mix_bytes(state, block_hashes + WORD_SIZE * row, block_hash_size)
-        state = _mix_bytes(state, transactions + WORD_SIZE * row, WORD_SIZE)
-        state = _mix_bytes(state, addresses + _ADDRESS_SIZE * row, _ADDRESS_SIZE)
-        state = _mix_bytes(state, topics + _TOPICS_SIZE * row, WORD_SIZE * load8(topic_counts + row))
-        start = load64(offsets + 8 * row)
-        output[row] = _mix_bytes(state, data + start, load64(offsets + 8 * row + 8) - start)
-
-
 def hash_logs(
     logs: LogBatch, seed: int = 0, includes_block_hash: bool = False, includes_position: bool = False
 ) -> LogHashes:
     """The result does not keep `logs` alive. Equal logs match only under the same `seed`."""
-    values = np.empty(len(logs), np.int64)
-    _hash_rows(logs.descriptor, seed, WORD_SIZE * includes_block_hash, values)
+    values = hash_rows(logs, seed, includes_block_hash)
     positions = logs.transaction_index.astype(np.int64) << 32 | logs.log_index
     return LogHashes(logs.block_number.copy(), values, positions * includes_position)
 
@@ -153,7 +102,9 @@ def find_renumbered_blocks(stored: LogHashes, fetched: LogHashes) -> list[int]:
     """Return the ascending blocks that have the same logs in both, but not at the same positions."""
     if np.array_equal(stored.value, fetched.value) and np.array_equal(stored.position, fetched.position):
         return []
-    numbered = (item._replace(value=item.value + item.position * _MULTIPLIER) for item in (stored, fetched))
+    numbered = (
+        item._replace(value=item.value + item.position * HASH_MULTIPLIER) for item in (stored, fetched)
+    )
     return sorted(set(compare_hashes(*numbered).extra_blocks).difference(*compare_hashes(stored, fetched)))
 
 

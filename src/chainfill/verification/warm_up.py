@@ -1,5 +1,6 @@
 """Loads the kernels of `verify_block`, which would otherwise block an event loop."""
 
+from chainfill.model.logs.content import have_equal_rows, pair_rows
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
 from chainfill.rpc.parser.receipts import convert_receipts
 from chainfill.verification.comparison import hash_logs
@@ -12,4 +13,6 @@ def warm_up_verification() -> None:
     compute_receipts_root(receipts)
     compute_blooms(receipts)
     hash_logs(receipts.logs)
+    have_equal_rows(receipts.logs, receipts.logs)
+    pair_rows(receipts.logs, receipts.logs)
     find_defects(BlockHeader(0, ZERO_HASH, ZERO_HASH, 0), receipts)

@@ -9,7 +9,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from chainfill.coordinator.head.indexer import build_head_records
+from chainfill.coordinator.head.indexer import plan_head_records
 from chainfill.coordinator.head.prefetcher import BlockLogs
 from chainfill.coordinator.scheduling.gaps import find_gap, find_lowest_unclaimed, list_timelines
 from chainfill.metastore.chain_state import ChainState
@@ -129,10 +129,10 @@ class IndexedChain(StoredChain):
             index = ChildIndex(self.blobs)
             await index.synchronize(self.state.get_snapshot(parts))
             logs = self.logs.slice_blocks(gap.first_block, gap.last_block)
-            for builder in build_head_records(
+            for plan in plan_head_records(
                 index, parts, gap, BlockLogs(logs, []), bytes(32), max_inline_bytes
             ):
-                record = await builder.save(self.blobs, parts.key, 0)
+                record = await plan.save(self.blobs, parts.key, 0)
                 self.commit(AddRecord(record))
                 if record.kind is RecordKind.EVENTS and record.logs:
                     async for batch in self.blobs.read_logs(record.logs):

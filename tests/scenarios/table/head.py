@@ -371,6 +371,13 @@ ROWS = [
         for name, own in (("beside_events", OWN_CHAIN.own), ("without_events", range(1, 304)))
     ),
     follow(
+        "chain_with_a_known_id_has_system_logs",
+        EXACT,
+        [],
+        replace(FAST_CHAIN, chain_id=97, block_seconds=0.5, finality_depth=200, system=[310, 385, 399]),
+        variants=WITH_ROOT,
+    ),
+    follow(
         "system_logs_are_known_from_another_endpoint",
         EXACT,
         [Since(Stage.HEAD, Delay(2, Route.BLOCKS))],

@@ -4,6 +4,10 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.head.inline_budget import InlineBudget
@@ -14,7 +18,7 @@ from chainfill.coordinator.scheduling.gaps import Gap
 from chainfill.ingest.head.reader import HeadReader
 from chainfill.metastore.chain_state import count_blob_bytes
 from chainfill.metastore.coverage import split_by_depth
-from chainfill.metastore.manifest import RecordKind, SetAssurance
+from chainfill.metastore.manifest import BlockId, ManifestEntry, RecordKind, SetAssurance
 from chainfill.metastore.operations import Append, Assure, FetchContext, Operation
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.assurance import AssuranceLevel
@@ -24,9 +28,31 @@ from chainfill.model.matching import Children
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
+from chainfill.runtime.offloading import run_kernels
+from chainfill.runtime.tasks import run_concurrently
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_builder import RecordBuilder, list_fingerprints
+
+ENCODING_BYTES_PER_ROW = 1_000
+"""A row is copied, summarized and compressed."""
+
+
+class RecordPlan(NamedTuple):
+    builder: RecordBuilder
+    logs: LogBatch
+    row_masks: NDArray[np.uint64]
+    children: Children | None
+    last_block: BlockId
+
+    async def save(self, blobs: BlobStore, namespace: str, generation: int) -> ManifestEntry:
+        await run_kernels(ENCODING_BYTES_PER_ROW * int(np.count_nonzero(self.row_masks)), self._encode_rows)
+        return await self.builder.save(blobs, namespace, generation)
+
+    def _encode_rows(self) -> None:
+        rows, block = self.logs.select(self.row_masks), self.last_block
+        self.builder.append(rows, block.number, block.hash, self.children)
+        self.builder.finish()
 
 
 class StaleDecisionError(Exception):
@@ -88,23 +114,24 @@ class BlockIndexer:
             if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
                 raise StaleDecisionError
             max_bytes = self._inline_budget.get_max_blob_bytes(state.inline_bytes, time.monotonic())
-            builders = build_head_records(self._children, definition, gap, logs, last_block_hash, max_bytes)
-            records = [
-                await builder.save(self._blobs, state.objects.namespace, state.object_generation)
-                for builder in builders
-            ]
+            plans = plan_head_records(self._children, definition, gap, logs, last_block_hash, max_bytes)
+            location = self._blobs, state.objects.namespace, state.object_generation
+            records = await run_concurrently([plan.save(*location) for plan in plans])
         except ObjectStoreError as error:
             raise RpcError(f"the object store failed: {error}") from error
         self._inline_budget.record_bytes(sum(map(count_blob_bytes, records)), time.monotonic())
         for number in (number for read in logs.reads for number in read.defective_blocks):
             self._rechecker.schedule.watch_blocks(range(number, number + 1), True, time.monotonic())
+        if any(read.needs_sample for read in logs.reads):
+            blocks = range(gap.first_block, gap.last_block + 1)
+            self._rechecker.schedule.sample_blocks(blocks, len(logs.logs), time.monotonic())
         self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
         level = min(read.level for read in logs.reads)
         operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]
         if level > AssuranceLevel.FETCHED and any(read.needs_recheck for read in logs.reads):
             for record in records:
-                sources, blocks = tuple(filter(None, record.sources)), (record.first_block, record.last_block)
-                due = SetAssurance(sources, *blocks, AssuranceLevel.FETCHED, (record.kind,))
+                sources, bounds = tuple(filter(None, record.sources)), (record.first_block, record.last_block)
+                due = SetAssurance(sources, *bounds, AssuranceLevel.FETCHED, (record.kind,))
                 operations.append(Assure(due, state.sequence))
         return operations
 
@@ -117,30 +144,30 @@ class BlockIndexer:
             raise
 
 
-def build_head_records(
+def plan_head_records(
     index: ChildIndex,
     definition: ChainDefinition,
     gap: Gap,
     fetched: BlockLogs,
     last_block_hash: bytes,
     max_inline_bytes: int,
-) -> list[RecordBuilder]:
-    """Return finished builders. `index` must hold all children below the gap, and is left without the new."""
+) -> list[RecordPlan]:
+    """`index` must hold all children below the gap, and is left without the new ones."""
     logs, matcher = fetched.logs, index.create_matcher(definition)
     child_sources = list_fingerprints(definition, gap.child_mask)
     depth_masks = split_by_depth(definition, gap.child_mask)
-    builders = []
+    plans = []
 
-    def add_builder(kind: RecordKind, source_mask: int, rows: LogBatch, children: Children | None) -> None:
+    def add_plan(
+        kind: RecordKind, source_mask: int, rows: NDArray[np.uint64], children: Children | None
+    ) -> None:
         sources = list_fingerprints(definition, source_mask)
         # All records share one log entry, and those of children have two blobs at each depth.
         share = 1 if kind is RecordKind.EVENTS else 2 * len(depth_masks)
         builder = RecordBuilder(
             kind, sources, gap.first_block, max_inline_bytes // share, has_block_counts=True
         )
-        builder.append(rows, gap.last_block, last_block_hash, children)
-        builder.finish()
-        builders.append(builder)
+        plans.append(RecordPlan(builder, logs, rows, children, BlockId(gap.last_block, last_block_hash)))
 
     try:
         # Parents come before their children, so one pass per depth reaches the fixpoint. Each depth has its
@@ -148,14 +175,12 @@ def build_head_records(
         for depth_mask in depth_masks:
             row_masks, children = matcher.find_children(logs, depth_mask)
             index.add_children(child_sources, children, gap.last_block)
-            add_builder(RecordKind.CHILDREN, depth_mask, logs.select(row_masks), children)
+            add_plan(RecordKind.CHILDREN, depth_mask, row_masks, children)
         for scope in fetched.scopes:
             scope.check_children(matcher.child_sets)
         if gap.event_mask:
-            add_builder(
-                RecordKind.EVENTS, gap.event_mask, logs.select(matcher.match(logs, gap.event_mask)), None
-            )
+            add_plan(RecordKind.EVENTS, gap.event_mask, matcher.match(logs, gap.event_mask), None)
     finally:
         # The commit may be refused, so the index learns these children from the committed record.
         index.truncate(gap.first_block - 1)
-    return builders
+    return plans

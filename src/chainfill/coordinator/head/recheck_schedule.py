@@ -14,6 +14,8 @@ URGENT_DELAY_SECONDS = 1.0
 MAX_INTERVAL_SECONDS = 3_600.0
 MAX_WINDOW_BLOCKS = 512
 MAX_WATCHED_COUNT = 1_000
+SAMPLE_SECONDS = 15.0
+MAX_SAMPLE_LOG_COUNT = 2_000
 MAX_MARK_COUNT = 2
 """The workers read every endpoint, and may find the stored rows of a marked block right."""
 
@@ -33,6 +35,8 @@ class RecheckSchedule:
         self._watched: dict[range, WatchedBlocks] = {}
         """Blocks that are read again whether or not they are due, oldest first."""
         self._mark_counts: Counter[int] = Counter()
+        self._sample: WatchedBlocks | None = None
+        self._sample_log_count = 0.0
 
     def record_saved_block(self, number: int, now: float) -> None:
         """A lower `number` means a rollback, so the blocks above it are new when they return."""
@@ -71,7 +75,21 @@ class RecheckSchedule:
         if len(self._watched) > MAX_WATCHED_COUNT:
             del self._watched[next(iter(self._watched))]
 
+    def sample_blocks(self, blocks: range, log_count: int, now: float) -> None:
+        """They may have logs outside their roots. A later query checks them, or a part if they are dense."""
+        if self._sample is None:
+            self._sample = WatchedBlocks(blocks[:1], now + SAMPLE_SECONDS, DELAY_SECONDS, False)
+            self._sample_log_count = 0.0
+        density, first_block = log_count / len(blocks), self._sample.blocks.start
+        count = int((MAX_SAMPLE_LOG_COUNT - self._sample_log_count) // density) if density else len(blocks)
+        if self._sample_log_count < MAX_SAMPLE_LOG_COUNT and (added := blocks[:count]):
+            self._sample.blocks = range(min(first_block, added.start), added.stop)[:MAX_WINDOW_BLOCKS]
+        self._sample_log_count += log_count
+
     def list_watched_blocks(self, now: float) -> list[WatchedBlocks]:
+        if self._sample is not None and self._sample.due_time <= now:
+            self.watch_blocks(self._sample.blocks, False, now - DELAY_SECONDS)
+            self._sample = None
         return [item for item in self._watched.values() if item.due_time <= now]
 
     def finish_watch(self, item: WatchedBlocks, is_complete: bool, now: float) -> None:

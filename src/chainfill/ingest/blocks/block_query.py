@@ -143,11 +143,14 @@ def is_excluded_by_bloom(header: BlockHeader, log_filter: LogFilter) -> bool:
 
 def has_system_logs(logs: LogBatch, headers: Sequence[BlockHeader]) -> bool:
     """Return whether one of the sorted `logs` has a transaction index beyond its header's list."""
-    last_indexes = dict(zip(logs.block_number.tolist(), logs.transaction_index.tolist(), strict=True))
+    blocks, indexes = logs.block_number, logs.transaction_index
+    stops = blocks.searchsorted([header.number for header in headers], "right").tolist()
     return any(
         header.transaction_count is not None
-        and last_indexes.get(header.number, -1) >= header.transaction_count
-        for header in headers
+        and stop > 0
+        and blocks.item(stop - 1) == header.number
+        and indexes.item(stop - 1) >= header.transaction_count
+        for header, stop in zip(headers, stops, strict=True)
     )
 
 

@@ -19,9 +19,10 @@ from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 
 
 def has_other_branch(logs: LogBatch, headers: Sequence[BlockHeader]) -> bool:
-    hashes = np.frombuffer(b"".join(header.hash for header in headers), np.uint8).reshape(-1, 32)
+    hashes = np.frombuffer(b"".join(header.hash for header in headers), np.int64).reshape(-1, 4)
     indexes = logs.block_number - headers[0].number
-    return bool(((logs.block_hash != hashes[np.maximum(indexes, 0)]).any(axis=1) & (indexes >= 0)).any())
+    is_different = logs.block_hash.view(np.int64) != hashes.take(np.maximum(indexes, 0), axis=0)
+    return bool(is_different.any() and is_different[indexes >= 0].any())
 
 
 def may_have_logs(header: BlockHeader, log_filter: LogFilter, has_omitted_logs: bool) -> bool:

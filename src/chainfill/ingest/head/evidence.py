@@ -11,21 +11,24 @@ from numpy.typing import NDArray
 from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
 from chainfill.ingest.head.log_index import fetch_unfiltered_logs, has_last_transaction
 from chainfill.ingest.head.waiting_rules import Defect
-from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
+from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile, split_batches
 from chainfill.model.chain_profile import ChainProfile
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import MAX_ATTEMPTS, EndpointClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import LogFilter, compute_logs_bloom
+from chainfill.rpc.validation import drop_unrequested_logs
+from chainfill.runtime.tasks import run_concurrently
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable, Verdict
 
-BLOCKS_PER_READ = 8
 MAX_CONCURRENT_READS = 16
 MAX_BLOOM_LOG_COUNT = 1_024
 """The bloom of a larger block is too full to show a missing log."""
 UNREAD = Unavailable("its receipts arrive more slowly than the chain grows")
+_NO_KEYS = np.empty(0, "V32")
 
 
 def get_transaction_keys(logs: LogBatch) -> NDArray[np.void]:
@@ -40,9 +43,9 @@ class BlockEvidence:
     """Only those that match the filter."""
     log_count: int = 0
     """Of any contract."""
-    transaction_keys: NDArray[np.void] = field(default_factory=lambda: get_transaction_keys(LogBatch.empty()))
-    """Of the transactions whose receipts have logs."""
-    receipt_keys: NDArray[np.void] = field(default_factory=lambda: get_transaction_keys(LogBatch.empty()))
+    transaction_keys: NDArray[np.void] = field(default_factory=_NO_KEYS.view)
+    """Of the transaction of each log in the receipts."""
+    receipt_keys: NDArray[np.void] = field(default_factory=_NO_KEYS.view)
     """Of all transactions with a receipt."""
     defect: Defect | None = None
     """What the header shows to be missing. None also if there are no receipts at all."""
@@ -86,20 +89,20 @@ class EvidenceReader:
                     len(result.logs),
                 )
                 self._client.has_served_receipts |= block.is_complete and block.header.has_transactions
-                block.logs = result.logs.take(log_filter.match(result.logs))
-                block.transaction_keys = np.unique(get_transaction_keys(result.logs))
+                block.logs = drop_unrequested_logs(result.logs, log_filter, 0, MAX_BLOCK)
+                block.transaction_keys = get_transaction_keys(result.logs).copy()
                 block.receipt_keys = np.frombuffer(result.transaction_hashes, "V32")
                 is_partial = isinstance(result.verdict, Unavailable) and result.verdict.is_partial
                 block.defect = Defect.PARTIAL if is_partial else None
 
         pending = blocks
         for _ in range(MAX_ATTEMPTS):
-            starts = range(0, len(pending), BLOCKS_PER_READ)
-            await asyncio.gather(*(read_group(pending[start : start + BLOCKS_PER_READ]) for start in starts))
-            # Beside blocks with receipts, the others may only have reached a backend that lags.
-            if not any(block.has_receipts for block in blocks if block.header.has_transactions):
-                return
+            batches = split_batches([block.header for block in pending])
+            await run_concurrently([read_group(pending[batch]) for batch in batches])
             pending = [block for block in blocks if not block.has_receipts]
+            # Beside blocks with receipts, the others may only have reached a backend that lags.
+            if not (pending and any(item.has_receipts and item.header.has_transactions for item in blocks)):
+                return
 
     async def read_log_index(self, block: BlockEvidence, log_filter: LogFilter) -> None:
         """Add the unfiltered logs to a block without complete receipts. Raises `InvalidResponseError`."""
@@ -129,9 +132,11 @@ class EvidenceReader:
 
     async def _excuse_other_hashes(self, verdict: Verdict) -> Verdict:
         """Find out whether a `Mismatch` only shows a chain whose logs never have their header's hash."""
+        if not isinstance(verdict, Mismatch):
+            return verdict
         client, profile = self._client, await get_profile(self._client)
         with contextlib.suppress(RpcError):
-            if isinstance(verdict, Mismatch) and await detect_other_log_hashes(client):
+            if await detect_other_log_hashes(client):
                 if not profile.has_other_log_hashes:
                     client.report(profile=ChainProfile(has_other_log_hashes=True))
                 if profile.receipt_encoding is None:  # Without a root, no other `Mismatch` is possible.

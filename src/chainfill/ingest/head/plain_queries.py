@@ -12,6 +12,7 @@ from chainfill.rpc.errors import BlockHashMismatchError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs, sort_logs
+from chainfill.runtime.tasks import run_concurrently
 
 CONCURRENT_RANGE_COUNT = 16
 
@@ -50,7 +51,7 @@ async def query_blocks(
     parts = [] if header.is_skipped else log_filter.partition(client.limits)
     # No receipts can show that a backend ignores the hash, so `query_block` also asks by number.
     request_logs = request_block_logs if header.has_transactions or header.logs_bloom else query_block
-    results = await asyncio.gather(*(request_logs(client, header, part) for part in parts))
+    results = await run_concurrently([request_logs(client, header, part) for part in parts])
     if failure := next((result.failure for result in results if result.failure), None):
         raise client.build_error(failure.message)
     received = LogBatch.concatenate([result.logs or LogBatch.empty() for result in results])

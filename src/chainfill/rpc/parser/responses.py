@@ -123,6 +123,11 @@ class ResponseParser:
             + self._irregular_size
         )
 
+    @property
+    def unscanned_size(self) -> int:
+        """Of the text that `finish` has to parse."""
+        return self.size - self._cut_size
+
     def add_chunk(self, chunk: bytes) -> None:
         """Raises `MalformedResponseError`."""
         self._parts.append(chunk)

@@ -26,12 +26,13 @@ from chainfill.rpc.parser.responses import (
     Reply,
     ResponseParser,
 )
-from chainfill.rpc.transport.compression import SAMPLE_BYTES, EncodingChooser
+from chainfill.rpc.transport.compression import MIN_SAMPLE_BYTES, SAMPLE_BYTES, EncodingChooser
 from chainfill.rpc.transport.connection import Connection
 from chainfill.rpc.transport.pool import ConnectionPool
 from chainfill.runtime.budget import Budget
 from chainfill.runtime.heap import Heap
 from chainfill.runtime.hedging import Hedger
+from chainfill.runtime.offloading import run_kernels
 from chainfill.runtime.thread_clock import read_idle_seconds
 
 MAX_RESPONSE_BYTES = 64 << 20
@@ -116,7 +117,8 @@ class _Body:
         self.is_plain_result = status == 200 and not is_gzip
         self.parser = ResponseParser(link.body_size if is_gzip else content_length or link.body_size)
         self._inflater = IgzipDecompressor(DECOMP_GZIP) if is_gzip else None
-        self._sample_start = read_idle_seconds() if not is_gzip and link.encodings.is_sample_due() else None
+        is_sampled = not (is_gzip or 0 < content_length < MIN_SAMPLE_BYTES) and link.encodings.is_sample_due()
+        self._sample_start = read_idle_seconds() if is_sampled else None
         self._prefix = b""
 
     def add_received(self, buffer: ReceiveBuffer, size: int) -> None:
@@ -139,7 +141,7 @@ class _Body:
         except IsalError as error:  # type: ignore[misc]
             raise TransportError(Failure(Outcome.UNAVAILABLE, f"corrupt gzip body: {error}")) from None
 
-    def finish(self) -> Response:
+    async def finish(self) -> Response:
         if self._inflater is not None and not self._inflater.eof:
             raise TransportError(Failure(Outcome.UNAVAILABLE, "the gzip body is cut short"))
         self._finish_sample()
@@ -147,7 +149,8 @@ class _Body:
         status = self._status
         retry_after = _parse_retry_after(self._headers.get("retry-after", ""), self._headers.get("date", ""))
         try:
-            return Response(status, retry_after, self.parser.finish())
+            replies = await run_kernels(self.parser.unscanned_size, self.parser.finish)
+            return Response(status, retry_after, replies)
         except MalformedResponseError as error:
             description = str(error) if status == 200 else self._prefix.decode(errors="replace")
             raise TransportError(classify_http_error(status, description, retry_after)) from None
@@ -299,7 +302,7 @@ class RpcTransport:
             cause = error.strerror or type(error).__name__
             raise TransportError(Failure(Outcome.UNAVAILABLE, f"connection failed: {cause}")) from None
         self._heap.record_parsed_bytes(received.parser.size)
-        return received.finish()
+        return await received.finish()
 
     async def _receive_body(self, link: _Link, body: bytes, timeout: float) -> _Body:
         request = link.connections.format_request(body, link.encodings.choose_encoding())

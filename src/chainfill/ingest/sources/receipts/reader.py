@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 from msgspec import structs
@@ -20,6 +21,8 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.parser.receipts import Receipts, convert_receipts
+from chainfill.runtime.offloading import run_kernels
+from chainfill.runtime.tasks import run_concurrently
 from chainfill.verification.blocks import build_verified_block, is_empty_block, restore_transaction_hashes
 from chainfill.verification.profiles import (
     extend_profile,
@@ -30,9 +33,13 @@ from chainfill.verification.profiles import (
 from chainfill.verification.structure import OTHER_BLOCK, find_defects
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable, Verdict, VerifiedBlock
 
-__all__ = ["VerifiedBlock", "fetch_verified_blocks", "get_profile"]
+__all__ = ["VerifiedBlock", "fetch_verified_blocks", "get_profile", "split_batches", "split_by_size"]
 
 BLOCKS_PER_BATCH = 8
+RECEIPTS_PER_BATCH = 1_000
+"""About 2 MB, which is parsed and verified while it is in the CPU's cache."""
+BLOCK_ATTEMPTS = 3
+"""For a block without any receipts. A backend may lag, and the next method takes a call for each one."""
 MAX_CONCURRENT_BATCHES = 16
 TRANSACTIONS_PER_BATCH = 100
 TRANSACTION_ATTEMPTS = 3
@@ -96,6 +103,13 @@ class _BlockRead:
         return not (self.block.is_complete or self.is_overloaded or is_accepted)
 
 
+class _Judgement(NamedTuple):
+    block: VerifiedBlock
+    receipts: Receipts
+    profile: ChainProfile
+    """With what the block has shown."""
+
+
 _states: WeakKeyDictionary[EndpointClient, _EndpointState] = WeakKeyDictionary()
 
 
@@ -121,6 +135,23 @@ async def fetch_verified_blocks(
     if any(isinstance(read.block.verdict, Mismatch) for read in reads):
         await reader.check_deferral(reads)
     return [read.block for read in reads]
+
+
+def split_by_size(sizes: Sequence[int], max_total: int, max_count: float = math.inf) -> Iterator[slice]:
+    """Yield consecutive parts of `sizes`. Only a single size may exceed `max_total`."""
+    start = total = 0
+    for index, size in enumerate(sizes):
+        total += size
+        if index - start >= max_count or (index > start and size and total > max_total):
+            yield slice(start, index)
+            start, total = index, size
+    if sizes:
+        yield slice(start, len(sizes))
+
+
+def split_batches(headers: Sequence[BlockHeader], max_count: int = BLOCKS_PER_BATCH) -> Iterator[slice]:
+    """Yield the parts of `headers` whose receipts share a request."""
+    return split_by_size([item.transaction_count or 0 for item in headers], RECEIPTS_PER_BATCH, max_count)
 
 
 class _Reader:
@@ -222,8 +253,8 @@ class _Reader:
         if not is_suspended:
             pending = [read for read in reads if read.is_pending]
             size = min(BLOCKS_PER_BATCH, self._client.limits.max_batch_size)
-            starts = range(0, len(pending), size)
-            await asyncio.gather(*(self._read_batch(pending[start : start + size]) for start in starts))
+            batches = split_batches([read.block.header for read in pending], size)
+            await run_concurrently([self._read_batch(pending[batch]) for batch in batches])
         if (new_profile := self.profile) != profile:  # Earlier blocks were judged more leniently.
             for read in reads:
                 if isinstance(read.block.verdict, Consistent):
@@ -245,10 +276,14 @@ class _Reader:
                     await asyncio.gather(*map(self._read_transactions, reads))
                 elif method is _Method.BY_HASH or _Method.BY_HASH not in state.served_methods:
                     await self._read_block_receipts(reads, method)
-                    if method in state.served_methods:
-                        # The batch may have been too large, or from a backend that lags.
-                        retried = [[read] for read in reads if read.is_pending]
-                        await asyncio.gather(*(self._read_block_receipts(one, method) for one in retried))
+                    # The batch may have been too large, or from a backend that lags.
+                    for attempt in range(BLOCK_ATTEMPTS if method in state.served_methods else 0):
+                        retried = [
+                            self._read_block_receipts([read], method)
+                            for read in reads
+                            if read.is_pending and not (attempt and len(read.receipts.table))
+                        ]
+                        await run_concurrently(retried)
 
     async def _read_block_receipts(self, reads: Sequence[_BlockRead], method: _Method) -> None:
         headers = [read.block.header for read in reads]
@@ -260,7 +295,7 @@ class _Reader:
             if (receipts := _NO_RECEIPTS if result.is_empty_array else result.receipts) is None:
                 self._record_failure(read, _BLOCK_METHOD, result)
             else:
-                self._record_receipts(read, receipts, method, is_exact_answer=method is _Method.BY_HASH)
+                await self._record_receipts(read, receipts, method, is_exact_answer=method is _Method.BY_HASH)
 
     async def _read_transactions(self, read: _BlockRead) -> None:
         header = read.block.header
@@ -294,7 +329,9 @@ class _Reader:
         if failure := check_invalid_logs(receipts.invalid_logs, self._client.sources, calls[0]):
             self._record_failure(read, _TRANSACTION_METHOD, CallResult(failure=failure))
         else:
-            self._record_receipts(read, receipts, _Method.BY_TRANSACTION, False, lacks_receipts=bool(indexes))
+            await self._record_receipts(
+                read, receipts, _Method.BY_TRANSACTION, False, lacks_receipts=bool(indexes)
+            )
 
     async def _fetch_transaction_hashes(self, header: BlockHeader) -> list[str]:
         for block in header.number, header.hash:
@@ -320,7 +357,7 @@ class _Reader:
                 read.block.header, Unavailable(f"{method_name}: {cause}"), LogBatch.empty()
             )
 
-    def _record_receipts(
+    async def _record_receipts(
         self,
         read: _BlockRead,
         receipts: Receipts,
@@ -330,13 +367,12 @@ class _Reader:
     ) -> None:
         """Without `is_exact_answer`, the request did not name the block's hash."""
         header, profile = read.block.header, self.profile
-        receipts = restore_transaction_hashes(header, receipts)
-        block = build_verified_block(header, receipts, profile)
-        extended = extend_profile(profile, self._client.definition.chain_id, header, receipts, block.verdict)
-        if (extended := self._apply_config(extended)) != profile:
-            self._record_profile(extended)
-            if not isinstance(block.verdict, Proven):
-                block = build_verified_block(header, receipts, extended)
+        byte_count = 2 * (receipts.table.nbytes + receipts.logs.nbytes)
+        block, receipts, extended = await run_kernels(
+            byte_count, self._judge_receipts, header, receipts, profile
+        )
+        if extended != profile:
+            self._record_profile(merge_profiles(self.profile, extended))
         if len(receipts.table):
             self._state.served_methods.add(method)
         if isinstance(verdict := block.verdict, Mismatch):
@@ -346,6 +382,15 @@ class _Reader:
                 block = VerifiedBlock(header, Unavailable("a transaction has no receipt", True), block.logs)
         if _rank_evidence(block) > _rank_evidence(read.block) or read.block.verdict is _UNREAD:
             read.block, read.receipts = block, receipts
+
+    def _judge_receipts(self, header: BlockHeader, receipts: Receipts, profile: ChainProfile) -> _Judgement:
+        """It changes no state, so it may run in another thread."""
+        receipts = restore_transaction_hashes(header, receipts)
+        block = build_verified_block(header, receipts, profile)
+        extended = extend_profile(profile, self._client.definition.chain_id, header, receipts, block.verdict)
+        if (extended := self._apply_config(extended)) != profile and not isinstance(block.verdict, Proven):
+            block = build_verified_block(header, receipts, extended)
+        return _Judgement(block, receipts, extended)
 
     def _record_profile(self, profile: ChainProfile) -> None:
         if profile != self._state.profile:
