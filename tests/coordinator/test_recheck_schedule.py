@@ -51,6 +51,6 @@ def test_watched_block_is_read_at_doubling_intervals_until_it_is_complete():
 def test_sample_has_all_blocks_of_its_interval_up_to_a_number_of_logs(log_count, expected):
     schedule = RecheckSchedule()
     for second in range(3):
-        schedule.sample_blocks(range(100 + 10 * second, 110 + 10 * second), log_count, second)
+        schedule.sample_blocks(range(100 + 10 * second, 110 + 10 * second), log_count, True, second)
     assert schedule.list_watched_blocks(SAMPLE_SECONDS - 1) == []
     assert [item.blocks for item in schedule.list_watched_blocks(SAMPLE_SECONDS)] == [expected]

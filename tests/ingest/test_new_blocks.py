@@ -9,7 +9,7 @@ import pytest
 
 from chainfill.ingest.blocks.block_query import fetch_transaction_logs
 from chainfill.ingest.head import block_reader
-from chainfill.ingest.head.block_reader import PROBATION_QUERY_COUNT
+from chainfill.ingest.head.block_queries import PROBATION_QUERY_COUNT
 from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.assurance import AssuranceLevel

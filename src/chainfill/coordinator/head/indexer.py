@@ -122,9 +122,11 @@ class BlockIndexer:
         self._inline_budget.record_bytes(sum(map(count_blob_bytes, records)), time.monotonic())
         for number in (number for read in logs.reads for number in read.defective_blocks):
             self._rechecker.schedule.watch_blocks(range(number, number + 1), True, time.monotonic())
-        if any(read.needs_sample for read in logs.reads):
-            blocks = range(gap.first_block, gap.last_block + 1)
-            self._rechecker.schedule.sample_blocks(blocks, len(logs.logs), time.monotonic())
+        blocks, needs_sample = (
+            range(gap.first_block, gap.last_block + 1),
+            any(read.needs_sample for read in logs.reads),
+        )
+        self._rechecker.schedule.sample_blocks(blocks, len(logs.logs), needs_sample, time.monotonic())
         self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
         level = min(read.level for read in logs.reads)
         operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]

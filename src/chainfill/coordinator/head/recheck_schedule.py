@@ -36,7 +36,7 @@ class RecheckSchedule:
         """Blocks that are read again whether or not they are due, oldest first."""
         self._mark_counts: Counter[int] = Counter()
         self._sample: WatchedBlocks | None = None
-        self._sample_log_count = 0.0
+        self._sample_log_count = 0
 
     def record_saved_block(self, number: int, now: float) -> None:
         """A lower `number` means a rollback, so the blocks above it are new when they return."""
@@ -75,15 +75,15 @@ class RecheckSchedule:
         if len(self._watched) > MAX_WATCHED_COUNT:
             del self._watched[next(iter(self._watched))]
 
-    def sample_blocks(self, blocks: range, log_count: int, now: float) -> None:
-        """They may have logs outside their roots. A later query checks them, or a part if they are dense."""
-        if self._sample is None:
+    def sample_blocks(self, blocks: range, log_count: int, is_needed: bool, now: float) -> None:
+        """Record saved blocks. With `is_needed`, a later query checks them, or a part if they are dense."""
+        if self._sample is None and is_needed:
             self._sample = WatchedBlocks(blocks[:1], now + SAMPLE_SECONDS, DELAY_SECONDS, False)
-            self._sample_log_count = 0.0
-        density, first_block = log_count / len(blocks), self._sample.blocks.start
-        count = int((MAX_SAMPLE_LOG_COUNT - self._sample_log_count) // density) if density else len(blocks)
-        if self._sample_log_count < MAX_SAMPLE_LOG_COUNT and (added := blocks[:count]):
-            self._sample.blocks = range(min(first_block, added.start), added.stop)[:MAX_WINDOW_BLOCKS]
+            self._sample_log_count = 0
+        share = (MAX_SAMPLE_LOG_COUNT - self._sample_log_count) / max(1, log_count)
+        if self._sample and is_needed and (added := blocks[: max(0, int(share * len(blocks)))]):
+            first_block = min(self._sample.blocks.start, added.start)
+            self._sample.blocks = range(first_block, added.stop)[:MAX_WINDOW_BLOCKS]
         self._sample_log_count += log_count
 
     def list_watched_blocks(self, now: float) -> list[WatchedBlocks]:

@@ -46,6 +46,8 @@ QUERY_TIMEOUT = 30.0
 OTHER_ENDPOINT_SECONDS = 2.0
 """Once an endpoint has answered, the others get this long."""
 MAX_BLOCKS_PER_READ = 32
+MAX_RECHECKED_ROWS = 30_000
+"""The stored rows and each endpoint's response are in memory together."""
 
 FetchStoredLogs = Callable[[ChainDefinition, int, int], Awaitable[HeadLogs]]
 _FAILURES = (RpcError, ObjectStoreError, MissingObjectError, CorruptObjectError)
@@ -125,6 +127,9 @@ class HeadRechecker:
         blocks = range(blocks.start, min(blocks.stop, state.blocks[-1].number + 1))
         if not blocks:
             return True
+        if len(blocks) > 1 and self._estimate_row_count(blocks) > MAX_RECHECKED_ROWS:
+            halves = blocks[: len(blocks) // 2], blocks[len(blocks) // 2 :]
+            return all([await self._recheck_blocks(definition, half, needs_receipts) for half in halves])
         recheck = _Recheck(definition, blocks, state.sequence)
         try:
             await self._children.synchronize(state.build_child_snapshot(definition))
@@ -136,6 +141,14 @@ class HeadRechecker:
             logger.debug("The recheck of blocks %d to %d has failed: %s", blocks[0], blocks[-1], error)
         await self._commit_result(recheck)
         return not (recheck.has_defect or recheck.passed.list_gaps(blocks[0], blocks[-1]))
+
+    def _estimate_row_count(self, blocks: range) -> float:
+        return sum(
+            record.row_count
+            * (min(record.last_block + 1, blocks.stop) - max(record.first_block, blocks.start))
+            / (record.last_block + 1 - record.first_block)
+            for record in self._state.get_records(RecordKind.EVENTS, blocks[0], blocks[-1])
+        )
 
     async def _read_suspects(self, recheck: _Recheck, suspects: Iterable[int]) -> None:
         marked = self._state.assurance.collect_blocks(WRONG_MARK, recheck.definition.sources)

@@ -12,7 +12,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from chainfill.ingest.head.block_reader import HeadLogs
+from chainfill.ingest.head.reads import HeadLogs
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RejectedLogsError, RpcError
 from chainfill.rpc.headers import BlockHeader

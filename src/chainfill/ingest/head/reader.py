@@ -2,8 +2,9 @@
 
 from functools import partial
 
-from chainfill.ingest.head.block_reader import BlockReader, HeadLogs, HeadRequest
+from chainfill.ingest.head.block_reader import BlockReader
 from chainfill.ingest.head.fallback import HeadFallback
+from chainfill.ingest.head.reads import HeadLogs, HeadRequest
 from chainfill.rpc.client import ChainClient
 
 __all__ = ["HeadLogs", "HeadReader", "HeadRequest"]
