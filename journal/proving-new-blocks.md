@@ -13,7 +13,7 @@ A block whose logs the follower has failed to verify stays with the follower, wh
 
 | Question | Options | Choice |
 |---|---|---|
-| `eth_getLogs` beside a proof | Never; on unknown chain ids, and a sample on known ones; always | Always, one call for each poll. The second was built first (b5b458cd) and saved that call. A tester then lost 4 events behind two stale blooms on chain id 56, and 3 system logs on chain id 97. The previous release had them all |
+| `eth_getLogs` beside a proof | Never; on unknown chain ids, and a sample on known ones; always | At first always, one call for each poll; see [below](#leaving-out-the-query). The second was built first (b5b458cd) and saved that call. A tester then lost 4 events behind two stale blooms on chain id 56, and 3 system logs on chain id 97. The previous release had them all |
 | A log that only the query has | Keep it unless its transaction has logs in the receipts; unless its transaction has a receipt | The second. The first served a false log of a reverted transaction as proven. On a chain that is known to have logs outside the root the first still applies, since no root covers a system transaction's receipt |
 | Who rechecks | The workers; the leader from digests in memory; the leader from the stored rows | The last. Workers fetch by number, which identifies no unfinalized block, and digests are lost in a failover |
 | How | All calls again; one range query on each endpoint | The range query. Receipts are read only for the blocks that differ |
@@ -31,6 +31,29 @@ endpoints without receipts still need them, and no scenario that was exact may b
 | No receipts, and the last transaction has no log | The index ends inside the block | Wait for a later log, up to 60 s. After three waits that added nothing, only the second read. The first wait of a term remains |
 | No root, and a failed transaction never gets a receipt | That transaction is indexed long after later blocks | Served after 60 s, and read again at doubling intervals |
 | No bloom, and a system transaction has neither logs nor a receipt | A backend on an abandoned branch answers `[]` and `null` | Served once it is finalized and has waited 30 s, and read again likewise |
+
+## System logs behind an empty response
+
+Three campaign seeds lost system logs in new blocks. I guessed a race with admission's workaround, but the follower starts only after the backfill. The causes were:
+
+| Cause | Fix |
+|---|---|
+| Until an endpoint had shown a system log, its response was used even if it lacked the receipts' own logs. The blocks were only marked for a recheck, and not even that without a matching log | A response that ends before such a witness is repeated up to 8 times. For the next 256 reads, empty responses are repeated 5 times |
+| Each endpoint learned of system logs by itself | They share it, and take it from the stored profile and from a workaround that drops a condition |
+
+One pair stays: an honest endpoint and a block without a matching log, against an endpoint whose first wrong `[]` hides the chain's first system log.
+Telling them apart would multiply the calls of every quiet chain, so a sample repairs that block within 20 s.
+
+An endpoint without receipts also won every race against a slower one that had them, and an altered log was served for 12 s. An unverified result now waits 2.5 s for the others.
+My first version waited for three round trips of the slowest endpoint, and a hanging one then held the head back by 7 blocks.
+The new row showed a second fault: with receipts suspended as too slow, the recheck skipped them too, and passed a block on which two endpoints disagreed.
+
+## Leaving out the query
+
+On a known chain id the query has three purposes. A stale bloom needs it only where the bloom rules out the receipts, so it replaces their call. The numbering is compared once.
+That leaves a chain that borrows a known id and has logs outside its root. It gets the query for 32 reads, and then a sample every 15 s.
+If its first such log comes later, the block is served as proven without it until the sample repairs it; a run with three such logs ended exact after wrong reads.
+That is the price of the third call. Agreement so far is no evidence on an unknown chain, since a filter may match a state sync once a week, so there the query stays.
 
 ## Cost
 
