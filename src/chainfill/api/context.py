@@ -41,6 +41,8 @@ from chainfill.storage.child_index import ChildIndex
 HEAD_POLL_INTERVAL_SECONDS = 1.0
 HEAD_INDEX_DELAY_SECONDS = 0.1
 """Subscribers and sinks get a new block before it is indexed for lookups."""
+HEAD_INDEX_IDLE_SECONDS = 300.0
+"""After this time without a lookup, a chain's new blocks are indexed only by the next one."""
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
 
 
@@ -82,6 +84,9 @@ class Chain:
 
     async def _index_head(self) -> None:
         while True:
+            if not self._scanner.has_recent_lookup(self.reader.replica.chain_key, HEAD_INDEX_IDLE_SECONDS):
+                await asyncio.sleep(HEAD_POLL_INTERVAL_SECONDS)
+                continue
             await self.reader.replica.wait_for_change(HEAD_POLL_INTERVAL_SECONDS)
             await asyncio.sleep(HEAD_INDEX_DELAY_SECONDS)
             if self.reader.get_indexing_state()[0] == "live" and (

@@ -39,7 +39,7 @@ async def synchronize_chain(chain: Chain) -> bool:
     """Return whether the log could be read in time."""
     try:
         async with asyncio.timeout(SYNCHRONIZE_TIMEOUT_SECONDS):
-            await chain.reader.replica.synchronize()
+            await chain.reader.replica.synchronize(is_batched=True)
     except Exception as error:
         if not isinstance(error, MetadataUnavailableError | TimeoutError):
             chain.boundary.record_failure(error)

@@ -17,6 +17,8 @@ from chainfill.cli.status import fetch_statuses, format_count, format_state
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_SECONDS = 0.5
+POLL_SECONDS_PER_CHAIN = 0.1
+"""Each status takes the API server about 2 ms."""
 BACKFILL_LOG_INTERVAL_SECONDS = 5.0
 LIVE_LOG_INTERVAL_SECONDS = 60.0
 
@@ -25,11 +27,13 @@ Statuses = AsyncIterator[dict[str, Any]]
 
 async def _poll_statuses(api_url: str, api_key: str | None) -> Statuses:
     while True:
+        statuses = []
         # The server may be starting or restarting, which its supervisor logs.
         with contextlib.suppress(ApiRequestError):
-            for status in await asyncio.to_thread(fetch_statuses, api_url, api_key):
-                yield status
-        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            statuses = await asyncio.to_thread(fetch_statuses, api_url, api_key)
+        for status in statuses:
+            yield status
+        await asyncio.sleep(max(POLL_INTERVAL_SECONDS, len(statuses) * POLL_SECONDS_PER_CHAIN))
 
 
 async def _draw_bars(statuses: Statuses) -> None:

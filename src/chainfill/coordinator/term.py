@@ -16,9 +16,11 @@ from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
 from chainfill.coordinator.scheduling.sessions import UnknownEntryError
+from chainfill.metastore.batched_reads import get_batched_reads
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.log_identity import decide_log_start
 from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
+from chainfill.metastore.replica import get_tick_delay
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.client import RpcTransport
@@ -144,10 +146,11 @@ class Term:
 
     async def _update_repairs(self, leader: ChainLeader) -> None:
         """The requests of a removed chain stay, since it may be added again."""
+        reads = get_batched_reads(self._store)
         while True:
-            await asyncio.sleep(REQUEST_INTERVAL_SECONDS)
+            await asyncio.sleep(get_tick_delay(REQUEST_INTERVAL_SECONDS))
             with contextlib.suppress(MetadataUnavailableError):
-                for request in await list_repair_requests(self._store):
+                for request in await list_repair_requests(reads):
                     if request.chain_key == leader.key and await leader.update_repair(request):
                         await delete_repair_request(self._store, self.leadership, request)
 

@@ -185,6 +185,8 @@ class ChainState:
         self._removed_records: list[ManifestEntry] = []
         """By the entry that is being applied."""
         self._snapshots: dict[tuple[str, str], Snapshot] = {}
+        self._watermarks: dict[int, tuple[ChainDefinition, int | None]] = {}
+        """By the id of the definition, which each entry keeps alive."""
 
     @property
     def query_definitions(self) -> list[ChainDefinition]:
@@ -351,9 +353,16 @@ class ChainState:
 
     def get_watermark(self, definition: ChainDefinition) -> int | None:
         """A cursor of a previous `definition` reads no block below the level that the active one requires."""
-        is_current = any(item.parts.version == definition.parts.version for item in self.query_definitions)
-        active = definition if is_current else self.query_definition or definition
-        return self.get_assured_block(definition, active.required_level)
+        if id(definition) not in self._watermarks:
+            versions = (item.parts.version for item in self.query_definitions)
+            active = (
+                definition if definition.parts.version in versions else self.query_definition or definition
+            )
+            self._watermarks[id(definition)] = (
+                definition,
+                self.get_assured_block(definition, active.required_level),
+            )
+        return self._watermarks[id(definition)][1]
 
     def list_due_head_ranges(self, definition: ChainDefinition) -> list[tuple[int, int]]:
         """Return the saved blocks that the head follower has to read again.
@@ -443,9 +452,11 @@ class ChainState:
             self._apply_mutation(mutation)
             if not isinstance(mutation, ReportHead | LinkEntry):
                 self._snapshots.clear()
+                self._watermarks.clear()
         if self._removed_records:
             self.assurance.clear_unsaved_blocks(sequence, self._removed_records, self.coverage)
             self._removed_records = []
+            self._watermarks.clear()
         if watermark is not None and isinstance(link := mutations[-1], LinkEntry) and link.unix_time:
             has_fallen = self._record_fall(watermark, previous_epoch, link.unix_time)
             if has_fallen and self.feed.epoch == previous_feed.epoch:

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from chainfill.metastore.batched_writes import get_batched_writes
 from chainfill.metastore.checksums import DamagedMetadataError, add_checksum, remove_checksum
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_prefix_range
@@ -67,6 +68,7 @@ async def list_log_names(store: MetadataStore, name_prefix: str = "") -> list[st
 class CommitLog:
     def __init__(self, store: MetadataStore, name: str) -> None:
         self._store = store
+        self._writes = get_batched_writes(store)
         self._name = name
         self._prefix = f"{LOG_PREFIX}{name}/"
         self._head_key = self._prefix + "head"
@@ -211,7 +213,12 @@ class CommitLog:
         puts, is_retry = add_log_checksums(puts), False
         while not leadership.has_ended:
             try:
-                if await self._store.transact({**leadership.conditions, **conditions}, puts, delete_ranges):
+                fenced = {**leadership.conditions, **conditions}
+                if await (
+                    self._store.transact(fenced, puts, delete_ranges)
+                    if delete_ranges
+                    else self._writes.transact(self._name, fenced, puts)
+                ):
                     return
                 if is_retry and await self._store.get(outcome_key) == puts[outcome_key]:
                     return

@@ -29,6 +29,8 @@ SMOOTHING_SECONDS = 4.0
 EVENTS_PER_COMMIT = 2000
 WORKER_CALLS_PER_COMMIT = 20
 """Either takes a leader about as long as a commit at the head. Only proportions matter."""
+MAX_SUCCESSOR_LOAD = 0.7
+"""A busier peer would only hand the chain on. If all are overloaded, each move makes that worse."""
 DEMAND_HEADROOM = 1.5
 MIN_DEMAND = 0.03
 MIN_LENT_RATE = 1.0
@@ -168,7 +170,11 @@ class LeaderMonitor:
         stale = {key: loads[key] for key, item in self._meters.items() if peers and self._is_stale(item, now)}
         policy, key, previous = self._policy, self._policy.probed_chain, self._policy.handovers
         own_seconds = prober.probe_seconds.get(key, ())
-        peer_seconds = {name: status.probe_seconds.get(key, ()) for name, status in peers.items()}
+        peer_seconds = {
+            name: status.probe_seconds.get(key, ())
+            for name, status in peers.items()
+            if sum(status.chain_loads.values()) < MAX_SUCCESSOR_LOAD
+        }
         policy.update_policy(stale, own_seconds, peer_seconds, self._cpu_share, now)
         if policy.handovers and not previous:
             peer = policy.handovers[key][0]

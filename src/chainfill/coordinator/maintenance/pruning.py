@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.compaction import has_void_rows
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
+from chainfill.metastore.batched_reads import get_batched_reads
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import DeactivateDefinitions
 from chainfill.metastore.operations import Prune
@@ -19,7 +20,7 @@ from chainfill.metastore.prune_requests import (
     list_prune_requests,
     update_prune_request,
 )
-from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
+from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, get_tick_delay
 from chainfill.metastore.source_dependencies import find_used_fingerprints
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.storage import ObjectStoreError
@@ -51,6 +52,7 @@ class Pruner:
         self._committer = committer
         self._collector = collector
         self._store = store
+        self._reads = get_batched_reads(store)
         # An API server may start a query from a replica that is a few seconds old.
         self._grace_seconds = max(MIN_GRACE_SECONDS, query_timeout) + MAX_REPORT_AGE_SECONDS
         self._is_chain_removed = is_chain_removed
@@ -60,14 +62,14 @@ class Pruner:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(POLL_SECONDS)
+            await asyncio.sleep(get_tick_delay(POLL_SECONDS))
             with contextlib.suppress(MetadataUnavailableError):
                 await self._serve_requests()
 
     async def _serve_requests(self) -> None:
         requests = [
             request
-            for request in await list_prune_requests(self._store)
+            for request in await list_prune_requests(self._reads)
             if request.chain_key == self._chain_key
         ]
         for request in requests:

@@ -5,6 +5,7 @@ that all of them have passed, which joins the copies of a log that several parti
 """
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import replace
 from functools import partial
@@ -118,6 +119,8 @@ class Scanner:
         self._client = LookupClient(self._reader, holders)
         self._timestamps = TimestampReader(blobs)
         self._indexes: dict[str, MergedIndex] = {}
+        self._lookup_times: dict[str, float] = {}
+        """By chain key, of the last page that could use an index."""
         self._catalogs: dict[tuple[str, PartitionKey], PartitionCatalog] = {}
         self._source_maps: dict[tuple[tuple[str, str], PartitionKey], SourceMap] = {}
 
@@ -145,6 +148,8 @@ class Scanner:
         `admit_large_page` is awaited before each read that follows `LARGE_PAGE_DATA_BYTES` of data.
         Before it waits, it calls its argument, which drops that data. The page then starts again.
         """
+        if event_filter.clauses:
+            self._lookup_times[snapshot.definition.key] = time.monotonic()
         scan = await self._open_scan(snapshot, event_filter, scan_range, kind, LARGE_PAGE_DATA_BYTES)
         budget = PAGE_BUDGET + limit * (READ_COST + 1)
         batches: list[LogBatch] = []
@@ -225,6 +230,9 @@ class Scanner:
             async for copies in self.scan(partition, copy_filter, scan_range):
                 logs = take_timestamps(logs, copies)
         return logs
+
+    def has_recent_lookup(self, chain_key: str, seconds: float) -> bool:
+        return chain_key in self._lookup_times and time.monotonic() - self._lookup_times[chain_key] < seconds
 
     async def index_inline_records(self, snapshot: Snapshot) -> None:
         """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""

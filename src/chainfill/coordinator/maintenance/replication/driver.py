@@ -10,6 +10,7 @@ from functools import partial
 import msgspec
 
 from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.maintenance.replication.node_watch import get_node_watch
 from chainfill.coordinator.maintenance.replication.planner import (
     ClusterView,
     ReplicationPlan,
@@ -45,6 +46,8 @@ GIVE_UP_SECONDS = 60.0
 MIN_ROUND_INTERVAL_SECONDS = 1.0
 PLANNED_OBJECTS_PER_SECOND = 1000
 """A round visits every object, so idle rounds are rarer in a large store."""
+IDLE_SECONDS_PER_CHAIN = 0.5
+"""A round asks every node, so idle rounds are also rarer if a coordinator leads many chains."""
 
 
 class ReplicationDriver:
@@ -61,6 +64,7 @@ class ReplicationDriver:
         self._committer = committer
         self._objects = objects
         self._store = objects.membership.store
+        self._watch = get_node_watch(objects)
         self._has_backlog = has_backlog
         self._answer_times: dict[int, float] = {}
         self._given_up_nodes: set[StorageNode] = set()
@@ -78,13 +82,14 @@ class ReplicationDriver:
         return stored_factor or self._objects.replication_factor
 
     async def run(self) -> None:
-        while True:
-            try:
-                if not await self.run_round():
-                    await self._wait_for_next_round()
-            except (ObjectStoreError, MetadataUnavailableError) as error:
-                logger.warning("Cannot check the copies of chain %s: %s", self._chain_key, error)
-                await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
+        with self._watch.add_chain():
+            while True:
+                try:
+                    if not await self.run_round():
+                        await self._wait_for_next_round()
+                except (ObjectStoreError, MetadataUnavailableError) as error:
+                    logger.warning("Cannot check the copies of chain %s: %s", self._chain_key, error)
+                    await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
 
     async def run_round(self) -> bool:
         """Return whether a copy was made."""
@@ -114,17 +119,20 @@ class ReplicationDriver:
 
     async def _wait_for_next_round(self) -> None:
         """Return early when a node joins, drains, restarts, fails or discards a copy."""
-        deadline = time.monotonic() + min(
-            len(self._catalog.blobs) / PLANNED_OBJECTS_PER_SECOND, GIVE_UP_SECONDS
-        )
-        await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
-        while time.monotonic() < deadline and self._report is not None:
-            nodes = await self._objects.membership.read_nodes(self._chain_key)
-            statuses, _ = await ask_nodes(nodes, self._objects.client.get_status)
-            incarnations = {node.name: status.incarnation for node, status in statuses.items()}
-            if (nodes, incarnations) != (self._nodes, self._report.incarnations):
-                return
+        report = self._report
+        seconds = len(self._catalog.blobs) / PLANNED_OBJECTS_PER_SECOND
+        if report is not None and not (report.under_replicated_count or report.lagging_nodes):
+            seconds = max(seconds, (self._watch.chain_count - 1) * IDLE_SECONDS_PER_CHAIN)
+        if report is None or seconds <= MIN_ROUND_INTERVAL_SECONDS:
             await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
+            return
+        deadline, states = (
+            time.monotonic() + min(seconds, GIVE_UP_SECONDS),
+            (self._nodes, report.incarnations),
+        )
+        while await self._watch.wait_for_states(MIN_ROUND_INTERVAL_SECONDS) == states:
+            if time.monotonic() >= deadline:
+                return
 
     async def _record_disks(self) -> None:
         """First in a round, so that its report covers every commit that still counted a removed disk."""

@@ -268,6 +268,9 @@ class EtcdStore(CheckedStore):
                 key, item.value
             ):
                 raise EtcdCallError(url, DamagedMetadataError(key))
+        if self._raft_term not in (0, reply.header.raft_term):
+            # The member of a slow Raft leader stays slow as a follower, so prompt hedges must find another.
+            self._latencies = deque([0.0], LATENCY_SAMPLE_COUNT)
         self._raft_term = reply.header.raft_term
         self._is_preferred_healthy = True
         if url != self._preferred_url:
