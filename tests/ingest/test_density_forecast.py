@@ -15,10 +15,11 @@ SHARES = [0.05, 0.08, 0.12, 0.2, 0.25, 0.3]
 
 def create_forecasts(shares, density=None):
     partitions, errors = [], ForecastErrors()
-    return [
+    for share in shares:
         DensityForecast(partitions, errors, 0, density, [TopicClass(None, share)], share_error=0.1)
-        for share in shares
-    ]
+    for forecast in partitions:
+        forecast.add_siblings(partitions)
+    return partitions
 
 
 def record_counts(forecast, first_block, counts):
@@ -92,6 +93,24 @@ def test_a_sudden_change_of_share_is_adopted_at_once():
     assert measure_call_ratio(counts, SHARES) < 1.35
 
 
+def test_a_tier_is_predicted_from_the_sum_of_its_lower_tiers():
+    """Neither lower tier alone follows the top one, which has a log for each of theirs."""
+    partitions, errors = [], ForecastErrors()
+    for share in (0.25, 0.25, 0.5):
+        DensityForecast(partitions, errors, 0, 20.0, [TopicClass(None, share)], share_error=0.05)
+    lowest, middle, top = partitions
+    top.add_lower_tiers([lowest, middle])
+    counts = np.random.default_rng(0).integers(1, 10, (2, 41)).repeat(100, axis=1)
+    for first_block in range(0, 4_100, 100):
+        lower_counts = counts[:, first_block : first_block + 100]
+        record_counts(lowest, first_block, lower_counts[0])
+        record_counts(middle, first_block, lower_counts[1])
+        if first_block > 3_000:
+            log_count = lower_counts.sum() / 2
+            assert top.choose_block_count(first_block, log_count, is_cap=False) == pytest.approx(50, abs=4)
+        record_counts(top, first_block, lower_counts.sum(axis=0))
+
+
 @pytest.mark.parametrize(("burst_topic", "expected_count"), [(b"a" * 32, 100), (b"b" * 32, 450)])
 def test_a_burst_is_scaled_by_the_ratio_of_its_own_source(burst_topic, expected_count):
     """The upper tier has 10 logs for each of the lower tier in the first source, and 1 in the second."""
@@ -106,7 +125,10 @@ def test_a_burst_is_scaled_by_the_ratio_of_its_own_source(burst_topic, expected_
     tiers = [{b"a" * 32: 1, b"b" * 32: 1}, {b"c" * 32: 10, b"d" * 32: 1}]
     for counts in tiers:
         classes = [TopicClass((topic,), count / 13) for topic, count in counts.items()]
-        record_logs(DensityForecast(partitions, errors, 0, 13.0, classes, share_error=0.01), 0, counts)
+        forecast = DensityForecast(partitions, errors, 0, 13.0, classes, share_error=0.01)
+        if lower_tiers := partitions[:-1]:
+            forecast.add_lower_tiers(lower_tiers)
+        record_logs(forecast, 0, counts)
 
     record_logs(partitions[0], 500, tiers[0] | {burst_topic: 8})
 

@@ -1,8 +1,8 @@
 """Predicts how many blocks fill a response of one filter. No I/O and no clock.
 
 The last response predicts the next one badly where activity comes in bursts. So a task's logs are divided
-into filter *partitions*. A filter's own recent density is one predictor of its logs, and each partition that
-is ahead is another. They are weighted by their past errors, and the range aims as high as pays under those
+into filter *partitions*. A filter's own recent density is one predictor of its logs, and the partitions that
+are ahead are others. They are weighted by their past errors, and the range aims as high as pays under those
 errors. A burst raises the events of one source only, so logs are counted by *topic class*.
 See journal/range-sizing.md.
 """
@@ -27,7 +27,7 @@ MAX_PREDICTOR_COUNT = 8
 SAMPLES_PER_CLASS = 256
 """Of the logs in one response."""
 RESIDUAL_COUNT = 96
-ERROR_WEIGHT = 0.1
+ERROR_WEIGHT, UNTIERED_ERROR_WEIGHT = 0.1, 0.02
 RATIO_DECAY = 0.85
 PRIOR_LOG_COUNT = 10
 """A few logs say little, so what was known before counts as this many."""
@@ -44,6 +44,8 @@ class ForecastErrors(Struct):
     residuals: list[float] = field(default_factory=lambda: [-1.5, -0.6, 0.0, 0.6, 1.5, 2.5])
     """The last values of ln(actual / predicted log count), each divided by the error that was expected."""
     extrapolation_error: float = 0.2
+    untiered_error: float = 0.1
+    """The mean absolute value of that logarithm, for the filters without a lower tier."""
     has_hints: bool = False
     """The last refusal for too many results suggested a range."""
 
@@ -84,13 +86,30 @@ class _LogCurve:
         self.totals.frombytes(np.arange(total + stride, total + stride * len(samples) + 1, stride).tobytes())
 
 
-@dataclass(slots=True)
-class _Relation:
-    """How the logs of one partition have followed those of another in the same blocks, by topic class."""
+class _Reference:
+    """Partitions whose summed logs predict those of a filter. The lists are by topic class."""
 
-    own_counts: list[float]
-    other_counts: list[float]
-    error: float
+    def __init__(self, members: Sequence["DensityForecast"], error: float) -> None:
+        self.members = members
+        self.shares = [
+            sum(item.share for item in items) for items in zip(*(m.classes for m in members), strict=True)
+        ]
+        self.counts = [0.0] * len(self.shares)
+        self.own_counts = list(self.counts)
+        """The filter's recent logs in the blocks of `counts`."""
+        self.error = error
+
+    @property
+    def next_block(self) -> int:
+        return min(member.next_block for member in self.members)
+
+    @property
+    def density(self) -> float:
+        return sum(member.density or 0.0 for member in self.members)
+
+    def count_logs(self, start: int, stop: int) -> list[int]:
+        classes = zip(*(member.curves for member in self.members), strict=True)
+        return [sum(curve.count_logs(start, stop) for curve in curves) for curves in classes]
 
 
 class DensityForecast:
@@ -112,15 +131,27 @@ class DensityForecast:
         self.next_block = first_block
         self._partitions = partitions
         self._errors = errors
-        self._classes = classes
-        self._curves = [_LogCurve() for _ in classes]
+        self.classes = classes
+        self.curves = [_LogCurve() for _ in classes]
         self._share_error = share_error
-        self._relations: dict[DensityForecast, _Relation] = {}
+        self._references: list[_Reference] = []
+        self._has_lower_tier = False
+
+    def add_siblings(self, siblings: Sequence["DensityForecast"]) -> None:
+        """Each of `siblings` has the same topics for other addresses."""
+        self._references += (
+            _Reference([other], 2 * self._share_error) for other in siblings if other is not self
+        )
+
+    def add_lower_tiers(self, tiers: Sequence["DensityForecast"]) -> None:
+        """`tiers` have rarer topics for the same addresses. The first is the furthest ahead."""
+        self._has_lower_tier = True
+        self._references += (_Reference(tiers[:count], 2 * self._share_error) for count in {1, len(tiers)})
 
     def choose_block_count(self, first_block: int, max_log_count: float, is_cap: bool = True) -> float | None:
         """Return the blocks to ask for, or None without any estimate. With `is_cap`, more are refused."""
         leaders = self._list_leaders(first_block)
-        density = self.density or next((other.density for other in leaders), None)
+        density = self.density or next((other.density for other in leaders if other.density), None)
         if density is None:
             return None
         predict_count = self._build_predictor(leaders, first_block)
@@ -129,11 +160,12 @@ class DensityForecast:
         return _solve_block_count(predict_count, fill * max_log_count, block_count, 8)
 
     def count_known_logs(self, first_block: int) -> int:
-        return sum(curve.count_logs(first_block, math.inf) for curve in self._curves)
+        return sum(curve.count_logs(first_block, math.inf) for curve in self.curves)
 
-    def predict_covered_logs(self, other: "DensityForecast") -> float:
-        """Return how many logs this filter has in the blocks by which `other` is ahead."""
-        return self._scale_logs(other, self.next_block, other.next_block)
+    def predict_covered_logs(self, stop_block: int) -> float:
+        """Return how many logs this filter has below `stop_block`, as far as its lower tiers show."""
+        reference = max(self._references, key=lambda reference: len(reference.members))
+        return self._scale_logs(reference, self.next_block, stop_block)
 
     def record_logs(self, logs: LogBatch, first_block: int, last_block: int) -> None:
         """`logs` are sorted, and all that the filter has from `first_block` through `last_block`."""
@@ -143,7 +175,7 @@ class DensityForecast:
             start = int(blocks.searchsorted(first_block))
             blocks = blocks[start:]
             lowest_block = min(other.next_block for other in self._partitions)
-            for topic_class, curve in zip(self._classes, self._curves, strict=True):
+            for topic_class, curve in zip(self.classes, self.curves, strict=True):
                 if topic_class.topics is None:
                     curve.append_blocks(blocks, lowest_block)
                 elif topic_class.topics:
@@ -156,51 +188,43 @@ class DensityForecast:
         log_count = len(blocks) - int(blocks.searchsorted(start_block))
         self.density, self.has_measured = (log_count + 0.5) / (last_block + 1 - start_block), True
 
-    def _list_leaders(self, first_block: int) -> list["DensityForecast"]:
-        leaders = [
-            other for other in self._partitions if other.next_block > first_block and other is not self
-        ]
-        return nlargest(MAX_PREDICTOR_COUNT, leaders, key=lambda other: other.next_block)
+    def _list_leaders(self, first_block: int) -> list[_Reference]:
+        leaders = [reference for reference in self._references if reference.next_block > first_block]
+        return nlargest(MAX_PREDICTOR_COUNT, leaders, key=lambda reference: reference.next_block)
 
-    def _get_relation(self, other: "DensityForecast") -> _Relation:
-        if other not in self._relations:
-            zeros = [0.0] * len(self._classes)
-            self._relations[other] = _Relation(zeros, list(zeros), 2 * self._share_error)
-        return self._relations[other]
-
-    def _list_ratios(self, other: "DensityForecast") -> list[float]:
-        """Return the logs of this filter per log of `other`, by topic class."""
-        relation = self._get_relation(other)
-        entries = zip(self._classes, other._classes, relation.own_counts, relation.other_counts, strict=True)
+    def _list_ratios(self, reference: _Reference) -> list[float]:
+        """Return the logs of this filter per log of `reference`, by topic class."""
+        entries = zip(self.classes, reference.shares, reference.own_counts, reference.counts, strict=True)
         return [
-            (own_count + PRIOR_LOG_COUNT * own.share / (own.share + reference.share))
-            / (other_count + PRIOR_LOG_COUNT * reference.share / (own.share + reference.share))
-            if reference.share
+            (own_count + PRIOR_LOG_COUNT * own.share / (own.share + share))
+            / (other_count + PRIOR_LOG_COUNT * share / (own.share + share))
+            if share
             else 0.0
-            for own, reference, own_count, other_count in entries
+            for own, share, own_count, other_count in entries
         ]
 
-    def _scale_logs(self, other: "DensityForecast", start: int, stop: int) -> float:
-        entries = zip(self._list_ratios(other), other._curves, strict=True)
-        return sum(ratio * curve.count_logs(start, stop) for ratio, curve in entries)
+    def _scale_logs(self, reference: _Reference, start: int, stop: int) -> float:
+        entries = zip(self._list_ratios(reference), reference.count_logs(start, stop), strict=True)
+        return sum(ratio * count for ratio, count in entries)
 
-    def _build_predictor(self, leaders: list["DensityForecast"], first_block: int) -> _Predictor:
+    def _build_predictor(self, leaders: list[_Reference], first_block: int) -> _Predictor:
         variance = self._errors.extrapolation_error**2 + 1e-6
         # Until a response has arrived, the density comes from other blocks.
         own_precision, own_density = 1 / (variance + 0.2 * (not self.has_measured)), self.density or 0.0
         predictors = []
-        for other in leaders:
-            relation, ratios = self._get_relation(other), self._list_ratios(other)
+        for reference in leaders:
+            ratios = self._list_ratios(reference)
             terms = [
                 (ratio, curve.blocks, curve.totals, curve.totals[bisect_left(curve.blocks, first_block)])
-                for ratio, curve in zip(ratios, other._curves, strict=True)
-                if ratio
+                for member in reference.members
+                for ratio, curve in zip(ratios, member.curves, strict=True)
+                if ratio and curve.blocks
             ]
-            total_ratio = (sum(relation.own_counts) + PRIOR_LOG_COUNT * self._share) / (
-                sum(relation.other_counts) + PRIOR_LOG_COUNT * other._share
+            total_ratio = (sum(reference.own_counts) + PRIOR_LOG_COUNT * self._share) / (
+                sum(reference.counts) + PRIOR_LOG_COUNT * sum(reference.shares)
             )
-            density = total_ratio * (other.density or 0.0)
-            predictors.append((terms, other.next_block - first_block, density, relation.error**2 + 1e-6))
+            density = total_ratio * reference.density
+            predictors.append((terms, reference.next_block - first_block, density, reference.error**2 + 1e-6))
 
         def predict_count(block_count: float) -> tuple[float, float]:
             total_precision = max_precision = own_precision
@@ -228,20 +252,21 @@ class DensityForecast:
         if self.has_measured and self.density is not None:
             count, error = self._build_predictor(leaders, first_block)(next_block - first_block)
             if max(count, log_count) > 10 * PRIOR_LOG_COUNT:
-                residual = _compare_counts(log_count, count) / error
-                errors.residuals = [*errors.residuals[1 - RESIDUAL_COUNT :], residual]
+                residual = _compare_counts(log_count, count)
+                errors.residuals = [*errors.residuals[1 - RESIDUAL_COUNT :], residual / error]
+                if not self._has_lower_tier:
+                    errors.untiered_error += UNTIERED_ERROR_WEIGHT * (abs(residual) - errors.untiered_error)
                 residual = _compare_counts(log_count, self.density * (next_block - first_block))
                 errors.extrapolation_error += ERROR_WEIGHT * (abs(residual) - errors.extrapolation_error)
-        for other in leaders:
-            relation, stop = self._get_relation(other), min(next_block, other.next_block)
-            own_counts = [curve.count_logs(first_block, stop) for curve in self._curves]
+        for reference in leaders:
+            stop = min(next_block, reference.next_block)
+            own_counts = [curve.count_logs(first_block, stop) for curve in self.curves]
             if self.has_measured:
-                residual = _compare_counts(sum(own_counts), self._scale_logs(other, first_block, stop))
-                relation.error += ERROR_WEIGHT * (abs(residual) - relation.error)
-            for index, curve in enumerate(other._curves):
-                other_count = curve.count_logs(first_block, stop)
-                relation.own_counts[index] = RATIO_DECAY * relation.own_counts[index] + own_counts[index]
-                relation.other_counts[index] = RATIO_DECAY * relation.other_counts[index] + other_count
+                residual = _compare_counts(sum(own_counts), self._scale_logs(reference, first_block, stop))
+                reference.error += ERROR_WEIGHT * (abs(residual) - reference.error)
+            for index, count in enumerate(reference.count_logs(first_block, stop)):
+                reference.own_counts[index] = RATIO_DECAY * reference.own_counts[index] + own_counts[index]
+                reference.counts[index] = RATIO_DECAY * reference.counts[index] + count
 
 
 def _solve_block_count(predict_count: _Predictor, log_count: float, guess: float, step_count: int) -> float:

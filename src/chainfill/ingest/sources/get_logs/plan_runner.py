@@ -167,6 +167,12 @@ class PlanRunner:
             filters, filters[group.list_count :] if group.has_tiers else (), strict=False
         ):
             lower.upper_tier, upper.lower_tier = upper, lower
+        sibling_count = group.list_count if group.has_tiers else len(partitions)
+        for index, forecast in enumerate(partitions):
+            if lower_tiers := partitions[index % sibling_count : index : sibling_count]:
+                forecast.add_lower_tiers(lower_tiers)
+            else:
+                forecast.add_siblings(partitions[:sibling_count])
         return filters
 
     def _select_due_filters(self, complete_block: int) -> list[_FilterState]:
@@ -205,7 +211,7 @@ class PlanRunner:
         forecast, capacity = state.stream.sizer.forecast, state.stream.sizer.get_capacity(limits)
         return (
             forecast.count_known_logs(complete_block + 1) < MAX_HELD_RESPONSES * capacity
-            and state.upper_tier.stream.sizer.forecast.predict_covered_logs(forecast)
+            and state.upper_tier.stream.sizer.forecast.predict_covered_logs(forecast.next_block)
             < response_count * capacity
         )
 
