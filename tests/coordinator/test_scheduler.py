@@ -273,3 +273,11 @@ def test_task_is_oversized_if_too_many_bytes_would_wait_for_the_frontier(next_bl
     scheduler = create_rate_limited_task(200_000)
     scheduler.update_task(TaskStatus("all", next_block, 200_000, waiting_bytes=500 << 20))
     assert scheduler.choose_oversized_tasks() == ["all"] * is_split
+
+
+def test_long_task_without_a_status_is_split_before_a_short_one():
+    _, scheduler = create_scheduler()
+    for name, first_block, last_block in ("short", 0, 9_999), ("long", 10_000, 900_000):
+        assert scheduler.adopt_task(Task(name, "test", DEFINITION.version, 0, first_block, last_block, 0b111))
+    scheduler.update_task(TaskStatus("short", 5_000, 9_999, remaining_calls=20, scanned_block=4_999))
+    assert scheduler.choose_splits(2, True) == ["long"]

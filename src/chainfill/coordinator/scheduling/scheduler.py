@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from heapq import nlargest
 from itertools import takewhile
+from operator import itemgetter
 
 import msgspec
 
@@ -51,6 +52,8 @@ MIN_PREMATURE_IDLE_CALLS = 30
 CALLS_PER_SPLIT = 32
 FREE_SPLIT_COUNT = 8
 """A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
+MAX_SPLIT_RATIO = 8
+"""No task is split while one with this many times its calls can be."""
 MAX_SHARED_FILTER_COUNT = 16
 """A worker has no memory for two tasks with more filters, so the second would only wait."""
 STALLED_SPLIT_SECONDS = 10.0
@@ -227,7 +230,8 @@ class Scheduler:
             lease.is_splitting, lease.stall_time = False, None
         if status.scanned_block > lease.status.scanned_block:
             lease.stall_time = None
-        if status.remaining_calls and lease.status.scanned_block < status.scanned_block < status.last_block:
+        has_scanned = lease.status.scanned_block < status.scanned_block < status.last_block
+        if has_scanned and status.remaining_calls and _sends_calls(lease.task):
             block_count = status.scanned_block - max(lease.status.scanned_block, lease.task.first_block - 1)
             call_count = block_count * status.remaining_calls / (status.last_block - status.scanned_block)
             lease.mean_density.add(call_count, block_count)
@@ -302,31 +306,34 @@ class Scheduler:
     ) -> list[str]:
         """Return the longest tasks, whose upper halves idle workers should take."""
         candidates = [
-            lease
+            (self._estimate_remaining_calls(lease), lease)
             for lease in self.leases.values()
             if not lease.is_splitting
             and not lease.task.replaces
             and (has_empty_worker or lease.status.calls_per_task <= MAX_SHARED_FILTER_COUNT)
         ]
         if self.sizer.has_known_limit:
-            count = min(idle_slot_count, 1 + len(self.leases) // 4)
+            longest = nlargest(min(idle_slot_count, 1 + len(self.leases) // 4), candidates, key=itemgetter(0))
             return _start_splits(
-                [
-                    lease
-                    for lease in nlargest(count, candidates, key=self._estimate_remaining_calls)
-                    if self.sizer.take_idle_calls(lease.status, self._estimate_remaining_calls(lease))
-                ]
+                [lease for calls, lease in longest if self.sizer.take_idle_calls(lease.status, calls)]
             )
-        candidates = [lease for lease in candidates if self.sizer.is_worth_splitting(lease.status, is_forced)]
+        # The halves of a short task end at once, so they add calls but no concurrency.
+        min_calls = 0 if is_forced else max(map(itemgetter(0), candidates), default=0) / MAX_SPLIT_RATIO
+        candidates = [
+            (calls, lease)
+            for calls, lease in candidates
+            if calls >= min_calls
+            and self.sizer.is_worth_splitting(
+                msgspec.structs.replace(lease.status, remaining_calls=calls), is_forced
+            )
+        ]
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
         if self.sizer.is_rate_limited:
             # A few streams fill a rate, so each split shows its effect before the next.
             allowance = min(max(1, allowance), 1 + len(self.leases) // 4)
-        chosen = nlargest(
-            min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
-        )
-        return _start_splits(chosen)
+        chosen = nlargest(min(idle_slot_count, allowance), candidates, key=itemgetter(0))
+        return _start_splits([lease for _, lease in chosen])
 
     def choose_stalled_tasks(self, now: float) -> list[str]:
         """Return the stalled tasks of more than a chunk. They can't estimate the blocks that they hold up."""
@@ -585,9 +592,15 @@ class Scheduler:
         """A task's own estimate follows each burst, and under a rate limit a needless split wastes calls."""
         status, measurements = lease.status, self.sizer.get_measurements(lease.task.event_mask)
         density = lease.mean_density.get_value(measurements.mean_density.get_value())
-        if not (self.sizer.has_known_limit and density):
+        if not (density and _sends_calls(lease.task)) or (
+            status.remaining_calls and not self.sizer.has_known_limit
+        ):
             return status.remaining_calls
         return density * (status.last_block - max(status.scanned_block, status.next_block - 1))
+
+
+def _sends_calls(task: Task) -> bool:
+    return task.portal is None and task.inputs is None and not task.is_merge
 
 
 def _start_splits(leases: list[Lease]) -> list[str]:
