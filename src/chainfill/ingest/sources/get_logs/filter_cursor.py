@@ -34,7 +34,7 @@ from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
-WINDOW_QUERIES, RATE_LIMITED_WINDOW_QUERIES = 128, 512
+WINDOW_QUERIES, MAX_EXTRA_WINDOW_QUERIES = 128, 384
 """More would share their checks better, but delay the commits, and a worker that dies loses all of them."""
 MIN_CORROBORATED_BLOCKS = 8
 """A range of this width still has new blocks after `CapCheck` has narrowed it twice."""
@@ -60,6 +60,8 @@ class FilterCursor:
         """The first block that no forward query has covered."""
         self._window: deque[int] = deque()
         """The last block of each forward query that is not wholly proven."""
+        self._proven_count = 0
+        """The forward queries that have left the window."""
         self._is_window_closed = False
         """No forward query follows until the window is proven."""
         self._first_confirmation: RangeQuery | None = None
@@ -251,6 +253,7 @@ class FilterCursor:
         self._gaps.record_progress()
         while self._window and self._window[0] < next_block:
             self._window.popleft()
+            self._proven_count += 1
         if not self._window or next_block == self.buffer.find_last_block(MAX_BLOCK):
             self._clear_window()
 
@@ -295,9 +298,12 @@ class FilterCursor:
             # Only the log after the gap is worth waiting for.
             gap = next(self.proof.iterate_gaps(block))
             return not gap.ends_at_log and block - gap.first_block < (limits.max_range or math.inf)
-        if len(self._window) >= (
-            RATE_LIMITED_WINDOW_QUERIES if limits.has_rate_limit else WINDOW_QUERIES
-        ) or self.buffer.log_count * self._sizer.bytes_per_log >= self._bounds.task.get_max_bytes(limits):
+        # A long first window would prove nothing between two faults that each discard the task.
+        extra_count = min(2 * self._proven_count, MAX_EXTRA_WINDOW_QUERIES) if limits.has_rate_limit else 0
+        if (
+            len(self._window) >= WINDOW_QUERIES + extra_count
+            or self.buffer.log_count * self._sizer.bytes_per_log >= self._bounds.task.get_max_bytes(limits)
+        ):
             return False
         return self._gaps.can_wait(block, limits)
 
