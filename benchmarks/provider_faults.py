@@ -34,6 +34,7 @@ import tomlkit
 from fault_kinds import FAULT_KINDS
 from fault_scenarios import draw_honest_scenario, draw_rare_scenario, draw_scenario, draw_verified_scenario
 from head_scenarios import draw_head_scenario
+from portal_scenarios import draw_portal_scenario
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import HttpError, request_json
@@ -225,9 +226,10 @@ class CampaignRun:
             self._verify_at_head(self._scenario.may_stall)
         except StallError as stall:
             return self._classify_stall(stall, healthy_settings)
+        is_budgeted = self._scenario.is_honest and "portal" not in self._scenario.profile
         for endpoint in self._api.get("activity")["endpoints"]:
             self.admission_call_count = max(self.admission_call_count, count := endpoint["audit_call_count"])
-            if self._scenario.is_honest and count > 50 + 256 + 0.03 * endpoint["call_count"]:
+            if is_budgeted and count > 50 + 256 + 0.03 * endpoint["call_count"]:
                 return "over_budget", f"admission took {count} of {endpoint['call_count']} calls"
         return "right", ""
 
@@ -310,6 +312,7 @@ def parse_options():
     add("--honest", action="store_true", help="inject no faults, and check the cost of admission")
     add("--rare", action="store_true", help="inject faults of few blocks, and wait for the block check")
     add("--head", action="store_true", help="inject forks and late logs across failovers and downtimes")
+    add("--portal", action="store_true", help="add a portal with faults of its own")
     add("--verified", action="store_true", help="inject rare omissions and damage under required_assurance")
     add("--no-root", action="store_true", help="simulate chains without a usable receiptsRoot")
     add("--block-check-rate", type=float, help="start the block check at once, at this many calls a second")
@@ -331,6 +334,8 @@ def main():
         scenarios = list(map(draw_rare_scenario, seeds))
     if options.head:
         scenarios = list(map(draw_head_scenario, seeds))
+    if options.portal:
+        scenarios = [draw_portal_scenario(seed, options.kinds, options.sudden_share) for seed in seeds]
     if options.verified:
         scenarios = list(map(draw_verified_scenario, seeds))
     for scenario in scenarios if options.no_root else ():

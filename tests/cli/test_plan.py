@@ -15,7 +15,7 @@ CHAIN = {"chain.block_count": 400_000, "chain.event_count": 150_000, "chain.bloc
 
 @pytest.fixture(scope="module")
 def module_simulator(tmp_path_factory):
-    with Simulator(tmp_path_factory.mktemp("plan"), "bursty,nested", CHAIN) as simulator:
+    with Simulator(tmp_path_factory.mktemp("plan"), "bursty,nested,portal", CHAIN) as simulator:
         yield simulator
 
 
@@ -28,8 +28,9 @@ def simulator(module_simulator, monkeypatch):
     module_simulator.chain.post("provider", **defaults)
 
 
-def run_plan(simulator, tmp_path, rate=None, **replacements):
+def run_plan(simulator, tmp_path, rate=None, has_portal=False, **replacements):
     text = simulator.config_path.read_text()
+    text = text if has_portal else text.replace("portal_url", "# portal_url")
     for old, new in replacements.items():
         text = text.replace(old, new)
     (path := tmp_path / "chainfill.toml").write_text(text)
@@ -70,6 +71,20 @@ def test_short_history_is_counted_exactly(simulator, tmp_path):
     assert forecast.event_count.low == forecast.event_count.high == truth["event_count"] > 0
     assert forecast.child_count == truth["child_count"]
     assert not forecast.head_calls_per_day
+
+
+def test_portal_replaces_most_calls(simulator, tmp_path):
+    simulator.chain.post("provider", max_block_range=10)
+    forecast = run_plan(simulator, tmp_path, rate=10, has_portal=True)
+    assert (forecast.portal.first_block, forecast.portal.last_block) == (0, forecast.last_block)
+    assert forecast.portal.calls.low < 1_000 < 40_000 < forecast.backfill_calls["eth_getLogs"].expected
+    assert 50 < forecast.portal.download_bytes.expected / forecast.event_count.expected < 300
+    assert "Backfill without the portal" in format_forecast(forecast)
+
+    simulator.chain.post("counters/reset")
+    forecast = run_plan(simulator, tmp_path, has_portal=True, datasets="datasets/unknown")
+    assert forecast.portal is None
+    assert "The portal would not be used: HTTP 404" in format_forecast(forecast)
 
 
 def test_hidden_cap_lowers_no_estimate(simulator, tmp_path):

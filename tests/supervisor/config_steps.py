@@ -128,15 +128,19 @@ class ConfigSteps:
         )
 
     async def _write_earlier_format(self):
-        """Leave only what store formats 2 and 3 have in common."""
+        """Leave only what store formats 2 and 3 have in common, and the portals that some edits need."""
         stored = await self.read_stored_config()
-        providers = ProviderConfig(stored.providers.endpoints, stored.providers.applied_chains)
+        providers = ProviderConfig(
+            stored.providers.endpoints, stored.providers.applied_chains, portals=stored.providers.portals
+        )
         earlier = StoredConfig(stored.definitions, providers)
         puts = {CONFIG_KEY: await build_config_value(self.store, self.key, earlier)}
         for item_key, value in await self.store.get_prefix(NODE_START_PREFIX):
             chains = decrypt_value(self.key, value, NodeStart).chains
             file = {
-                name: {"version": item.version, "endpoints": item.endpoints} for name, item in chains.items()
+                name: {"version": item.version, "endpoints": item.endpoints}
+                | ({"portal": item.portal} if item.portal else {})
+                for name, item in chains.items()
             }
             puts[item_key.replace(NODE_START_PREFIX, LEGACY_FILE_PREFIX)] = encrypt_value(self.key, file)
         await self.store.transact({}, puts, [get_prefix_range(NODE_START_PREFIX)])

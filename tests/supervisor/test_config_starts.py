@@ -28,6 +28,8 @@ EDITS = [
     ("A", "finality_depth=300"),
     ("A", "chunk_size=500"),
     ("A", "recheck=false"),
+    ("A", "portal_url='https://p.invalid/new'"),
+    ("portal_url='https://p.invalid/old'", "portal_url='https://p.invalid/new'"),
     ("A", "required_assurance='proven'"),
 ]
 """Each is made in both directions, as `{old}` and `{new}`."""

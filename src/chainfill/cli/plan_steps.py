@@ -85,18 +85,26 @@ def format_forecast(forecast: Forecast) -> str:
     ]
     blocks = f"finalized blocks {forecast.first_block:,} to {forecast.last_block:,}"
     blocks = blocks if forecast.first_block <= forecast.last_block else "no finalized blocks"
+    title = "Backfill without the portal" if forecast.portal else "Backfill"
     lines = [
         f"{forecast.chain}: {blocks}, head {forecast.head_block:,}."
         f" Sampled with {forecast.sample_call_count} calls to {forecast.endpoint}.",
         f"A response has at most {' and '.join(caps)}." if caps else "No sample has met a cap.",
         "",
-        f"{'Backfill':<36}{'expected':>15}   likely range",
+        f"{title:<36}{'expected':>15}   likely range",
         _format_row("Events", forecast.event_count),
         *_format_calls(forecast.backfill_calls),
     ]
     if forecast.backfill_weight != sum_estimates(forecast.backfill_calls.values()):
         lines.append(_format_row("Their weight, in eth_getLogs calls", forecast.backfill_weight))
     lines += [*_format_time(forecast), _format_row("Disk, for each copy", forecast.disk_bytes, _format_bytes)]
+    if (portal := forecast.portal) is not None:
+        lines += [
+            f"With {portal.label}, which has blocks {portal.first_block:,} to {portal.last_block:,}",
+            _format_row("Download", portal.download_bytes, _format_bytes),
+            _format_row("All calls", portal.calls),
+            _format_row("Time", portal.seconds, _format_seconds),
+        ]
     if forecast.recheck_calls:
         lines += ["Recheck, afterwards in the background", *_format_calls(forecast.recheck_calls)]
     if forecast.head_calls_per_day:

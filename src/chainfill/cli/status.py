@@ -69,7 +69,9 @@ def show_status(
         print(f"{status['chain']}: {format_state(status)}")
         if status["last_error"]:
             print(f"  last error: {status['last_error']}")
-        warnings = [status.get(f"{name}_warning") for name in ("finality", "assurance", "verification")]
+        warnings = [
+            status.get(f"{name}_warning") for name in ("finality", "assurance", "verification", "portal")
+        ]
         for warning in filter(None, [*warnings, *status.get("source_warnings", ())]):
             print(f"  warning: {warning}")
         for label, field in fields.items():

@@ -13,7 +13,7 @@ from collections.abc import Callable
 import msgspec
 
 from chainfill.coordinator.portal.planner import MIN_BLOCK_COUNT, PortalPlanner
-from chainfill.ingest.sources.portal.admission import examine_portal, retry_request
+from chainfill.ingest.sources.portal.admission import examine_portal, explain_unused_portal, retry_request
 from chainfill.ingest.sources.portal.client import PortalClient, PortalError
 from chainfill.ingest.sources.portal.messages import PortalAccess, PortalContradiction, PortalCounts
 from chainfill.ingest.sources.portal.samples import ContradictionError, SampleReader
@@ -24,13 +24,11 @@ from chainfill.metastore.portal_state import PortalState, read_portal_state, sav
 from chainfill.metastore.progress import PortalProgress, PortalUse
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import MetadataUnavailableError
-from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK, Endpoint
 from chainfill.protocol import CommitRequest, TaskStatus
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
-from chainfill.verification.profiles import get_known_profile
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +39,6 @@ MAX_AWAITED_SECONDS = 8.0
 FAILURE_RETRY_SECONDS = 30.0
 CONTRADICTION_RETRY_SECONDS = 600.0
 MAX_RETRY_DOUBLINGS = 5
-SYSTEM_LOG_REASON = "the chain has system logs, which a portal may lack and samples may miss"
 
 
 class PortalDriver:
@@ -167,7 +164,7 @@ class PortalDriver:
         self._retry_time = time.monotonic() + seconds * 2 ** min(repeat_count, MAX_RETRY_DOUBLINGS)
 
     def _set_warning(self, warning: str) -> None:
-        if warning != self._warning:
+        if warning != self._warning and self._portal is not None:
             logger.warning("The portal of chain %s: %s", self._definition.name, warning)
         self._warning = warning
 
@@ -183,17 +180,12 @@ class PortalDriver:
         return state == self._saved
 
     async def _update_use(self) -> None:
-        profiles = (
-            get_known_profile(self._definition.chain_id),
-            self._permits.get_profile(self._definition.name),
-        )
-        if any(profile and profile.has_logs_outside_root for profile in profiles):
-            self._withdraw_blocks()
+        profile = self._permits.get_profile(self._definition.name)
+        if self._use != "unused" and (reason := explain_unused_portal(self._definition, profile)):
+            if profile is not None and profile.has_logs_outside_root:
+                self._withdraw_blocks()
             self._use = "unused"
-            self._set_warning(f"it is not used, since {SYSTEM_LOG_REASON}")
-        elif self._definition.required_level is AssuranceLevel.PROVEN:
-            self._use = "unused"
-            self._set_warning('it is not used, since required_assurance = "proven" needs receipts')
+            self._set_warning(f"it is not used, since {reason}")
         is_due = await self._save_state() and self._use != "unused" and time.monotonic() >= self._retry_time
         if is_due and self._portal is not None and self._list_missing_ranges(range(MAX_BLOCK)):
             self._planner.is_awaited = self._warning is None

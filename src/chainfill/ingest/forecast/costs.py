@@ -12,6 +12,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from chainfill.ingest.forecast.survey import Survey
+from chainfill.ingest.sources.portal.admission import explain_unused_portal
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
@@ -49,12 +50,28 @@ HEAD_VARIATION = Estimate(0.7, 1, 1.5)
 DISK_VARIATION = Estimate(0.75, 1, 1.3)
 START_SECONDS = Estimate(1, 4, 10)
 CPU_SECONDS_PER_EVENT = Estimate(1 / 700_000, 1 / 300_000, 1 / 100_000)
+PORTAL_STREAM_COUNT = Estimate(30, 7, 2)
+"""What each bound of the time is divided by. It also covers the error of the one sampled stream."""
+PORTAL_START_SECONDS = Estimate(3, 12, 30)
+PORTAL_CALLS, PORTAL_CALLS_PER_SECOND = Estimate(40, 200, 500), Estimate(2, 6, 12)
 LIVE_POLLS_PER_SECOND = 1 / 0.6
 FINALITY_POLLS_PER_SECOND = 1 / 3
 IDLE_POLL_SECONDS = 2.9
 
 Calls = dict[str, Estimate]
 """By method."""
+
+
+class PortalForecast(Struct):
+    """The backfill with the portal. The other figures of a `Forecast` are those without it."""
+
+    label: str
+    first_block: int
+    last_block: int
+    download_bytes: Estimate
+    calls: Estimate
+    """To the endpoints."""
+    seconds: Estimate
 
 
 class Forecast(Struct):
@@ -79,11 +96,18 @@ class Forecast(Struct):
     backfill_seconds: Estimate
     recheck_calls: Calls
     head_calls_per_day: Calls
+    portal: PortalForecast | None
     notes: list[str]
 
 
 def sum_estimates(estimates: Iterable[Estimate]) -> Estimate:
     return sum(estimates, ZERO)
+
+
+def select_maximum(first: Estimate, second: Estimate) -> Estimate:
+    return Estimate(
+        max(first.low, second.low), max(first.expected, second.expected), max(first.high, second.high)
+    )
 
 
 def estimate_total(values: NDArray[np.float64], scales: NDArray[np.float64]) -> Estimate:
@@ -230,7 +254,10 @@ def _choose_rate(
     return (configured_rate, "max_requests_per_second") if configured_rate < math.inf else (None, None)
 
 
-def _list_notes(chain: ChainConfig, survey: Survey, lacks_timestamps: bool) -> list[str]:
+def _list_notes(
+    chain: ChainConfig, survey: Survey, lacks_timestamps: bool, unused_reason: str | None
+) -> list[str]:
+    portal_problem = unused_reason or (survey.portal and survey.portal.error)
     is_sampled = any(window.scale > 1 for window, _ in survey.windows)
     notes = {
         "Only some creation events were sampled, so logs of other contracts may be counted as events.": (
@@ -241,6 +268,7 @@ def _list_notes(chain: ChainConfig, survey: Survey, lacks_timestamps: bool) -> l
         "The logs lack timestamps. Their headers are fetched after the events, and are included above.": (
             lacks_timestamps
         ),
+        f"The portal would not be used: {portal_problem}.": portal_problem,
         "The other endpoints are assumed to have the same caps.": len(chain.endpoints) > 1,
         "The block time is unknown, so the calls at the head are too.": survey.block_seconds is None,
     }
@@ -249,6 +277,27 @@ def _list_notes(chain: ChainConfig, survey: Survey, lacks_timestamps: bool) -> l
 
 def _sum_weights(survey: Survey, calls: Calls) -> Estimate:
     return sum_estimates(item * survey.endpoint.get_weight(method) for method, item in calls.items())
+
+
+def _forecast_portal(
+    survey: Survey, history: _History, other_calls: Estimate, rate: float | None, cpu_seconds: Estimate
+) -> PortalForecast | None:
+    """`other_calls` are those that a portal does not save."""
+    if (portal := survey.portal) is None or portal.error is not None:
+        return None
+    share, streams = len(portal.blocks) / len(survey.blocks), PORTAL_STREAM_COUNT
+    stream_seconds = portal.seconds_per_block * len(portal.blocks)
+    seconds = Estimate(1 / streams.low, 1 / streams.expected, 1 / streams.high) * stream_seconds
+    seconds = select_maximum(seconds, cpu_seconds)
+    calls = other_calls + PORTAL_CALLS + history.estimate_queries(has_overhead=True) * (1 - share)
+    return PortalForecast(
+        portal.label,
+        portal.blocks[0],
+        portal.blocks[-1],
+        estimate_total(history.logs, history.scales) * DISK_VARIATION * (share * portal.bytes_per_log),
+        calls + seconds * PORTAL_CALLS_PER_SECOND,
+        select_maximum(seconds + PORTAL_START_SECONDS, calls * (1 / (rate or math.inf))),
+    )
 
 
 def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None, core_count: int) -> Forecast:
@@ -260,6 +309,7 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
         _estimate_receipts(survey, FIXED_RECEIPTS),
         _estimate_block_reads(survey, survey.unfinalized_count),
     ]
+    fixed_calls = sum_estimates(_add_calls(*parts).values())
     lacks_timestamps = definition.block_timestamps and not all(
         item.has_timestamps for _, item in survey.windows
     )
@@ -274,6 +324,7 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
                 LOGS: history.estimate_queries(has_overhead=False) * RECHECK_OVERHEAD * len(chain.endpoints)
             }
     if level is AssuranceLevel.RECHECKED:
+        fixed_calls += recheck[LOGS]
         parts, recheck = [*parts, recheck], {}
     if lacks_timestamps:
         headers = estimate_total(history.event_blocks, history.scales)
@@ -281,7 +332,7 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
     calls = _add_calls(*parts)
     weight = _sum_weights(survey, calls)
     rate, rate_origin = _choose_rate(chain, survey, given_rate)
-    seconds = events * CPU_SECONDS_PER_EVENT * (1 / core_count)
+    seconds = cpu_seconds = events * CPU_SECONDS_PER_EVENT * (1 / core_count)
     if rate is not None:
         paced = sum_estimates(calls.values()) if rate_origin == "max_requests_per_second" else weight
         paced *= (
@@ -289,9 +340,8 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
             if rate_origin == "refusals"
             else Estimate(1, 1.03, 1.2) * (1 / rate)
         )
-        seconds = Estimate(
-            *(max(getattr(seconds, name), getattr(paced, name)) for name in ("low", "expected", "high"))
-        )
+        seconds = select_maximum(seconds, paced)
+    unused_reason = explain_unused_portal(definition, None) if chain.portal else None
     return Forecast(
         chain=definition.name,
         endpoint=survey.endpoint.label,
@@ -311,5 +361,6 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
         backfill_seconds=seconds + START_SECONDS,
         recheck_calls=_add_calls(recheck),
         head_calls_per_day={} if definition.end_block is not None else _estimate_head_calls(survey),
-        notes=_list_notes(chain, survey, lacks_timestamps),
+        portal=None if unused_reason else _forecast_portal(survey, history, fixed_calls, rate, cpu_seconds),
+        notes=_list_notes(chain, survey, lacks_timestamps, unused_reason),
     )

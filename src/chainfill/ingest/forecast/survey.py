@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from chainfill.ingest.forecast.portal_survey import PortalSurvey, survey_portal
 from chainfill.ingest.forecast.sampler import Sampler
 from chainfill.ingest.forecast.windows import Caps, Window, WindowSampler
 from chainfill.metastore.coverage import split_by_depth
@@ -33,6 +34,7 @@ CAP_CALL_COUNT = 8
 RETRY_SHARE = 0.3
 """Of the remaining calls, for the windows that are refused."""
 MAX_ENCODED_ROWS = 200_000
+TYPICAL_WINDOW_COUNT = 3
 ALL_SOURCES = -1
 
 
@@ -74,6 +76,7 @@ class Survey:
     bytes_per_event: float = 0.0
     refused_rate: float | None = None
     call_count: int = 0
+    portal: PortalSurvey | None = None
 
 
 async def survey_chain(chain: ChainConfig, transport: RpcTransport, generator: random.Random) -> Survey:
@@ -84,7 +87,11 @@ async def survey_chain(chain: ChainConfig, transport: RpcTransport, generator: r
         try:
             survey = await _survey_head(sampler)
             if survey.blocks:
-                await _survey_history(sampler, WindowSampler(sampler, generator), survey)
+                log_filter = await _survey_history(sampler, WindowSampler(sampler, generator), survey)
+                if chain.portal:
+                    survey.portal = await survey_portal(
+                        chain.portal, survey.blocks, log_filter, _find_typical_block(survey)
+                    )
         except ChainIdMismatchError:
             raise
         except RpcError as error:
@@ -94,6 +101,15 @@ async def survey_chain(chain: ChainConfig, transport: RpcTransport, generator: r
             survey.refused_rate, survey.call_count = sampler.refused_rate, sampler.call_count
             return survey
     raise RpcError(f"chains.{chain.definition.name}.rpc_urls cannot be sampled: {'; '.join(errors)}")
+
+
+def _find_typical_block(survey: Survey) -> int:
+    """Return a block from which the next few windows have about the mean density of logs."""
+    densities = np.array([counts.log_count / len(window.blocks) for window, counts in survey.windows])
+    sums = np.convolve(densities, np.ones(TYPICAL_WINDOW_COUNT))[TYPICAL_WINDOW_COUNT - 1 :]
+    return survey.windows[int(np.abs(sums / TYPICAL_WINDOW_COUNT - densities.mean()).argmin())][
+        0
+    ].stratum.start
 
 
 async def _fetch_header(sampler: Sampler, block: BlockReference) -> BlockHeader | None:
@@ -155,7 +171,8 @@ def _get_end_block(definition: ChainDefinition) -> int:
     return min(end_block, max(source.end_block for source in definition.sources))
 
 
-async def _survey_history(sampler: Sampler, windows: WindowSampler, survey: Survey) -> None:
+async def _survey_history(sampler: Sampler, windows: WindowSampler, survey: Survey) -> LogFilter:
+    """Return the filter of the samples."""
     definition, caps = sampler.definition, windows.caps
     survey.caps = caps
     await windows.find_request_caps(survey.blocks)
@@ -189,6 +206,7 @@ async def _survey_history(sampler: Sampler, windows: WindowSampler, survey: Surv
         for rows in sorted(filter(None, encoded_batches), key=lambda rows: rows.block_number[0]):
             writer.append(_number_rows(rows))
         survey.bytes_per_event = len(writer.finish().data) / row_count
+    return log_filter
 
 
 def _number_rows(rows: LogBatch) -> LogBatch:

@@ -14,10 +14,13 @@ import numpy as np
 from chainfill.ingest.sources.portal.client import MissingBlocksError, PortalClient, PortalError
 from chainfill.ingest.sources.portal.parser import PortalBlocks
 from chainfill.ingest.sources.portal.samples import ContradictionError, SampleReader
-from chainfill.model.config.model import Source
+from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.chain_profile import ChainProfile
+from chainfill.model.config.model import ChainDefinition, Source
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, collect_topics, pack_addresses
 from chainfill.storage.blob_store import gather_or_cancel
+from chainfill.verification.profiles import get_known_profile
 
 UNFILTERED_WINDOW_COUNT = 4
 UNFILTERED_WINDOW_BLOCKS = 256
@@ -28,6 +31,15 @@ MAX_WINDOW_BLOCKS = 10_000
 RETRY_SECONDS = 20.0
 
 ResultT = TypeVar("ResultT")
+
+
+def explain_unused_portal(definition: ChainDefinition, profile: ChainProfile | None) -> str | None:
+    """Return why no sample could admit a portal for this chain, or None."""
+    if any(item and item.has_logs_outside_root for item in (get_known_profile(definition.chain_id), profile)):
+        return "the chain has system logs, which a portal may lack and samples may miss"
+    if definition.required_level is AssuranceLevel.PROVEN:
+        return 'required_assurance = "proven" needs receipts'
+    return None
 
 
 async def retry_request(request: Callable[[], Awaitable[ResultT]]) -> ResultT:
