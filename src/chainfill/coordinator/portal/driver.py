@@ -186,6 +186,8 @@ class PortalDriver:
                 self._withdraw_blocks()
             self._use = "unused"
             self._set_warning(f"it is not used, since {reason}")
+        if self._use == "failing" and not self._list_missing_ranges(range(MAX_BLOCK)):
+            self._use, self._warning = "idle", None  # The endpoints have fetched what it did not serve.
         is_due = await self._save_state() and self._use != "unused" and time.monotonic() >= self._retry_time
         if is_due and self._portal is not None and self._list_missing_ranges(range(MAX_BLOCK)):
             self._planner.is_awaited = self._warning is None

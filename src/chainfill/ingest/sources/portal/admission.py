@@ -79,7 +79,7 @@ async def examine_portal(
             log_filter = LogFilter(collect_topics(source.events), pack_addresses(source.addresses))
             windows.append((log_filter, own_blocks[random.randrange(len(own_blocks)) // 2 :]))
     if not any(await gather_or_cancel(_check_window(portal, samples, *window) for window in windows)):
-        raise PortalError("no endpoint has a header of its sampled blocks")
+        raise PortalError("it and the endpoints have none of the sampled blocks in common")
 
 
 async def _read_first_lines(portal: PortalClient, log_filter: LogFilter, blocks: range) -> PortalBlocks:
