@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from collections import Counter
 
 import msgspec
 import pytest
@@ -10,16 +11,20 @@ from chainfill.ingest.admission.ranges import RangeAdmission, ServedQuery, Serve
 from chainfill.ingest.admission.witnesses import Query
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints import state as endpoint_state
+from chainfill.rpc.endpoints.check_budget import CLAIM_SECONDS, CheckBudget
 from chainfill.rpc.endpoints.findings import (
     AdmissionReport,
+    CheckAllowance,
     Contradiction,
     HistoryReport,
     ReferenceLog,
     Workaround,
 )
+from chainfill.rpc.endpoints.permits import CallPurpose
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from tests.ingest.faulty_node import (
     FaultyNode,
+    build_definition,
     fetch_logs,
     get_block,
     get_range,
@@ -55,6 +60,50 @@ async def test_honest_endpoint_of_a_busy_chain_is_admitted_with_at_most_60_calls
             0, LAST_BLOCK
         )
         assert 10 < describe_endpoint(permits).audit_call_count <= 60
+
+
+@pytest.mark.parametrize("task_count", [1, 12])
+async def test_checks_of_an_honest_bursty_chain_stay_within_one_budget(task_count):
+    """Each burst ends in a gap that looks like a hole, and every task starts with the same new shape."""
+    last_block, generator = 239_999, random.Random(1)
+    node = FaultyNode(1, 3, head_block=last_block + 100)
+    bursts = (range(start, start + 2_000) for start in range(0, last_block, 10_000))
+    node.blocks = sorted(number for blocks in bursts for number in generator.sample(blocks, 250))
+    size = (last_block + 1) // task_count
+    async with open_nodes(node, definition=build_definition(address_count=3)) as (client, permits):
+        parts = await asyncio.gather(
+            *(fetch_logs(client, start, start + size - 1) for start in range(0, last_block, size))
+        )
+        assert list_batch_keys(LogBatch.concatenate(parts)) == node.list_keys(0, last_block)
+        weights = Counter()
+        for entry in describe_endpoint(permits).calls:
+            weights[entry.purpose is CallPurpose.ADMISSION] += entry.weight
+    print(weights)
+    assert weights[True] <= 200 + 0.01 * weights[False]
+
+
+def test_samples_outlast_the_debt_of_a_gap_and_fetches_repay_it():
+    budget = CheckBudget()
+    budget.record_report(AdmissionReport(check_weight=200), 0.0)
+    assert budget.get_allowance() == CheckAllowance(allows_samples=True, allows_gap_tests=False)
+    budget.record_report(AdmissionReport(check_weight=200), 0.0)
+    assert budget.get_allowance() == CheckAllowance(allows_samples=False, allows_gap_tests=False)
+    budget.record_fetch(100 * 400)
+    assert budget.get_allowance() == CheckAllowance(allows_samples=True, allows_gap_tests=True)
+
+
+def test_claim_passes_to_another_task_once_it_is_released_or_old():
+    budget, claims = CheckBudget(), []
+    for now, fields in [
+        (0, {"claim": 1}),
+        (1, {"claim": 2}),
+        (2, {"released_claim": 2}),
+        (1 + CLAIM_SECONDS, {"claim": 3}),
+        (2 + CLAIM_SECONDS, {"released_claim": 3, "claim": 4}),
+    ]:
+        budget.record_report(AdmissionReport(**fields), now)
+        claims.append(budget.get_allowance().claim)
+    assert claims == [1, 1, 1, 3, 4]
 
 
 async def test_next_leader_reads_no_saved_block_but_that_of_its_lowest_known_log():

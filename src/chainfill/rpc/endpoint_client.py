@@ -19,6 +19,7 @@ from chainfill.rpc.endpoints.permits import (
     PermitRequest,
     PermitSource,
     ReportedHead,
+    build_release_report,
 )
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
 from chainfill.rpc.failures import Failure
@@ -209,6 +210,12 @@ class EndpointClient:
     def _count_calls(self, calls: Sequence[Call]) -> None:
         self.call_count += len(calls)
         self.call_weight += sum(self.endpoint.get_weight(call.method) for call in calls)
+
+    async def refresh_limits(self) -> None:
+        """They then reflect all earlier reports of this process."""
+        permit = await self._acquire_permit(0, "eth_getLogs")
+        self.has_skipped_calls |= permit.pause_seconds > 0
+        self._permits.report(build_release_report(self.definition.name, permit))
 
     async def _acquire_permit(self, call_count: int, method: str) -> Permit:
         permit = await self._permits.acquire(

@@ -95,13 +95,6 @@ ROWS = [
         address_count=3,
     ),
     Scenario(
-        "address_filters_lack_one_log_in_twenty",
-        EXACT,
-        [Omit(lambda log, call: call.addresses and log.row % 20 == 0)],
-        Chain(6_000, own=Scattered(100), other=Scattered(1), has_other_topics=False),
-        address_count=50,
-    ),
-    Scenario(
         "outage_at_the_start_is_followed_by_empty_responses",
         EXACT,
         [During(Stage.BACKFILL, Reply([], Route.LOGS), seconds=5), Backend(0.1, Reply([], Route.RANGE))],

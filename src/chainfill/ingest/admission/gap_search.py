@@ -22,9 +22,10 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 
 SHORT_HISTORY_BLOCK_COUNT = 2_048
-"""In a history of at most this many blocks, every block without a served log is covered."""
-MAX_PROBE_CALL_COUNT = 256
-"""In a longer history, the search ends once the whole probe has made this many calls."""
+"""In a history of at most this many blocks, every block without a served log is covered.
+
+A budget could cover little of a longer one, so only its blocks with a gap in their log indexes are read.
+"""
 MAX_LOG_BLOCK_COUNT, LOG_BLOCK_SHARE = 64, 0.25
 """Blocks with served logs get at most this many headers, and this share of each step."""
 MAX_SPARSE_SHARE = 0.5
@@ -152,8 +153,7 @@ async def search_gaps(reader: WitnessReader, windows: Sequence[Window], blocks: 
     if is_admitted or admission.workaround.reads_blocks or reader.widest_filter is not UNFILTERED:
         return []
     logs = LogBatch.concatenate([window.logs or LogBatch.empty() for window in windows])
-    is_short = len(blocks) <= SHORT_HISTORY_BLOCK_COUNT
-    header_count = 2 * len(blocks) if is_short else MAX_PROBE_CALL_COUNT - reader.client.call_count
+    header_count = 2 * len(blocks) if len(blocks) <= SHORT_HISTORY_BLOCK_COUNT else 0
     if (rate := reader.client.endpoint.max_requests_per_second) is not None:
         header_count = int(min(header_count, rate * MAX_RATE_LIMITED_SECONDS))
     plan = SearchPlan(windows, logs, header_count)

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import random
+import statistics
 from collections.abc import Sequence
 from functools import reduce
 from itertools import chain, islice
@@ -189,6 +190,8 @@ class _HistoryProbe:
                 windows = await reader.read_windows(spread_windows(blocks, width, MAX_TILE_COUNT))
         self._windows = [*windows, recent]
         self._logs = LogBatch.concatenate([window.logs or LogBatch.empty() for window in self._windows])
+        densities = [len(window.logs or ()) / len(window.blocks) for window in self._windows]
+        self.history.median_log_density = statistics.median_high(densities)
         self.history.positions = sample_positions(self._logs)
 
     async def _read_samples(self) -> list[Reading]:

@@ -6,10 +6,12 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from chainfill.ingest.admission.claims import hold_claim
 from chainfill.ingest.admission.evidence import Defect, Reading, may_have_events
 from chainfill.ingest.admission.log_index import MAX_LAG_SECONDS
 from chainfill.ingest.admission.missing_history import choose_compared_blocks, find_missing_history
@@ -28,7 +30,7 @@ from chainfill.ingest.admission.workarounds import check_shape, find_workaround,
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, ReferenceLog
+from chainfill.rpc.endpoints.findings import AdmissionReport, CheckAllowance, Finding, ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter
@@ -92,20 +94,21 @@ class RangeAdmission:
 
     async def _check_endpoint(self, endpoint_index: int, served: ServedRange) -> bool:
         """`served` has only the queries of that endpoint."""
-        plan = self._plan_test(endpoint_index, served)
-        if not (any(plan) or self.witnesses):
+        plan_test = partial(self._plan_test, endpoint_index, served)
+        if not (any(plan_test(self._client.limits[endpoint_index])) or self.witnesses):
             return True
-        query = max(
-            served.queries,
-            key=lambda entry: (entry.is_sampled and not plan.has_new_shape, len(entry.query.blocks)),
-        ).query
-        may_wait = self._failure_time is None or time.monotonic() - self._failure_time < MAX_LAG_SECONDS
-        with WitnessReader(self._client.select_endpoint(endpoint_index, 0), self._log_filter) as reader:
-            test = _RangeTest(reader, served, query, self.witnesses, may_wait)
-            report = await test.run(plan)
-        if reader.is_outdated:
-            return False
-        reader.client.report(admission=replace(report, epoch=reader.epoch))
+        client = self._client.select_endpoint(endpoint_index, 0)
+        with WitnessReader(client, self._log_filter) as reader:
+            async with hold_claim(client, lambda limits: plan_test(limits).needs_claim):
+                plan = plan_test(client.limits)
+                may_wait = (
+                    self._failure_time is None or time.monotonic() - self._failure_time < MAX_LAG_SECONDS
+                )
+                test = _RangeTest(reader, served, plan, self.witnesses, may_wait)
+                report = await test.run()
+                if reader.is_outdated:
+                    return False
+                client.report(admission=replace(report, epoch=reader.epoch, check_weight=test.check_weight))
         if report.is_inconclusive and served.logs:
             self._retested_endpoints.add(endpoint_index)
         if report.finding is None and not (test.missing_logs or test.lacks_evidence):
@@ -113,22 +116,28 @@ class RangeAdmission:
         self.witnesses, self._failure_time = test.missing_logs, self._failure_time or time.monotonic()
         return False
 
-    def _plan_test(self, endpoint_index: int, served: ServedRange) -> "_Plan":
-        limits = self._client.limits[endpoint_index]
+    def _plan_test(self, endpoint_index: int, served: ServedRange, limits: EndpointLimits) -> "_Plan":
         is_sampled = any(entry.is_sampled for entry in served.queries)
-        # Logs of the filter are witnesses that an earlier test may have lacked.
-        retests = is_sampled or (bool(served.logs) and endpoint_index not in self._retested_endpoints)
+        # Logs of the filter are witnesses that an inconclusive test may have lacked.
+        is_due = is_sampled or (bool(served.logs) and endpoint_index not in self._retested_endpoints)
+        allowance = CheckAllowance() if _is_distrusted(limits) else limits.check_allowance
         min_gap_length = min(MIN_GAP_SHARE * limits.lowest_head, LONG_GAP_BLOCK_COUNT)
         gap, spacing = self._gaps.find_gap(served.logs, served.blocks, min_gap_length)
         header_count = GAP_SPACINGS * spacing
+        tests_gap = allowance.allows_gap_tests and header_count <= MAX_GAP_HEADER_COUNT
         first_new_block = max(served.blocks.start, limits.admission.admitted_through + 1)
         return _Plan(
-            not all(limits.admission.covers(entry.query.shape, not retests) for entry in served.queries),
-            is_sampled,
-            gap[: math.ceil(header_count)] if header_count <= MAX_GAP_HEADER_COUNT else range(0),
+            not all(limits.admission.covers(entry.query.shape, not is_due) for entry in served.queries),
+            is_sampled and allowance.allows_samples,
+            gap[: math.ceil(header_count)] if tests_gap else range(0),
             range(first_new_block, served.blocks.stop) if served.is_at_edge else range(0),
             _list_omitted_logs(Query(self._log_filter, served.blocks), served.logs, limits),
         )
+
+
+def _is_distrusted(limits: EndpointLimits) -> bool:
+    """The budget holds only for an endpoint that has never omitted a log."""
+    return limits.has_omitted_logs or any(finding.log for finding in limits.admission.findings)
 
 
 async def examine_response(client: EndpointClient, query: Query, known: LogBatch) -> bool:
@@ -187,11 +196,21 @@ class _Plan(NamedTuple):
     """Above the admitted history."""
     omitted_logs: list[ReferenceLog]
 
+    @property
+    def needs_claim(self) -> bool:
+        """Concurrent tasks would all test one shape, or all spend the same credit."""
+        return self.has_new_shape or bool(self.gap)
+
 
 class _RangeTest:
     def __init__(
-        self, reader: WitnessReader, served: ServedRange, query: Query, witnesses: LogBatch, may_wait: bool
+        self, reader: WitnessReader, served: ServedRange, plan: _Plan, witnesses: LogBatch, may_wait: bool
     ) -> None:
+        query = max(
+            served.queries,
+            key=lambda entry: (entry.is_sampled and not plan.has_new_shape, len(entry.query.blocks)),
+        ).query
+        self._plan = plan
         self.missing_logs = LogBatch.empty()
         self.lacks_evidence = False
         self._reader = reader
@@ -206,8 +225,18 @@ class _RangeTest:
         self._blocks = overlap or served.blocks
         self._own_density = (len(served.logs) + 1) / len(served.blocks)
 
-    async def run(self, plan: _Plan) -> AdmissionReport:
-        reader, query, unindexed = self._reader, self._query, self._witnesses.logs
+    @property
+    def check_weight(self) -> float:
+        """Of the calls for samples and gaps. The others are a condition for using the endpoint."""
+        client, plan = self._reader.client, self._plan
+        if _is_distrusted(client.limits):
+            return 0.0
+        if plan.has_new_shape or plan.new_blocks:
+            return len(plan.gap) * client.endpoint.get_weight("eth_getBlockByNumber")
+        return client.call_weight
+
+    async def run(self) -> AdmissionReport:
+        reader, query, plan, unindexed = self._reader, self._query, self._plan, self._witnesses.logs
         # The earlier test of the shape may have reached only sound backends.
         tests_shape = plan.has_new_shape or (plan.is_sampled and reader.client.limits.has_omitted_logs)
         shape_test = ShapeTest(self._witnesses, query, self._served.blocks, self._may_wait)
@@ -229,7 +258,7 @@ class _RangeTest:
             number = unindexed.block_number.item(0)
             return await self._check_query(query._replace(blocks=range(number, number + 1)))
         if tests_shape:
-            report = await shape_test.run(has_served_witnesses=bool(query.select_logs(own_logs)))
+            report = await shape_test.run(query.select_logs(own_logs))
             return replace(report, shape=None) if unindexed else report
         return await self._check_query(query) if plan.is_sampled and not own_logs else AdmissionReport()
 

@@ -16,6 +16,7 @@ from chainfill.ingest.admission.witnesses import (
     Query,
     draw_window,
     enlarge_shape,
+    limit_lists,
     list_log_blocks,
     place_ranges,
     rank_frequent_events,
@@ -74,51 +75,87 @@ class WitnessSet:
 
 
 class ShapeTest:
+    """Tests a larger shape than that of `query` where it can, so that one test admits a growing filter."""
+
     def __init__(self, witnesses: WitnessSet, query: Query, served_blocks: range, may_wait: bool) -> None:
         self._witnesses = witnesses
-        self._reader = witnesses.reader
+        self._reader = reader = witnesses.reader
         self._query = query
-        self._served_blocks = served_blocks
         self._may_wait = may_wait
+        overlap = range(
+            max(served_blocks.start, query.blocks.start), min(served_blocks.stop, query.blocks.stop)
+        )
+        self._blocks = overlap or served_blocks
         self._own_density = (len(witnesses.served_logs) + 1) / len(served_blocks)
-        limits = self._reader.client.limits
+        limits = reader.client.limits
         self._is_dense = 2 * WIDTH_GROWTH * self._own_density * len(query.blocks) >= limits.max_results
-        self._shape = enlarge_shape(query.shape, 1 if self._is_dense else WIDTH_GROWTH, limits)
+        has_factories = any(source.factories for source in reader.client.sources)
+        self._shape = enlarge_shape(query.shape, 1 if self._is_dense else WIDTH_GROWTH, limits, has_factories)
         self._span = self._widen_blocks(self._shape.block_count)
         """The blocks that are searched for witnesses."""
-        self._windows: list[range] = []
+        self._log_density = max(reader.admission.median_log_density, self._own_density)
+        gap_length = len(GapTracker.find_widest_gap(witnesses.served_logs, served_blocks))
+        has_long_gap = MAX_SHORT_GAP_LENGTH < len(self._blocks) < 2 * gap_length
+        self._response_count = GAP_RESPONSE_COUNT if has_long_gap or limits.has_omitted_logs else 1
+        self._has_own_windows = False
 
     async def read_witnesses(self) -> None:
         """Wide windows may share a fault of the query's width, and unfiltered ones a fault of scans."""
-        await asyncio.gather(self._read_narrow_windows(), self._read_listed_window())
+        reader = self._reader
+        has_new_lists = not reader.admission.covers(replace(self._query.shape, block_count=2))
+        # The filter's own logs are the only ones that are sure to fit a response of its width.
+        is_rich = len(list_log_blocks(self._witnesses.served_logs)) >= 2 * MIN_WITNESS_BLOCK_COUNT
+        if has_new_lists or reader.client.limits.has_omitted_logs:
+            await asyncio.gather(self._read_wider_windows(), self._read_listed_window())
+        else:
+            await (self._read_own_windows() if is_rich else self._read_wider_windows())
 
-    async def run(self, has_served_witnesses: bool) -> AdmissionReport:
-        """With `has_served_witnesses`, the query itself has returned some, so its own shape has passed."""
-        query = self._query
+    async def run(self, served_witnesses: LogBatch) -> AdmissionReport:
+        """The query itself has returned `served_witnesses`."""
         if not self._witnesses.logs:
             await self._read_known_logs()
-        width = max(self._shape.block_count, len(self._span))
-        shapes = [
-            replace(self._shape, block_count=min(width, self._reader.max_range or width)),
-            replace(self._shape, block_count=len(query.blocks)),
-            query.shape,
-        ]
         for attempt in range(MAX_ATTEMPT_COUNT if self._witnesses.logs else 0):
             await wait_before_retry(4 * attempt)
-            for shape in dict.fromkeys(shapes):
-                is_served = has_served_witnesses and shape == query.shape
-                result = await self._check_width(shape) or (shape if is_served else None)
-                if isinstance(result, FilterShape):
-                    result = await self._check_lists(result)
-                if isinstance(result, Finding):
-                    return AdmissionReport.from_finding(result)
-                if result is not None:
-                    # The result cap allows no wider range of a dense filter, so none can be tested.
-                    growth = DENSE_WIDTH_GROWTH if self._is_dense else 1
-                    return AdmissionReport(
-                        shape=replace(result, block_count=int(growth * result.block_count))
-                    )
-        return AdmissionReport(shape=shapes[0], is_inconclusive=True)
+            shape = self._shape
+            result: Finding | int = await self._check_lists(shape)
+            if not result:  # The endpoint may refuse the longer lists.
+                shape = replace(self._query.shape, block_count=shape.block_count)
+                result = await self._check_lists(shape)
+            if result is True:
+                result = await self._find_passing_width(limit_lists(shape), served_witnesses)
+            if isinstance(result, Finding):
+                return AdmissionReport.from_finding(result)
+            if result:
+                # The result cap allows no wider range of a dense filter, so none can be tested.
+                width = int(result * (DENSE_WIDTH_GROWTH if self._is_dense else 1))
+                return AdmissionReport(shape=replace(shape, block_count=width))
+        return AdmissionReport(shape=self._shape, is_inconclusive=True)
+
+    async def _find_passing_width(self, shape: FilterShape, served_witnesses: LogBatch) -> Finding | int:
+        """Return 0 if no test has a result."""
+        query, witnesses, served_count = self._query, self._witnesses, len(list_log_blocks(served_witnesses))
+        has_passed = served_count >= min(MIN_WITNESS_BLOCK_COUNT, len(query.blocks) / 2)
+        if self._is_dense and has_passed:
+            return len(query.blocks)
+        width = max(shape.block_count, len(self._span))
+        if result := await self._check_width(shape, witnesses.logs, width) or has_passed * len(query.blocks):
+            return result
+        # The events of other contracts may be too frequent for this width.
+        if not self._has_own_windows:
+            await self._read_own_windows()
+            own_logs = witnesses.logs.take(query.log_filter.match(witnesses.logs))
+            if own_logs and (result := await self._check_width(shape, own_logs, width)):
+                return result
+        if not query.select_logs(witnesses.logs) and (served := query.select_logs(witnesses.served_logs)):
+            numbers = list_log_blocks(served)
+            windows = place_ranges(numbers, self._choose_width(self._own_density), self._reader.client.limits)
+            await witnesses.read_windows(windows[:2], query.log_filter)
+        if own_logs := query.select_logs(witnesses.logs):
+            result = await check_shape(
+                self._reader, query, shape, own_logs, self._response_count, self._may_wait
+            )
+            return result if isinstance(result, Finding) else (result or served_count > 0) * len(query.blocks)
+        return await self._check_width(shape, witnesses.logs, len(query.blocks))
 
     def _widen_blocks(self, width: int) -> range:
         blocks, limits = self._query.blocks, self._reader.client.limits
@@ -132,37 +169,52 @@ class ShapeTest:
             addresses = pack_addresses(set(map(bytes, logs.address[:LISTED_ADDRESS_COUNT])))
             listed = LogFilter(log_filter.topics, addresses).partition(reader.client.limits)[0]
             width = reader.get_window_width(self._own_density, MAX_WINDOW_LOG_COUNT)
-            await self._witnesses.read_windows([draw_window(self._get_overlap(), width)], listed)
+            await self._witnesses.read_windows([draw_window(self._blocks, width)], listed)
 
-    def _get_overlap(self) -> range:
-        served, blocks = self._served_blocks, self._query.blocks
-        return range(max(served.start, blocks.start), min(served.stop, blocks.stop)) or served
+    @property
+    def _trusted_width(self) -> int:
+        return max([TRUSTED_WIDTH, *(shape.block_count for shape in self._reader.admission.shapes)])
 
-    async def _read_narrow_windows(self) -> None:
-        """`log_density` is measured near the head, so it may take further rounds to find enough logs."""
+    def _choose_width(self, log_density: float) -> int:
+        return min(self._trusted_width, self._reader.get_window_width(log_density, MAX_WINDOW_LOG_COUNT))
+
+    def _choose_windows(self, log_density: float) -> list[range]:
+        width = self._choose_width(log_density)
+        count = DENSE_WINDOW_COUNT if width * log_density > MIN_WITNESS_BLOCK_COUNT else SPARSE_WINDOW_COUNT
+        return spread_windows(self._span, min(width, len(self._span) / 2), count)
+
+    async def _read_own_windows(self) -> None:
+        self._has_own_windows = True
+        await self._witnesses.read_windows(
+            self._choose_windows(2 * self._own_density), self._query.log_filter
+        )
+
+    async def _read_wider_windows(self) -> None:
+        """Read with the widest filter. It may take several rounds to find enough logs."""
         reader, limits = self._reader, self._reader.client.limits
-        density = max(reader.admission.log_density, self._own_density)
-        trusted_width = max([TRUSTED_WIDTH, *(shape.block_count for shape in reader.admission.shapes)])
-        width = min(trusted_width, reader.get_window_width(density, MAX_WINDOW_LOG_COUNT))
-        count = DENSE_WINDOW_COUNT if width * density > MAX_WINDOW_LOG_COUNT / 4 else SPARSE_WINDOW_COUNT
-        windows = spread_windows(self._span, min(width, len(self._span) / 2), count)
+        windows = self._choose_windows(self._log_density)
         for round_number in range(1, MAX_ROUND_COUNT + 1):
-            self._windows = windows
-            if not await self._witnesses.read_windows(windows) or round_number == MAX_ROUND_COUNT:
+            if not await self._witnesses.read_windows(windows):
                 return
             batches = [Query(UNFILTERED, window).select_logs(self._witnesses.logs) for window in windows]
+            read_count = sum(map(len, windows))
+            self._log_density = (sum(map(len, batches)) or 0.5) / read_count
             # One window may lie in a burst, or near the head.
             counts = sorted(len(list_log_blocks(logs)) for logs in batches)
             witness_count = sum(counts[:-1]) + counts[max(0, len(counts) - 2)]
             is_dense = statistics.median_low(map(len, batches)) > MAX_WINDOW_LOG_COUNT / 8
             has_logs = self._witnesses.logs or limits.lowest_reference_log or limits.highest_reference_log
-            if witness_count >= MIN_WITNESS_BLOCK_COUNT or is_dense or not has_logs:
+            if (
+                witness_count >= MIN_WITNESS_BLOCK_COUNT
+                or is_dense
+                or not has_logs
+                or round_number == MAX_ROUND_COUNT
+            ):
                 return
-            read_count = sum(map(len, windows))
             growth = min(MAX_ROUND_GROWTH, 2 * MIN_WITNESS_BLOCK_COUNT / max(1, witness_count))
             span = self._widen_blocks(max(len(self._span), math.ceil(growth * read_count)))
             block_count = min(len(span), growth * read_count)
-            width = math.ceil(max(min(trusted_width, block_count / 4), block_count / MAX_WINDOW_COUNT))
+            width = math.ceil(max(min(self._trusted_width, block_count / 4), block_count / MAX_WINDOW_COUNT))
             width = min(width, reader.max_range or width)
             count = min(MAX_WINDOW_COUNT, math.ceil(block_count / width))
             if count * width <= read_count or len(span) <= read_count:
@@ -171,62 +223,57 @@ class ShapeTest:
 
     async def _read_known_logs(self) -> None:
         limits = self._reader.client.limits
-        for log in {limits.lowest_reference_log, limits.highest_reference_log}:
-            if log is not None:
-                blocks = range(log.block_number, log.block_number + 1)
-                await self._witnesses.read_windows([blocks], build_reference_filter(log))
+        for log in filter(None, dict.fromkeys([limits.lowest_reference_log, limits.highest_reference_log])):
+            blocks = range(log.block_number, log.block_number + 1)
+            await self._witnesses.read_windows([blocks], build_reference_filter(log))
 
-    async def _check_width(self, shape: FilterShape) -> Finding | FilterShape | None:
-        """Return the shape that has passed, which the history may have made narrower."""
-        reader, query, limits = self._reader, self._query, self._reader.client.limits
-        logs, served = self._witnesses.logs, self._witnesses.served_logs
-        gap_length = len(GapTracker.find_widest_gap(served, self._served_blocks))
-        has_long_gap = MAX_SHORT_GAP_LENGTH < len(self._get_overlap()) < 2 * gap_length
-        response_count = GAP_RESPONSE_COUNT if has_long_gap or limits.has_omitted_logs else 1
-        ranges = [self._span]
-        if len(self._span) > shape.block_count or not Query(UNFILTERED, self._span).select_logs(logs):
-            ranges = place_ranges(list_log_blocks(logs), shape.block_count, limits)
+    async def _check_width(self, shape: FilterShape, logs: LogBatch, width: int) -> Finding | int:
+        """Return the width that has passed, which the history or a range cap may make less than `width`."""
+        reader, span, response_count = self._reader, self._span, self._response_count
+        width, ranges = min(width, reader.max_range or width), [span]
+        if len(span) > width or not Query(UNFILTERED, span).select_logs(logs):
+            ranges = place_ranges(list_log_blocks(logs), width, reader.client.limits)
         passed_width = 0
-        for blocks in ranges:
-            own_logs = query._replace(blocks=blocks).select_logs(logs)
+        for query in (Query(self._query.log_filter, blocks) for blocks in ranges):
+            own_logs = query.select_logs(logs)
             # A list of one value may hold only a rare event.
             is_short = 1 in (shape.address_count, shape.topic_count) and 0 < len(own_logs) < len(logs)
-            for witnesses in (logs, own_logs)[: 1 + (is_short and len(self._span) > self._shape.block_count)]:
-                result = await check_shape(
-                    reader, query._replace(blocks=blocks), shape, witnesses, response_count, self._may_wait
-                )
+            for witnesses in (logs, own_logs)[: 1 + (is_short and len(span) > shape.block_count)]:
+                result = await check_shape(reader, query, shape, witnesses, response_count, self._may_wait)
                 if isinstance(result, Finding):
                     return result
-                passed_width = max(passed_width, len(blocks) * result)
+                passed_width = max(passed_width, len(query.blocks) * result)
             response_count = 1 if passed_width else response_count
-        return replace(shape, block_count=max(passed_width, len(query.blocks))) if passed_width else None
+        return passed_width and max(passed_width, len(self._query.blocks))
 
-    async def _check_lists(self, shape: FilterShape) -> Finding | FilterShape | None:
+    async def _check_lists(self, shape: FilterShape) -> Finding | bool:
         """Neither a few omitted logs nor a backend that reads only a part of a list leave a gap."""
-        reader, query = self._reader, self._query
+        reader, query, logs = self._reader, self._query, self._witnesses.logs
         if reader.admission.covers(replace(shape, block_count=2)):
-            return shape
+            return True
+        has_list = max(reader.log_filter.address_count, len(reader.log_filter.topics or ())) > 1
+        is_longest = not any(
+            other.address_count >= query.shape.address_count and other.topic_count >= query.shape.topic_count
+            for other in reader.admission.shapes
+        )
+        numbers = sorted(logs.block_number.tolist())[1 - MIN_HIDDEN_CAP :]
+        blocks = range(numbers[0], numbers[-1] + 1)[-min(TRUSTED_WIDTH, len(query.blocks)) :]
+        query = query._replace(blocks=reader.admission.workaround.clip_range(blocks, blocks[-1]))
         checks = [self._check_frequent_events(shape)]
-        if max(reader.log_filter.address_count, len(reader.log_filter.topics or ())) > 1:
-            logs = self._witnesses.logs
-            numbers = sorted(logs.block_number.tolist())[1 - MIN_HIDDEN_CAP :]
-            blocks = range(numbers[0], numbers[-1] + 1)[-min(TRUSTED_WIDTH, len(query.blocks)) :]
-            query = query._replace(blocks=reader.admission.workaround.clip_range(blocks, blocks[-1]))
+        if has_list and is_longest:
             checks.append(check_shape(reader, query, shape, logs, LIST_RESPONSE_COUNT, self._may_wait))
         results = await asyncio.gather(*checks)
-        findings = (result for result in results if isinstance(result, Finding))
-        return next(findings, shape if all(results) else None)
+        if finding := next((result for result in results if isinstance(result, Finding)), None):
+            return finding
+        if len(results) > 1 or results[0]:
+            return results[-1]
+        return await check_shape(reader, query, shape, logs, may_wait=self._may_wait)
 
     async def _check_frequent_events(self, shape: FilterShape) -> Finding | bool:
         """The rare events that fit a wide range are too few to show a fault of one log in twenty."""
         reader, logs = self._reader, self._witnesses.logs
-        density = sum(len(Query(UNFILTERED, item).select_logs(logs)) for item in self._windows) / sum(
-            map(len, self._windows)
-        )
-        width = reader.get_window_width(density, MAX_WINDOW_LOG_COUNT)
+        width = reader.get_window_width(self._log_density, MAX_WINDOW_LOG_COUNT)
         [blocks, *_] = place_ranges([random.choice(list_log_blocks(logs))], width, reader.client.limits)
         blocks, window_logs = await reader.read_window(blocks, keeps_end=True)
-        query = self._query._replace(blocks=blocks)
-        witnesses = unite_logs(window_logs, logs)
-        result = await check_shape(reader, query, shape, witnesses, 1, self._may_wait, rank_frequent_events)
-        return result or True
+        query, witnesses = self._query._replace(blocks=blocks), unite_logs(window_logs, logs)
+        return await check_shape(reader, query, shape, witnesses, 1, self._may_wait, rank_frequent_events)

@@ -20,6 +20,7 @@ from chainfill.rpc.validation import drop_unrequested_logs
 
 WIDTH_GROWTH = 4
 LIST_GROWTH = 32
+MAX_WIDE_ADDRESS_COUNT = 64
 WITNESS_BLOCK_COUNT = 24
 """A fault that affects a third of the blocks spares all of these in under 1 of 10,000 tests."""
 MIN_WITNESS_BLOCK_COUNT = 12
@@ -89,6 +90,13 @@ def select_block(logs: LogBatch, number: int) -> LogBatch:
 
 def list_log_blocks(logs: LogBatch) -> list[int]:
     return sorted(set(logs.block_number.tolist()))
+
+
+def avoid_other_sources(witnesses: LogBatch, own_filter: LogFilter, source_filter: LogFilter) -> LogBatch:
+    """Their logs are saved, or another task fetches them. They stay only if too few others would."""
+    others = witnesses.take(own_filter.match(witnesses) | ~source_filter.match(witnesses))
+    min_count = min(MIN_WITNESS_BLOCK_COUNT, len(list_log_blocks(witnesses)) / 2)
+    return others if len(list_log_blocks(others)) >= min_count else witnesses
 
 
 def choose_witness_events(witnesses: LogBatch, query: Query) -> LogBatch:
@@ -189,7 +197,9 @@ def build_witness_filter(shape: FilterShape, logs: LogBatch, is_last: bool = Tru
     return LogFilter(topics, addresses)
 
 
-def enlarge_shape(shape: FilterShape, width_growth: float, limits: EndpointLimits) -> FilterShape:
+def enlarge_shape(
+    shape: FilterShape, width_growth: float, limits: EndpointLimits, has_factories: bool
+) -> FilterShape:
     """Return a larger shape that the endpoint accepts, so that one test admits a growing filter."""
 
     def enlarge_count(count: int, growth: float, limit: int | None) -> int:
@@ -197,10 +207,17 @@ def enlarge_shape(shape: FilterShape, width_growth: float, limits: EndpointLimit
 
     max_topics = min(limits.max_topics, max(LIST_GROWTH, 2 * shape.topic_count))
     return FilterShape(
-        enlarge_count(shape.address_count, LIST_GROWTH, limits.max_addresses),
+        enlarge_count(
+            shape.address_count, limits.max_addresses if has_factories else LIST_GROWTH, limits.max_addresses
+        ),
         enlarge_count(shape.topic_count, LIST_GROWTH, max_topics),
         enlarge_count(shape.block_count, width_growth, limits.max_range),
     )
+
+
+def limit_lists(shape: FilterShape) -> FilterShape:
+    """A long list of addresses matches most blooms, so a node would read every block of a wide range."""
+    return FilterShape(min(shape.address_count, MAX_WIDE_ADDRESS_COUNT), shape.topic_count, shape.block_count)
 
 
 def draw_window(blocks: range, block_count: float) -> range:

@@ -3,6 +3,7 @@
 The ways are a fixed list: narrower ranges, shorter lists, fewer conditions, and reads of single blocks.
 """
 
+import asyncio
 import logging
 import random
 from collections import Counter
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from chainfill.ingest.admission.reader import REPEAT_COUNT, WitnessReader, bisect_boundary
 from chainfill.ingest.admission.witnesses import (
     Query,
+    avoid_other_sources,
     build_witness_filter,
     choose_witness_events,
     select_rarest_event,
@@ -22,6 +24,7 @@ from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.findings import FilterShape, Finding, ReferenceLog, Workaround
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
 from chainfill.rpc.validation import MIN_HIDDEN_CAP, is_possibly_truncated, is_suspicious_count
@@ -41,6 +44,7 @@ LARGE_LOG_COUNT = 5_000
 MAX_LARGE_FAILURE_COUNT = 3
 """Large responses take seconds, so a query that has only had this many failures is not sent again."""
 
+_SIZE_REFUSALS = Outcome.TOO_MANY_RESULTS, Outcome.RANGE_TOO_WIDE
 _Trial = Callable[[], Awaitable[bool | None]]
 
 
@@ -61,13 +65,16 @@ async def check_shape(
     witnesses = witnesses.take(witnesses.topic_count >= min(1, shape.topic_count))
     if not witnesses or reader.admission.workaround.reads_blocks:
         return False
-    query = Query(build_witness_filter(shape, choose_events(witnesses, query)), query.blocks)
+    events = choose_events(avoid_other_sources(witnesses, query.log_filter, reader.source_filter), query)
+    query = Query(build_witness_filter(shape, events), query.blocks)
     witnesses, has_passed, empty_count = query.select_logs(witnesses), False, 0
-    while response_count > 0:
-        response_count -= 1
-        if (logs := (await reader.send_query(query)).logs) is None:
-            continue
-        if missing := reader.find_missing_logs(witnesses, logs):
+    responses, repeat_count = [await reader.send_query(query)], response_count - 1
+    if responses[0].failure is not None and responses[0].failure.outcome in _SIZE_REFUSALS:
+        return False
+    while responses:
+        if (logs := responses.pop().logs) is None:
+            pass
+        elif missing := reader.find_missing_logs(witnesses, logs):
             if len(logs) >= LARGE_LOG_COUNT:  # The search repeats queries for one event many times.
                 missing = select_rarest_event(missing, logs, query.log_filter)
             is_examined = not logs and empty_count > 0
@@ -75,14 +82,21 @@ async def check_shape(
                 finding := await find_workaround(reader, query, witnesses, missing, may_wait=may_wait)
             ):
                 return finding
-            if logs or (empty_count := empty_count + 1) == QUICK_TRIAL_COUNT:
+            if logs:
                 return False
-            response_count = 1  # A response that is empty by chance shows no fault of other logs.
-            continue
-        reader.client.report(reference_log_count=1)
-        has_passed = True
-        if len(logs) > MAX_REPEATED_LOG_COUNT and not reader.client.limits.has_omitted_logs:
-            break
+            # A response that is empty by chance shows no fault of other logs.
+            empty_count += 1
+            repeat_count = max(
+                repeat_count, not (responses or has_passed) and empty_count < QUICK_TRIAL_COUNT
+            )
+        else:
+            reader.client.report(reference_log_count=1)
+            has_passed = True
+            if len(logs) > MAX_REPEATED_LOG_COUNT and not reader.client.limits.has_omitted_logs:
+                repeat_count = 0
+        # A batch would go to one backend.
+        responses += await asyncio.gather(*(reader.send_query(query) for _ in range(repeat_count)))
+        repeat_count = 0
     return has_passed
 
 

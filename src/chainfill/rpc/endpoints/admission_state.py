@@ -18,7 +18,7 @@ from chainfill.rpc.endpoints.findings import (
 )
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 
-PERMITS_PER_SAMPLE = 400
+PERMITS_PER_SAMPLE = 600
 MIN_SAMPLE_INTERVAL = 2
 """For new blocks, and after an omission, the permits per sample start here and double."""
 SAMPLES_AFTER_FINDING = 16
@@ -199,6 +199,7 @@ class AdmissionState(Struct, omit_defaults=True):
                 has_block_receipts=history.has_block_receipts,
                 has_exact_blooms=history.has_exact_blooms,
                 log_density=history.log_density,
+                median_log_density=history.median_log_density,
             )
             self.positions = history.positions or self.positions
 

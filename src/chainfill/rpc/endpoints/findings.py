@@ -118,6 +118,7 @@ class HistoryReport(Struct, omit_defaults=True):
     has_block_receipts: bool | None = None
     has_exact_blooms: bool = False
     log_density: float = 0.0
+    median_log_density: float = 0.0
     highest_reference_log: ReferenceLog | None = None
     positions: dict[bytes, tuple[int, int]] = {}
     """By transaction. They show whether two endpoints number logs differently."""
@@ -135,11 +136,23 @@ class AdmissionReport(Struct, omit_defaults=True):
     history: HistoryReport | None = None
     epoch: int = 0
     """As of the start of the test. `shape` and `history` count only while it is current."""
+    check_weight: float = 0.0
+    """Of the calls that the budget pays for."""
+    claim: int = 0
+    """A random number with which a task asks to be the only one that tests a shape or a gap."""
+    released_claim: int = 0
 
     @classmethod
     def from_finding(cls, finding: Finding) -> "AdmissionReport":
         """For a fault that may have affected all blocks below its `history_start`."""
         return cls(finding, (0, finding.history_start - 1))
+
+
+class CheckAllowance(Struct, frozen=True, array_like=True):
+    allows_samples: bool = True
+    allows_gap_tests: bool = True
+    claim: int = 0
+    """Of the task that tests a shape or a gap at present."""
 
 
 class Admission(Struct, frozen=True, omit_defaults=True):
@@ -166,6 +179,8 @@ class Admission(Struct, frozen=True, omit_defaults=True):
     """A bloom has equaled that of its block's logs, which shows on an endpoint without receipts too."""
     log_density: float = 0.0
     """Logs of all contracts per block, near the head."""
+    median_log_density: float = 0.0
+    """The same, of the probe's windows."""
 
     @property
     def is_last_resort(self) -> bool:

@@ -7,7 +7,7 @@ from msgspec import Struct, field
 
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.method_weights import LOGS_METHOD
-from chainfill.rpc.endpoints.findings import Admission, AdmissionReport, Finding, ReferenceLog
+from chainfill.rpc.endpoints.findings import Admission, AdmissionReport, CheckAllowance, Finding, ReferenceLog
 from chainfill.rpc.endpoints.findings import Contradiction as Contradiction
 
 HEAD_PRIORITY = -1
@@ -149,6 +149,7 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     has_mixed_numbering: bool = False
     """Responses about this chain have given one log different indexes."""
     admission: Admission = field(default=Admission(), name="audit")
+    check_allowance: CheckAllowance = CheckAllowance()
     profile: ChainProfile | None = None
     """Of the chain, so the same for all of its endpoints. None until one has been reported."""
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import MAX_BLOCK, Endpoint
+from chainfill.rpc.endpoints.check_budget import CheckBudget
 from chainfill.rpc.endpoints.findings import Admission, Finding, get_lowest_limit
 from chainfill.rpc.endpoints.limits import EndpointCaps
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
@@ -55,6 +56,7 @@ class EndpointState:
         self.limiter = limiter
         self.caps = EndpointCaps()
         self.trust = EndpointOmissionStats()
+        self._check_budget = CheckBudget()
         self.profile: ChainProfile | None = None
         self.call_counts: Counter[tuple[str, CallPurpose]] = Counter()
         self.has_alternative = False
@@ -208,6 +210,7 @@ class EndpointState:
             lowest_head=trust.lowest_head,
             has_mixed_numbering=trust.has_mixed_numbering,
             admission=self.admission,
+            check_allowance=self._check_budget.get_allowance(),
             profile=self.profile,
         )
 
@@ -240,6 +243,7 @@ class EndpointState:
             if self.trust.admission.record_contradiction(contradiction):
                 self._omission_time = now
         if (admission := report.admission) is not None:
+            self._check_budget.record_report(admission, now)
             if self.profile is not None and self.profile.has_logs_outside_root:
                 self.trust.admission.record_head_blocks(admission.finding, self.trust.head_block or 0)
             if self.trust.admission.record_report(admission):
@@ -269,6 +273,8 @@ class EndpointState:
     def record_exchange(self, report: CallReport, grant: Grant, now: float) -> None:
         outcome = report.outcome
         self._call_count += report.call_count
+        if report.query is not None:
+            self._check_budget.record_fetch(report.call_count)
         for blocks in report.served_ranges:
             self.trust.admission.record_query(blocks, grant.time < self._omission_time)
         if (
