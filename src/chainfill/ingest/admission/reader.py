@@ -7,6 +7,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from typing import NamedTuple, Self
 
+import numpy as np
+
 from chainfill.ingest.admission.evidence import (
     Defect,
     Reading,
@@ -68,7 +70,9 @@ class WitnessReader:
         self.source_filter = build_head_filter(client.sources)
         self.log_filter = log_filter
         self.void_blocks: set[int] = set()
-        """Their witnesses prove nothing: they are of another branch, or a response had unreadable logs."""
+        """Their witnesses prove nothing: they are of another branch, or a log has lost its topics."""
+        self._unreadable_logs: dict[int, set[bytes | None]] = {}
+        """By block, the addresses of the logs that the parser has left out. None stands for any."""
         self.usual_defects = Defect(self.admission.usual_defects)
         self.has_block_receipts = self.admission.has_block_receipts
         self.has_exact_blooms = self.admission.has_exact_blooms
@@ -123,6 +127,11 @@ class WitnessReader:
         missing = find_missing_logs(witnesses, served, self.source_filter)
         for number in self.void_blocks.intersection(missing.block_number.tolist()):
             missing = missing.take(missing.block_number != number)
+        if missing and self._unreadable_logs:
+            rows = zip(missing.block_number.tolist(), map(bytes, missing.address), strict=True)
+            unreadable = self._unreadable_logs
+            is_kept = [unreadable.get(number, set()).isdisjoint((address, None)) for number, address in rows]
+            missing = missing.take(np.array(is_kept))
         return missing
 
     async def send_query(self, query: Query) -> CallResult:
@@ -144,8 +153,11 @@ class WitnessReader:
         if result.logs is None:
             return result
         self.max_log_count = max(self.max_log_count, len(result.logs))
-        invalid_blocks = {log.block_number for log in result.invalid_logs if not log.is_assumed_empty}
-        self.void_blocks.update(query.blocks if None in invalid_blocks else filter(None, invalid_blocks))
+        for log in (item for item in result.invalid_logs if not item.is_assumed_empty):
+            if log.block_number is None:
+                self.void_blocks.update(query.blocks)
+            else:
+                self._unreadable_logs.setdefault(log.block_number, set()).add(log.address)
         # A task that gets a log without topics reads its block from the receipts.
         self.void_blocks.update(
             select_logs_lacking_topics(result.logs, query.log_filter).block_number.tolist()
@@ -376,6 +388,7 @@ class WitnessReader:
         if (
             lacks_logs
             and header.number not in self.void_blocks
+            and header.number not in self._unreadable_logs
             and not (profile and profile.has_deferred_blooms)
         ):
             defects |= Defect.BLOOM

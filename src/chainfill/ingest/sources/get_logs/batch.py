@@ -98,7 +98,7 @@ def read_response(
     response = RangeResponse(
         query,
         logs.block_number,
-        len(result.logs),
+        result.raw_log_count,
         is_sequential(result.logs, requested, limits),
         report.has_unrequested_logs or limits.has_sent_unrequested_logs,
     )
