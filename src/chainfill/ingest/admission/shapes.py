@@ -215,9 +215,9 @@ class ShapeTest:
             span = self._widen_blocks(max(len(self._span), math.ceil(growth * read_count)))
             block_count = min(len(span), growth * read_count)
             width = math.ceil(max(min(self._trusted_width, block_count / 4), block_count / MAX_WINDOW_COUNT))
-            width = min(width, reader.max_range or width)
             count = min(MAX_WINDOW_COUNT, math.ceil(block_count / width))
-            if count * width <= read_count or len(span) <= read_count:
+            # Windows that are nearly as wide as the range cap could show no fault of the width.
+            if min(count * width, len(span)) <= read_count or 2 * width > (reader.max_range or math.inf):
                 return
             self._span, windows = span, spread_windows(span, width, count)
 
