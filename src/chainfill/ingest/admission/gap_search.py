@@ -24,7 +24,8 @@ from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 SHORT_HISTORY_BLOCK_COUNT = 2_048
 """In a history of at most this many blocks, every block without a served log is covered.
 
-A budget could cover little of a longer one, so only its blocks with a gap in their log indexes are read.
+A budget could cover little of a longer one, so only a few blocks are read: those with a gap in their log
+indexes, and those without logs in a dense window.
 """
 MAX_LOG_BLOCK_COUNT, LOG_BLOCK_SHARE = 64, 0.25
 """Blocks with served logs get at most this many headers, and this share of each step."""
@@ -91,12 +92,15 @@ class SearchPlan:
         self._state_roots: dict[int, str] = {}
         self._step = FIRST_STEP
         self._budget = max_header_count
-        self._index_gap_blocks = _sample_blocks(list_index_gap_blocks(logs), MAX_SUSPECT_COUNT)
         log_blocks: list[int] = []
+        empty_blocks: list[int] = []
         last_log_block = int(logs.block_number.max(initial=0))
         for blocks, window_logs in windows:
             inner = list_log_blocks(window_logs or LogBatch.empty())
-            if window_logs is None or len(inner) >= MAX_SPARSE_SHARE * len(blocks):
+            if window_logs is None:
+                continue
+            if len(inner) >= MAX_SPARSE_SHARE * len(blocks):
+                empty_blocks += sorted(set(blocks).difference(inner))
                 continue
             log_blocks += inner
             for lower, upper in pairwise([blocks.start - 1, *inner, blocks.stop]):
@@ -105,13 +109,16 @@ class SearchPlan:
                         range(lower + 1, upper), needs_bounds=upper - lower > MIN_BOUNDED_GAP_LENGTH
                     )
         self._log_blocks = _sample_blocks(log_blocks, MAX_LOG_BLOCK_COUNT)
+        self._first_blocks = _sample_blocks(list_index_gap_blocks(logs), MAX_SUSPECT_COUNT)
+        self._first_blocks += _sample_blocks(empty_blocks, MAX_SUSPECT_COUNT)
+        """They are read whatever the budget."""
 
     def take_blocks(self) -> list[int]:
         """Return the blocks of the next step, or none once the gaps are covered or the budget is spent."""
         step = max(0, min(self._step, self._budget))
         count = math.ceil(LOG_BLOCK_SHARE * step)
-        numbers = [*self._index_gap_blocks, *self._log_blocks[:count]]
-        self._index_gap_blocks, self._log_blocks = [], self._log_blocks[count:]
+        numbers = [*self._first_blocks, *self._log_blocks[:count]]
+        self._first_blocks, self._log_blocks = [], self._log_blocks[count:]
         numbers += self._split_gaps(step - len(numbers))
         self._step, self._budget = min(2 * step, MAX_STEP), self._budget - len(numbers)
         return numbers

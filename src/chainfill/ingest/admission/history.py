@@ -22,6 +22,7 @@ from chainfill.ingest.admission.reader import Window, WitnessReader
 from chainfill.ingest.admission.reexamination import examine_contradiction, has_expired
 from chainfill.ingest.admission.witnesses import (
     GAP_SPACINGS,
+    MIN_WITNESS_BLOCK_COUNT,
     SURPRISING_GAP_SPACINGS,
     Query,
     choose_epoch_block,
@@ -46,7 +47,7 @@ MIN_RECENT_LOG_COUNT = 4
 WINDOW_COUNT = 5
 WINDOW_GROWTH = 16
 MAX_WIDENED_WINDOW_WIDTH = 256
-MAX_TILE_COUNT = 32
+MAX_TILE_COUNT = 64
 """A sparse history that takes at most this many windows is read whole."""
 EMPTY_WINDOW_HEADER_COUNT = 4
 OLD_LOG_COUNT = 12
@@ -94,7 +95,7 @@ def _is_sparse(windows: list[Window], block_count: int) -> bool:
     """Tell whether the searches of headers need all logs of a history of `block_count` blocks."""
     log_block_count = sum(len(list_log_blocks(window.logs)) for window in windows if window.logs)
     if block_count > SHORT_HISTORY_BLOCK_COUNT:
-        return log_block_count < MIN_RECENT_LOG_COUNT
+        return log_block_count < MIN_WITNESS_BLOCK_COUNT
     return log_block_count < MAX_SPARSE_SHARE * sum(len(window.blocks) for window in windows)
 
 
@@ -254,6 +255,8 @@ class _HistoryProbe:
             spacing <= max_spacing and lower_count > SURPRISING_GAP_SPACINGS * spacing
         ):
             return []
+        if 1 < len(log_blocks) < MIN_WITNESS_BLOCK_COUNT:  # So few may well understate it.
+            spacing *= len(log_blocks) / (len(log_blocks) - math.sqrt(len(log_blocks) - 1))
         count = min(math.ceil(GAP_SPACINGS * spacing), MAX_PREFIX_HEADER_COUNT)
         prefix = range(self._blocks.start, first_block)
         # Older blocks may be far sparser.
