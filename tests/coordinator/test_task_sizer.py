@@ -9,7 +9,8 @@ from chainfill.coordinator.scheduling.task_sizer import BackfillLoad, TaskSizer
         (False, 60, 1, True),
         (False, 120, 7, False),
         (False, 120, 8, True),
-        (False, 900, 16, True),
+        (False, 900, 59, False),
+        (False, 900, 60, True),
         (True, 120, 1, True),
     ],
 )

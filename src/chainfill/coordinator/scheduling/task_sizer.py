@@ -43,7 +43,9 @@ If a limit then shows, the ends of those short tasks have cost a few percent of 
 SMALL_WORKER_COUNT = 16
 MIN_ACCEPTED_CALLS = 100
 ACCEPTED_CALLS_PER_TASK = 15
-"""A low rate limit shows within `MIN_ACCEPTED_CALLS`. Without one, further calls earn the first few tasks."""
+"""A low rate limit shows within `MIN_ACCEPTED_CALLS`. Until one shows, accepted calls earn further tasks."""
+MIN_UNLIMITED_CALLS = 1_000
+"""After this many calls without a rate limit, the cores count as scarcer than the calls."""
 TASKS_PER_ADDITIONAL_WORKER = 2
 """Workers beyond `SMALL_WORKER_COUNT` suggest a provider that can feed them, so they get tasks at once."""
 MIN_SPECULATIVE_TASK_BLOCKS = 50_000
@@ -152,8 +154,8 @@ class TaskSizer:
         self.is_large_backfill = not has_limit and load.call_count > MIN_LARGE_BACKFILL_CALLS
         max_task_count = max(self._data_task_count, excess_calls / CALLS_PER_SPECULATIVE_TASK)
         if self._limit_time == -math.inf and load.call_count >= MIN_ACCEPTED_CALLS:
-            earned_count = min(SMALL_WORKER_COUNT, load.call_count / ACCEPTED_CALLS_PER_TASK)
-            max_task_count = max(max_task_count, earned_count)
+            max_task_count = max(max_task_count, load.call_count / ACCEPTED_CALLS_PER_TASK)
+            self.is_large_backfill |= load.call_count > MIN_UNLIMITED_CALLS
         self.ignores_slow_start = not has_limit and load.task_count < max_task_count
         # Otherwise pacing counts as a limit, since the first rejected call can take many seconds to come.
         is_paced = now - self._pacing_time <= RATE_LIMIT_MEMORY_SECONDS
