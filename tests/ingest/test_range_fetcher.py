@@ -275,6 +275,21 @@ async def test_a_long_task_divides_its_filter_and_stays_exact(provider, profiles
     assert max(filter_counts) > 1
 
 
+async def test_blocks_with_half_the_result_cap_are_divided_among_filters(testbed):
+    chain = {
+        "block_count": 300,
+        "event_count": 60_000,
+        "density_ratio": 1,
+        "finality_depth": 5,
+        "block_time": 0,
+    }
+    settings = {f"chain.{key}": value for key, value in chain.items()} | {"provider.max_results": 400}
+    async with open_driver(testbed.start_simulator("small", settings)) as driver:
+        driver.check_digest(await driver.backfill(task_count=1))
+        calls = driver.control.get("counters")["calls_by_method"]
+    assert calls["eth_getBlockReceipts"] < chain["block_count"] / 4, calls
+
+
 async def test_a_stalled_task_gives_its_memory_to_one_that_waits(provider, monkeypatch):
     monkeypatch.setattr("chainfill.ingest.sources.get_logs.range_fetcher.STALL_TIMEOUT", 0.5)
     monkeypatch.setattr("chainfill.ingest.sources.get_logs.merge_memory.UNRESERVED_BYTES", 350_000)

@@ -21,7 +21,14 @@ from chainfill.ingest.sources.get_logs.merge_memory import (
     MergeReservation,
     get_filter_memory,
 )
-from chainfill.ingest.sources.get_logs.plans import Group, Plan, build_plan, divide_group, sum_shares
+from chainfill.ingest.sources.get_logs.plans import (
+    Group,
+    Plan,
+    build_plan,
+    divide_dense_group,
+    divide_group,
+    sum_shares,
+)
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.rpc.endpoints.findings import Admission
@@ -46,6 +53,12 @@ SHARE_ERROR = 0.05
 """Of a filter's share of the logs, which was measured on earlier blocks."""
 MAX_FIRST_PLAN_COST = 3.0
 """Relative to the cheapest plan."""
+MIN_RESPONSE_BLOCKS = 12
+"""Where a response holds fewer blocks, more filters are considered, since each response repeats a block."""
+REPEATED_BLOCKS = 2
+"""Of each response: the one that it repeats, and what rounding and the variance of a block leave unused."""
+WHOLE_BLOCK_CALLS = 6
+"""The refusals, the header, the query by hash and the receipts of a block that no range can prove."""
 MAX_SPILL_RATIO = 8
 LONG_BLOCK_COUNT = 1 << 40
 """Over this many blocks, the fixed costs of a plan vanish."""
@@ -66,6 +79,11 @@ class PlannedFilter(NamedTuple):
     log_filter: LogFilter
     classes: list[TopicClass]
     share_error: float
+
+
+def _estimate_block_calls(density: float, logs_per_call: float) -> float:
+    """Return the calls per block of a filter with `density` logs per block."""
+    return density / max(logs_per_call - REPEATED_BLOCKS * density, density / WHOLE_BLOCK_CALLS)
 
 
 class Planner:
@@ -121,12 +139,18 @@ class Planner:
         plans = sorted(self._list_plans(self._source_filters, limits), key=estimate_calls)
         max_calls = MAX_FIRST_PLAN_COST * estimate_calls(plans[0])
         candidates = (plan for plan in plans if plan.filter_count == 1 and estimate_calls(plan) <= max_calls)
-        return next(candidates, plans[0])
+        plan = next(candidates, plans[0])
+        is_dense = any(self._is_dense(group, limits) for group in plan.groups)
+        return self.choose_plan(block_count, limits) if is_dense else plan
 
     def choose_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
         estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
-        plan = min(self._list_plans(self._source_filters, limits), key=estimate_calls)
-        return min([plan, *self._add_partitions(plan, limits)], key=estimate_calls)
+        plans = list(self._list_plans(self._source_filters, limits))
+        candidates = [best := min(plans, key=estimate_calls), *self._add_partitions(best, limits)]
+        if plans[0] is not best and any(self._is_dense(group, limits) for group in plans[0].groups):
+            # A scan beside a list divides the logs too, but less evenly than several lists.
+            candidates += self._add_partitions(plans[0], limits)
+        return min(candidates, key=estimate_calls)
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
@@ -148,7 +172,8 @@ class Planner:
                 density = share * list_density
                 uncapped_count = min(MAX_RESULTS, density * limits.uncapped_range)
                 logs_per_call = min(max(limits.max_results / call_ratio, uncapped_count), response_limit)
-                group_calls += group.list_count * max(block_count * density / logs_per_call, range_calls)
+                result_calls = block_count * _estimate_block_calls(density, logs_per_call)
+                group_calls += group.list_count * max(result_calls, range_calls)
             call_count += group_calls * (SCAN_PENALTY if group.is_scan else 1.0)
         return call_count
 
@@ -245,12 +270,19 @@ class Planner:
         for scan_count in scan_counts[-1:] if is_scan_forced else scan_counts:
             yield build_plan(required + optional[:scan_count], optional[scan_count:], limits)
 
+    def _is_dense(self, group: Group, limits: EndpointLimits) -> bool:
+        density = (self.statistics.estimate_density(group) or 0.0) / group.list_count
+        return not limits.uncapped_range and MIN_RESPONSE_BLOCKS * density > limits.max_results
+
     def _add_partitions(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""
         response_bytes = limits.max_results * TYPICAL_LOG_BYTES
         max_response_count = self._reservation.get_available_bytes() // response_bytes
         for index, group in enumerate(plan.groups):
-            for divided in divide_group(group, self.statistics.topic_shares):
+            divisions = divide_group(group, shares := self.statistics.topic_shares)
+            if self._is_dense(group, limits):
+                divisions = chain(divisions, divide_dense_group(group, shares))
+            for divided in divisions:
                 other = Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)
                 if other.response_count <= max_response_count:
                     yield other

@@ -18,6 +18,7 @@ MAX_PARTITION_COUNT = 8
 """A group is divided into at most this many filters for the sake of its forecast."""
 TIER_BOUNDS = ((0.09,), (0.04, 0.15))
 """Ways to divide topics into *tiers*. An event is in the next tier once the rarer ones have this share."""
+DENSE_PARTITION_COUNTS = 2, 3, 4, 6, 8, 12
 MIN_PARTITION_SHARE = 0.03
 MIN_PARTITION_ADDRESS_COUNT = 40
 MIN_DROPPED_TOPIC_SETS = 3
@@ -104,6 +105,25 @@ def divide_group(group: Group, topic_shares: dict[bytes, float]) -> Iterator[Gro
         )
         for list_count in range(group.list_count + 1, max_list_count + 1):
             yield divided._replace(list_count=list_count)
+
+
+def divide_dense_group(group: Group, topic_shares: dict[bytes, float]) -> Iterator[Group]:
+    """Yield `group` with filters of about equal density, so that a response holds several blocks."""
+    topics = sorted(group.topics or (), key=lambda topic: -topic_shares.get(topic, 0.0))
+    if group.topic_sets:
+        topics = []  # A cap on topics has divided them.
+    for count in DENSE_PARTITION_COUNTS:
+        if not group.is_scan and group.list_count < count <= group.address_count:
+            yield group._replace(list_count=count)
+        if count <= len(topics) and (total_share := sum_shares(topics, topic_shares)):
+            parts: list[list[bytes]] = [[] for _ in range(count)]
+            for topic in topics:
+                min(parts, key=lambda part: (sum_shares(part, topic_shares), len(part))).append(topic)
+            topic_sets = [
+                TopicSet(tuple(part), sum_shares(part, topic_shares) / total_share) for part in parts
+            ]
+            if min(topic_set.share for topic_set in topic_sets) >= MIN_PARTITION_SHARE:
+                yield group._replace(topic_sets=tuple(topic_sets))
 
 
 def build_plan(
