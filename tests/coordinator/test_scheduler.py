@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from chainfill.coordinator.scheduling.scheduler import UNMEASURED_TASK_LIMIT, ProviderLimits, Scheduler
-from chainfill.coordinator.scheduling.task_sizer import SMALL_WORKER_COUNT, BackfillLoad, TaskSizer
+from chainfill.coordinator.scheduling.task_sizer import BackfillLoad, TaskSizer
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     AddRecord,
@@ -199,14 +199,29 @@ def test_gap_below_all_leases_is_reported_until_it_is_leased():
 
 def test_rate_limit_that_shows_late_cancels_the_high_tasks_that_have_not_started():
     _, scheduler = create_scheduler()
-    for block in range(0, 10 * (SMALL_WORKER_COUNT + 3), 10):
+    for block in range(0, 50, 10):
         assert scheduler.adopt_task(Task(str(block), "test", DEFINITION.version, 0, block, block + 9, 0b111))
-    scheduler.update_task(TaskStatus("170", 171, 179))
+    scheduler.update_task(TaskStatus("30", 31, 39))
     found = []
     for has_rate_limit in (False, True, True):
         scheduler.sizer.observe_load(BackfillLoad(has_rate_limit, True, 300, len(scheduler.leases), 10**7), 0)
         found.append(scheduler.find_excess_tasks())
-    assert found == [[], ["160", "180"], []]
+    assert found == [[], ["20", "40"], []]
+
+
+@pytest.mark.parametrize(("scanned_block", "is_cancelled"), [(2_099, True), (2_499, False)])
+def test_rate_limit_cancels_a_task_under_a_range_cap_unless_it_has_made_many_calls(
+    scanned_block, is_cancelled
+):
+    _, scheduler = create_scheduler()
+    for block in range(0, 3_000, 1_000):
+        assert scheduler.adopt_task(
+            Task(str(block), "test", DEFINITION.version, 0, block, block + 999, 0b111)
+        )
+    remaining_calls = (2_999 - scanned_block) / 10
+    scheduler.update_task(TaskStatus("2000", 2_050, 2_999, remaining_calls, scanned_block=scanned_block))
+    scheduler.sizer.is_limit_new = True
+    assert scheduler.find_excess_tasks(range_cap=10) == ["2000"] * is_cancelled
 
 
 @pytest.mark.parametrize(("remaining_calls", "is_split"), [(60, False), (70, True)])

@@ -32,7 +32,6 @@ from chainfill.coordinator.scheduling.gaps import (
 )
 from chainfill.coordinator.scheduling.task_sizer import (
     MIN_SPLIT_CALLS,
-    SMALL_WORKER_COUNT,
     MeanDensity,
     Measurements,
     TaskSizer,
@@ -52,6 +51,8 @@ MIN_PREMATURE_IDLE_CALLS = 30
 CALLS_PER_SPLIT = 32
 FREE_SPLIT_COUNT = 8
 """A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
+KEPT_TASK_COUNT = 2
+MAX_DISCARDED_CALLS = 20
 MAX_SPLIT_RATIO = 8
 """No task is split while one with this many times its calls can be."""
 MAX_SHARED_FILTER_COUNT = 16
@@ -288,10 +289,19 @@ class Scheduler:
             and self._should_combine(lease.definition, lease.task.first_block, range_cap)
         ]
 
-    def find_excess_tasks(self) -> list[str]:
-        """Return, once, the tasks that were leased before a rate limit showed and have fetched nothing."""
-        starts = self._lease_starts[RecordKind.EVENTS][SMALL_WORKER_COUNT:] if self.sizer.is_limit_new else []
-        return [task_id for block, task_id in starts if self.leases[task_id].status.next_block == block]
+    def find_excess_tasks(self, range_cap: int | None = None) -> list[str]:
+        """Return, once, the tasks that were leased before a rate limit showed and have hardly begun.
+
+        Their blocks then join into fewer tasks, each of which costs calls at both ends.
+        """
+        starts = self._lease_starts[RecordKind.EVENTS][KEPT_TASK_COUNT:] if self.sizer.is_limit_new else []
+        return [
+            lease.task.id
+            for lease in (self.leases[task_id] for _, task_id in starts)
+            if _sends_calls(lease.task)
+            and lease.mean_density.call_count < MAX_DISCARDED_CALLS
+            and (range_cap is not None or lease.status.next_block == lease.task.first_block)
+        ]
 
     def choose_oversized_tasks(self) -> list[str]:
         """Return the tasks to split because they were sized from a far lower density."""

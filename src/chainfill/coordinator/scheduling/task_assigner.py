@@ -156,8 +156,9 @@ class TaskAssigner:
         scheduler.sizer.observe_load(load, now)
         self._is_paced = load.has_rate_limit or (load.is_paced and not scheduler.sizer.ignores_slow_start)
         # The pending record of a cancelled task would collide with those of its successor.
-        range_cap = None if self._pending_requests else load.range_cap
-        for task_id in scheduler.find_costly_discovery(range_cap) + scheduler.find_excess_tasks():
+        saving_ids = {request.task_id for request in self._pending_requests.values()}
+        task_ids = scheduler.find_costly_discovery(None if saving_ids else load.range_cap)
+        for task_id in {*task_ids, *scheduler.find_excess_tasks(load.range_cap)} - saving_ids:
             self.cancel_task(task_id)
         if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
             self._assign_task(session, task)
