@@ -23,14 +23,14 @@ class Cluster:
         self.silent_names = set()
         self.table, self.now, self._placement = LeaderTable(), 0.0, Placement("a")
 
-    def run_rounds(self, seconds, round_seconds=ROUND_SECONDS):
+    def run_rounds(self, seconds, round_seconds=ROUND_SECONDS, write_seconds=0.0):
         """Return the chains that have got a new term."""
         before = self.table.chains
         for _ in range(round(seconds / round_seconds)):
             self.now += round_seconds
             for name in self.members.keys() - self.silent_names:
                 self.members[name] = replace(self.members[name], heartbeat_count=int(self.now * 100))
-            self._placement.observe_members(self.members.values(), self.now)
+            self._placement.observe_members(self.members.values(), self.now, write_seconds)
             self.table = self._placement.decide_table(self.table, self.groups, 0)
             for name in self._placement.list_silent_members():
                 del self.members[name]
@@ -79,6 +79,14 @@ def test_outage_of_the_store_moves_nothing():
     assert not cluster.run_rounds(10, round_seconds=5)
     cluster.silent_names = set()
     assert not cluster.run_rounds(5)
+
+
+def test_takeover_waits_longer_after_slow_writes():
+    cluster = start_cluster(6)
+    cluster.run_rounds(5, round_seconds=1, write_seconds=0.5)
+    cluster.silent_names = {"b"}
+    assert not cluster.run_rounds(3)
+    assert cluster.run_rounds(1)
 
 
 def test_restarted_member_gets_new_terms_at_once():

@@ -7,8 +7,8 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from chainfill.metastore.coordinators import LeaderTable, read_table
-from chainfill.metastore.store import MetadataStore, get_prefix_range
+from chainfill.metastore.coordinators import TABLE_KEY, LeaderTable, decode_table
+from chainfill.metastore.store import MetadataStore, get_key_range, get_prefix_range
 
 PROGRESS_KEY = "progress"
 """Up to format 3, that of the only leader. Its `topic_counts` are continued."""
@@ -134,6 +134,8 @@ def merge_progress(records: Mapping[str, Progress], table: LeaderTable) -> Progr
 
 async def get_progress(store: MetadataStore) -> Progress | None:
     """Return the merged progress of all coordinators."""
-    items = await store.get_range(PROGRESS_KEY, get_prefix_range(PROGRESS_PREFIX)[1])
+    items, tables = await store.get_ranges(
+        [(PROGRESS_KEY, get_prefix_range(PROGRESS_PREFIX)[1], 0), (*get_key_range(TABLE_KEY), 0)]
+    )
     records = {key.removeprefix(PROGRESS_PREFIX): _decoder.decode(value) for key, value in items}
-    return merge_progress(records, await read_table(store)) if records else None
+    return merge_progress(records, decode_table(dict(tables).get(TABLE_KEY))) if records else None

@@ -116,7 +116,7 @@ class Election:
         heartbeat_seconds = time.monotonic() - start_time
         items = dict(await store.get_prefix(ELECTION_PREFIX))
         members = [decode_member(value) for key, value in items.items() if key.startswith(MEMBER_PREFIX)]
-        self._placement.observe_members(members, time.monotonic())
+        self._placement.observe_members(members, time.monotonic(), heartbeat_seconds)
         table = await self._update_table(store, fence, items)
         self._publish_view(ClusterView(fence, table, members, heartbeat_seconds, self._view.account_shares))
         await self._shares.update_shares(store, items.get(SHARES_KEY), members, self._publish_shares)

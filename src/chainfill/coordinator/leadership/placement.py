@@ -5,7 +5,7 @@ Timers decide only when a chain moves. Safety comes from the chain's fence.
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -18,6 +18,9 @@ MIN_SILENT_ROUNDS = 4
 
 So an outage or a slow phase of the store, which delays all heartbeats, moves nothing.
 """
+TAKEOVER_WRITE_COUNT = 8
+MAX_TAKEOVER_SECONDS = 6.0
+"""After slow writes, a failover of the store takes each client a different and longer time."""
 BASE_LOAD = 0.02
 """Added to each indexed chain's share of a core, so that idle chains are spread by their number."""
 RETURN_DELAY_SECONDS = 10.0
@@ -56,11 +59,13 @@ class Placement:
         self._balanced_members: set[tuple[str, int]] = set()
         self._loads: dict[str, float] = {}
         """By chain key, as its leader has last reported it."""
+        self._write_seconds = deque([0.0] * 16, maxlen=16)
         self._term = 0
         self._move_time = self._now = -math.inf
 
-    def observe_members(self, members: Iterable[Member], now: float) -> None:
-        """Call after each own heartbeat, with a later read of all members."""
+    def observe_members(self, members: Iterable[Member], now: float, write_seconds: float = 0.0) -> None:
+        """Call after each own heartbeat, which took `write_seconds`, with a later read of all members."""
+        self._write_seconds.append(write_seconds)
         previous, self._observations, self._now = self._observations, {}, now
         for member in members:
             known = previous.get(member.name)
@@ -79,11 +84,12 @@ class Placement:
         }
 
     def list_silent_members(self) -> list[str]:
+        slow_seconds = sorted(self._write_seconds)[-3]  # The failover of a fast store delays only one or two.
+        timeout = min(max(TAKEOVER_SECONDS, TAKEOVER_WRITE_COUNT * slow_seconds), MAX_TAKEOVER_SECONDS)
         return [
             name
             for name, item in self._observations.items()
-            if item.silent_round_count >= MIN_SILENT_ROUNDS
-            and self._now - item.change_time >= TAKEOVER_SECONDS
+            if item.silent_round_count >= MIN_SILENT_ROUNDS and self._now - item.change_time >= timeout
         ]
 
     def decide_table(self, table: LeaderTable, groups: Sequence[ChainGroup], min_term: int) -> LeaderTable:
