@@ -178,15 +178,16 @@ def test_slow_start_counts_as_a_rate_limit_unless_the_tasks_are_a_small_share_of
 
 
 @pytest.mark.parametrize(
-    ("has_rate_limit", "worker_count", "expected_count"), [(False, 16, 2), (False, 160, 16), (True, 160, 2)]
+    ("has_rate_limit", "worker_count", "expected_counts"),
+    [(False, 16, (3, 3)), (False, 160, (3, 16)), (True, 160, (1, 2))],
 )
-def test_discovery_is_divided_where_many_workers_wait_for_it(has_rate_limit, worker_count, expected_count):
+def test_discovery_is_divided_where_many_workers_wait_for_it(has_rate_limit, worker_count, expected_counts):
     _, scheduler = create_scheduler()
     scheduler.sizer.observe_load(BackfillLoad(has_rate_limit, False, worker_count, 0, 1000), 0)
-    first = scheduler.lease_task(ProviderLimits(), 1 << 30)
-    assert scheduler.lease_task(ProviderLimits(), 1 << 30) is None
+    first, *others = iter(lambda: scheduler.lease_task(ProviderLimits(), 1 << 30), None)
     scheduler.release_task(first.id, is_finished=True)
-    assert len(list(iter(lambda: scheduler.lease_task(ProviderLimits(), 1 << 30), None))) == expected_count
+    later = list(iter(lambda: scheduler.lease_task(ProviderLimits(), 1 << 30), None))
+    assert (1 + len(others), len(others) + len(later)) == expected_counts
 
 
 def test_gap_below_all_leases_is_reported_until_it_is_leased():

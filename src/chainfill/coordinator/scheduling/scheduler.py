@@ -59,6 +59,8 @@ MAX_SHARED_FILTER_COUNT = 16
 """A worker has no memory for two tasks with more filters, so the second would only wait."""
 STALLED_SPLIT_SECONDS = 10.0
 UNMEASURED_TASK_LIMIT = 4
+FIRST_DISCOVERY_TASK_COUNT = 3
+"""Each is `SPAN_GROWTH` times as long as the previous one. One after another, they took a second each."""
 RECEIPTS_TASK_SCALE = 64
 """A call for receipts returns far fewer logs than a range query, and a task should fill a segment."""
 
@@ -486,6 +488,7 @@ class Scheduler:
             return True
         running_count = sum(1 for task in tasks if task.child_mask and not task.event_mask)
         min_count = self.sizer.discovery_task_count if measurements.finished_count else 1
+        min_count = max(min_count, 1 if self.sizer.has_known_limit else FIRST_DISCOVERY_TASK_COUNT)
         return running_count < max(min_count, 1 << measurements.finished_count)
 
     def _choose_end(self, measurements: Measurements, definition: ChainDefinition, first_block: int) -> int:
