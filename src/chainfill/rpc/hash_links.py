@@ -21,10 +21,27 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
 from chainfill.rpc.reference_logs import build_reference_log
+from chainfill.runtime.jit import kernel
+from chainfill.runtime.memory import WORD_SIZE, get_address, load64, multiply_wrapping
 
 MAX_RUN_LENGTH = 4096
 """Of the blocks that a run remembers. Forgetting one can only cost a header."""
-_FACTORS = np.array([pow(0x9E3779B97F4A7C15, power, 1 << 64) for power in range(1, 5)], np.uint64)
+_FACTOR = 0x2545F4914F6CDD1D
+
+
+@kernel
+def _list_block_keys(blocks: NDArray[np.int64], hashes: NDArray[np.uint8], table: NDArray[np.int64]) -> int:
+    """Write each distinct block to `table[0]` and its key to `table[1]`, and return their count."""
+    count = 0
+    for row in range(len(blocks)):
+        table[1, count] = row
+        count += row == len(blocks) - 1 or blocks[row] != blocks[row + 1]
+    for index in range(count):
+        row, key = table[1, index], 0
+        for offset in range(0, WORD_SIZE, 8):
+            key = multiply_wrapping(key ^ load64(get_address(hashes) + WORD_SIZE * row + offset), _FACTOR)
+        table[0, index], table[1, index] = blocks[row], key ^ blocks[row]
+    return count
 
 
 @dataclass(slots=True, eq=False)
@@ -95,11 +112,8 @@ class HashLinks:
     def record_logs(self, logs: LogBatch, first_block: int) -> None:
         """Record the sorted response to a range query from `first_block`."""
         if logs:
-            rows = np.flatnonzero(np.diff(logs.block_number, append=-1))
-            if len(rows) > MAX_RUN_LENGTH:  # Responses overlap at their ends.
-                rows = np.concatenate([rows[: MAX_RUN_LENGTH // 2], rows[-MAX_RUN_LENGTH // 2 :]])
             highest = build_reference_log(logs, len(logs) - 1)
-            self._add_run(highest, first_block, logs.block_number[rows], logs.block_hash[rows])
+            self._add_run(highest, first_block, logs.block_number, logs.block_hash)
 
     def record_headers(self, headers: Sequence[BlockHeader], first_block: int) -> None:
         """Record ascending `headers` on which the blocks from `first_block` depend."""
@@ -114,7 +128,7 @@ class HashLinks:
             parent_number = next((log.block_number for log in parents), linked[0].number - 1)
             numbers = np.array([parent_number, *(header.number for header in linked)])
             hashes = np.frombuffer(
-                b"".join([linked[0].parent_hash, *(item.hash for item in linked)]), np.uint8
+                bytearray().join([linked[0].parent_hash, *(item.hash for item in linked)]), np.uint8
             )
             highest = ReferenceLog(linked[-1].number, b"", None, linked[-1].hash)
             rows = slice(linked[0].parent_hash == ZERO_HASH, None)
@@ -123,7 +137,14 @@ class HashLinks:
     def _add_run(
         self, highest: ReferenceLog, first_block: int, blocks: NDArray[np.int64], hashes: NDArray[np.uint8]
     ) -> None:
-        keys = (hashes.view(np.uint64) @ _FACTORS).view(np.int64) + blocks
+        """`blocks` ascend, and may repeat."""
+        table = np.empty((2, len(blocks)), np.int64)
+        count = _list_block_keys(blocks, hashes, table)
+        if count > MAX_RUN_LENGTH:  # Responses overlap at their ends.
+            table = np.hstack(
+                [table[:, : MAX_RUN_LENGTH // 2], table[:, count - MAX_RUN_LENGTH // 2 : count]]
+            )
+        blocks, keys = table[:, :count].copy()
         added = _Run(highest, min(first_block, blocks.item(0) + 1), blocks, keys)
         if higher := next((run for run in self._runs if run.contains_highest(added)), None):
             self._runs.remove(higher)

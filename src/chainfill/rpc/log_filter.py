@@ -162,10 +162,6 @@ def pack_addresses(addresses: Iterable[bytes]) -> NDArray[np.uint8]:
     return np.frombuffer(bytearray().join(sorted(addresses)), np.uint8).reshape(-1, 20)
 
 
-def match_topics(logs: LogBatch, topics: Sequence[bytes]) -> NDArray[np.bool_]:
-    return LogFilter(tuple(topics), None).match(logs) if topics else np.zeros(len(logs), np.bool_)
-
-
 def compute_logs_bloom(logs: LogBatch) -> int:
     """Return the bloom of all addresses and topics of `logs`, as a big-endian integer."""
     topics = logs.topics[np.arange(logs.topics.shape[1]) < logs.topic_count[:, None]]

@@ -6,8 +6,10 @@ from chainfill.ingest.sources.get_logs.density_forecast import ForecastErrors
 from chainfill.ingest.sources.portal.parser import parse_lines
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.logs.batch import MIN_LAZY_ROW_COUNT, LogBatch
+from chainfill.model.matching.topic_classes import TopicClassifier
 from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
-from chainfill.rpc.log_filter import match_topics
+from chainfill.rpc.hash_links import HashLinks
+from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.parser.responses import parse_response
 from chainfill.rpc.validation import sort_logs
 from chainfill.storage import SegmentWriter
@@ -34,7 +36,7 @@ def _warm_up_encoding() -> None:
 
 
 def _warm_up_validation() -> None:
-    match_topics(sort_logs(build_zero_log()), [bytes(32)])
+    LogFilter((bytes(32),), None).match(sort_logs(build_zero_log()))
 
 
 def _warm_up_lazy_merging() -> None:
@@ -50,6 +52,8 @@ def _warm_up_summaries() -> None:
 
 def _warm_up_forecast() -> None:
     ForecastErrors().choose_fill(0.1)
+    TopicClassifier([(bytes(32),)]).list_blocks(build_zero_log())
+    HashLinks().record_logs(build_zero_log(), 0)
 
 
 WARM_UP_STEPS: Steps = (

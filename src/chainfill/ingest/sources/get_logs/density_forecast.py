@@ -19,7 +19,7 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.log_filter import match_topics
+from chainfill.model.matching.topic_classes import TopicClassifier
 from chainfill.runtime.jit import kernel
 
 MIN_DENSITY = 1e-9
@@ -132,6 +132,7 @@ class DensityForecast:
         self._partitions = partitions
         self._errors = errors
         self.classes = classes
+        self._classifier = TopicClassifier([topic_class.topics for topic_class in classes])
         self.curves = [_LogCurve() for _ in classes]
         self._share_error = share_error
         self._references: list[_Reference] = []
@@ -175,11 +176,9 @@ class DensityForecast:
             start = int(blocks.searchsorted(first_block))
             blocks = blocks[start:]
             lowest_block = min(other.next_block for other in self._partitions)
-            for topic_class, curve in zip(self.classes, self.curves, strict=True):
-                if topic_class.topics is None:
-                    curve.append_blocks(blocks, lowest_block)
-                elif topic_class.topics:
-                    curve.append_blocks(blocks[match_topics(logs, topic_class.topics)[start:]], lowest_block)
+            parts = self._classifier.list_blocks(logs, start)
+            for part, curve in zip(parts, self.curves, strict=True):
+                curve.append_blocks(part, lowest_block)
             self._update_errors(len(blocks), first_block, last_block + 1)
             self.next_block = last_block + 1
         # The later logs say more about the next blocks, unless they are few.
