@@ -6,6 +6,7 @@ import math
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from tests.scenarios.chain import Log
 from tests.scenarios.commitments import format_bloom
@@ -129,6 +130,18 @@ class Times(When):
     def __init__(self, count, predicate, *faults):
         counter = itertools.count()
         super().__init__(lambda call: predicate(call) and next(counter) < count, *faults)
+
+
+class After(When):
+    """The calls from the first that satisfies `predicate` on have `faults`."""
+
+    def __init__(self, predicate, *faults):
+        self._has_begun = False
+        super().__init__(partial(self._update, predicate), *faults)
+
+    def _update(self, predicate, call):
+        self._has_begun = self._has_begun or bool(predicate(call))
+        return self._has_begun
 
 
 class Since(When):

@@ -8,6 +8,7 @@ from tests.scenarios.faults import (
     NO_BLOCK_RECEIPTS,
     NO_RECEIPTS,
     ZERO_BLOOMS,
+    After,
     Alter,
     Backend,
     During,
@@ -99,6 +100,17 @@ ROWS = [
         EXACT,
         [During(Stage.BACKFILL, Reply([], Route.LOGS), seconds=5), Backend(0.1, Reply([], Route.RANGE))],
         Chain(200_000, own=Scattered(20), other=()),
+    ),
+    Scenario(
+        "outage_begins_during_the_search_for_a_workaround",
+        EXACT,
+        [
+            Omit(lambda log, call: call.addresses and log.row % 2),
+            After(
+                lambda call: call.topics and not call.addresses, Times(300, match_all, Reply([], Route.RANGE))
+            ),
+        ],
+        Chain(100_000, own=Scattered(20), other=Scattered(20)),
     ),
     Scenario(
         "every_query_lacks_half",

@@ -33,6 +33,7 @@ from chainfill.ingest.admission.witnesses import (
 )
 from chainfill.ingest.admission.workarounds import RECENT_BLOCK_COUNT, check_shape, serves_known_log
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
+from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import PAUSE_MESSAGE, EndpointClient
 from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, HistoryReport, ReferenceLog
@@ -124,8 +125,9 @@ class _HistoryProbe:
             )
             if first_window.logs is not None or self._windows[0].logs is None:
                 return None
-        _, first_header = await asyncio.gather(
+        *_, first_header = await asyncio.gather(
             self._read_recent_window(),
+            get_profile(client),
             find_first_header(
                 reader, range(self._blocks.start, max(self._blocks.stop, client.limits.lowest_head))
             ),

@@ -117,12 +117,15 @@ class ShapeTest:
         for attempt in range(MAX_ATTEMPT_COUNT if self._witnesses.logs else 0):
             await wait_before_retry(4 * attempt)
             shape = self._shape
-            result: Finding | int = await self._check_lists(shape)
-            if not result:  # The endpoint may refuse the longer lists.
+            lists_result, result = await asyncio.gather(
+                self._check_lists(shape), self._find_passing_width(limit_lists(shape), served_witnesses)
+            )
+            if not (lists_result or isinstance(result, Finding)):  # The endpoint may refuse the longer lists.
                 shape = replace(self._query.shape, block_count=shape.block_count)
-                result = await self._check_lists(shape)
-            if result is True:
-                result = await self._find_passing_width(limit_lists(shape), served_witnesses)
+                lists_result = await self._check_lists(shape)
+                result = result or await self._find_passing_width(limit_lists(shape), served_witnesses)
+            if lists_result is not True and not isinstance(result, Finding):
+                result = lists_result
             if isinstance(result, Finding):
                 return AdmissionReport.from_finding(result)
             if result:

@@ -190,9 +190,13 @@ class _Search:
             self._query = original
             if not self._is_proven or not await self._is_reproducible():
                 return None
-        workaround = await self._change_query()
-        if workaround is None and (header is None or not await self._needs_last_resort(may_wait)):
-            return None
+        if (workaround := await self._change_query()) is None:
+            if header is None or not await self._needs_last_resort(may_wait):
+                return None
+            # In an outage every other query fails too, and single blocks would then be read for good.
+            if may_wait and await self._is_in_outage():
+                return None
+            workaround = await self._change_query()
         # An outage that has ended during the search would pass for a fault of the query.
         if not await self._is_reproducible():
             return None
@@ -458,16 +462,19 @@ class _Search:
         search._allowed_failure_count = self._allowed_failure_count
         return search
 
+    async def _is_in_outage(self) -> bool:
+        """Tell whether the endpoint has returned logs before, and returns none at present."""
+        reader, lowest = self._reader, self._reader.client.limits.lowest_reference_log
+        return lowest is not None and not (
+            await serves_known_log(reader, lowest) or await reader.find_later_log(self._block)
+        )
+
     async def _needs_last_resort(self, may_wait: bool) -> bool:
-        reader, limits = self._reader, self._reader.client.limits
+        reader = self._reader
         if self._has_inner_omission or not may_wait:
             return True
         if self._is_intermittent:
             reader.client.report(omission_count=1)
             return False
-        if self._has_later_log or await reader.find_later_log(self._block):
-            return True
-        is_old = self._block < limits.lowest_head - RECENT_BLOCK_COUNT
-        return is_old and (
-            not (lowest := limits.lowest_reference_log) or await serves_known_log(reader, lowest)
-        )
+        # Without a later log the index may only trail, and a minute's wait costs less than single blocks.
+        return bool(self._has_later_log or await reader.find_later_log(self._block))
