@@ -20,10 +20,11 @@ from pathlib import Path
 
 from installation import install_peer
 from runners import RUNNERS, Run
-from workload import CHAINS, SETTINGS, Workload
+from workload import CHAINS, Workload
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.simulator import Simulator
+from chainfill.testbed.waiting import WaitTimeoutError
 
 DEFAULT_ENTRIES = [("chainfill", 1), ("cryo", 1), ("envio", 1), ("ponder", 0.01)]
 WARMUP_FRACTION = 0.01
@@ -84,7 +85,7 @@ def run_indexer(name, workload, cores, timeout):
             seed=workload.seed,
             scale=workload.scale,
             node_count=len(os.sched_getaffinity(0)),
-            arguments=[f"--set={setting}" for setting in SETTINGS],
+            arguments=[f"--set={setting}" for setting in workload.settings],
         ) as simulator,
     ):
         return RUNNERS[name](Run(workload, simulator, Path(directory), cores, timeout))
@@ -120,18 +121,20 @@ def compare_indexers(options):
     )
     if "chainfill" in dict(options.entries):
         # Untimed, like the peers' installation: the first start on a machine compiles the kernels.
-        run_indexer(
-            "chainfill", Workload(options.chain, options.seed, WARMUP_FRACTION), cores, options.timeout
-        )
+        run_indexer("chainfill", Workload("smooth", options.seed, WARMUP_FRACTION), cores, options.timeout)
     print_row(COLUMN_WIDTHS)
     verdicts = set()
     for seed in range(options.seed, options.seed + options.runs):
         workloads = {fraction: Workload(options.chain, seed, fraction) for _, fraction in options.entries}
         for name, fraction in options.entries:
-            result = run_indexer(name, workloads[fraction], cores, options.timeout)
+            try:
+                result = run_indexer(name, workloads[fraction], cores, options.timeout)
+            except (WaitTimeoutError, subprocess.TimeoutExpired):
+                print(f"{name:>9} has not finished within {options.timeout:g} s", flush=True)
+                continue
             print_result(name, workloads[fraction].event_count, result)
             verdicts.add(result.verdict)
-    if verdicts != {"exact"}:
+    if verdicts - {"exact"}:
         raise ChainfillError("a result differs from the ground truth")
 
 

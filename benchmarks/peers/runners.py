@@ -19,6 +19,7 @@ from installation import PEER_DIRECTORY, SOURCE_DIRECTORY, get_node_environment
 from usage import UsageMonitor
 from workload import SHAPES, Workload, compute_checksum
 
+from chainfill.simulator.catalog import EVENTS
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.processes import BackgroundProcess, ProcessExitedError
 from chainfill.testbed.simulator import Simulator
@@ -148,27 +149,40 @@ def collect_database_result(run, usage, database):
     return Result(usage, counters, database.measure_stored_bytes(), verdict)
 
 
+def plan_cryo_jobs(run, output_directory):
+    """cryo sends one request for each topic, and cannot split a refused range.
+
+    So each job gets the widest range that the provider never refuses, which a user would have to find by
+    trial. Under a rate limit, one job for all logs is used if it needs fewer calls, and the rate is given.
+    """
+    workload, rate = run.workload, run.workload.provider.requests_per_second
+    sizes = {f"0x{shape.topic.hex()}": workload.find_widest_range([index]) for index, shape in SHAPES.items()}
+    calls_per_block = sum(1 / size for size in sizes.values())
+    if rate and (unfiltered_size := workload.find_widest_range(range(len(EVENTS)))) * calls_per_block > 1:
+        sizes, calls_per_block = {None: unfiltered_size}, 1 / unfiltered_size
+    if rate:
+        print(f"cryo needs {round(calls_per_block * workload.last_block)} calls", flush=True)
+    return [
+        {
+            "rpc": run.rpc_url,
+            "blocks": [f"0:{workload.last_block + 1}"],
+            "inner_request_size": size,
+            "chunk_size": 64 * size,
+            "max_concurrent_chunks": 8,
+            "max_concurrent_requests": 32,
+            "compression": ["lz4"],
+            "output_dir": str(output_directory / (topic or "all")),
+            "verbose": False,
+        }
+        | ({"topic0": [topic]} if topic else {})
+        | ({"requests_per_second": max(1, int(rate / size / calls_per_block))} if rate else {})
+        for topic, size in sizes.items()
+    ]
+
+
 def run_cryo(run):
     output_directory = run.directory / "cryo"
-    jobs = []
-    # cryo sends one request for each topic, and cannot split a refused range. Each topic gets the widest
-    # range that the provider never refuses, which a user would have to find by trial.
-    for event_index, shape in SHAPES.items():
-        request_size = run.workload.find_widest_range([event_index])
-        jobs.append(
-            {
-                "rpc": run.rpc_url,
-                "blocks": [f"0:{run.workload.last_block + 1}"],
-                "topic0": ["0x" + shape.topic.hex()],
-                "inner_request_size": request_size,
-                "chunk_size": 64 * request_size,
-                "max_concurrent_chunks": 8,
-                "max_concurrent_requests": 32,
-                "compression": ["lz4"],
-                "output_dir": str(output_directory / shape.name),
-                "verbose": False,
-            }
-        )
+    jobs = plan_cryo_jobs(run, output_directory)
     command = [PEER_DIRECTORY / "cryo/bin/python", SOURCE_DIRECTORY / "freeze_logs.py", json.dumps(jobs)]
     start_time = run.start_clock()
     process = run.start_process(command)
@@ -194,8 +208,10 @@ def compute_cryo_checksums(run, output_directory):
     creation_blocks = pa.array(first_blocks.values())
     checksums = defaultdict(Counter)
     for shape in SHAPES.values():
-        for path in (output_directory / shape.name).glob("*.parquet"):
+        directories = output_directory / f"0x{shape.topic.hex()}", output_directory / "all"
+        for path in (path for directory in directories for path in directory.glob("*.parquet")):
             table = pq.read_table(path)
+            table = table.filter(pc.equal(table["topic0"], pa.scalar(shape.topic, pa.large_binary())))
             indexes = pc.index_in(table["address"], addresses)
             table = table.filter(pc.greater_equal(table["block_number"], creation_blocks.take(indexes)))
             if not len(table):

@@ -17,8 +17,28 @@ from chainfill.simulator.profiles import resolve_profiles
 from chainfill.simulator.timeline import Segment
 from chainfill.simulator.truth import Scope, count_by_block
 
-CHAINS = {"smooth": ("full", 0.0101), "bursty": ("full,bursty", 0.0045)}
-"""Profiles and scale: about 20 million events on 404,000 blocks, and 9 million on 180,000."""
+RATE_LIMIT = ["provider.requests_per_second=200", "provider.latency_ms=30"]
+CHAINS = {
+    "smooth": ("full", 0.0101, []),
+    "bursty": ("full,bursty", 0.0045, []),
+    "result-cap": (
+        "bursty",
+        1,
+        ["chain.block_count=4000000", "chain.event_count=6500000", "provider.max_results=1000", *RATE_LIMIT],
+    ),
+    "range-cap": (
+        "bursty",
+        1,
+        [
+            "chain.block_count=16000000",
+            "chain.event_count=1000000",
+            "provider.max_block_range=2000",
+            *RATE_LIMIT,
+        ],
+    ),
+}
+"""Profiles, scale and settings: about 20 million events on 404,000 blocks, 9 million on 180,000, and two
+chains whose floor is about 8,000 calls."""
 SETTINGS = [
     'chain.factories=["v2"]',
     "chain.block_time=0",
@@ -67,10 +87,11 @@ class Workload:
 
     def __init__(self, chain_name, seed, fraction):
         self.seed = seed
-        self.profile, scale = CHAINS[chain_name]
+        self.profile, scale, own_settings = CHAINS[chain_name]
+        self.settings = [*SETTINGS, *own_settings]
         self.scale = scale * fraction
-        (settings,) = resolve_profiles(self.profile, self.scale, SETTINGS)
-        self.max_results = settings.providers[0].max_results
+        (settings,) = resolve_profiles(self.profile, self.scale, self.settings)
+        self.provider = settings.providers[0]
         self.last_block = settings.chain.block_count
         self._scope = Scope(Chain(seed, settings).get_view((Segment(0, 0),)), 0, self.last_block)
 
@@ -110,6 +131,7 @@ class Workload:
         for rows in view.iterate_rows(0, self.last_block, view.chain.everything):
             count_by_block(rows[np.isin(rows[:, EVENT], event_indexes)], 0, counts)
         totals = np.concatenate([[0], np.cumsum(counts)])
-        stops = np.searchsorted(totals, totals + self.max_results, side="right") - 1
+        stops = np.searchsorted(totals, totals + self.provider.max_results, side="right") - 1
         widths = stops - np.arange(len(totals))
-        return int(widths[stops <= self.last_block].min(initial=self.last_block + 1))
+        max_width = self.provider.max_block_range or self.last_block + 1
+        return int(widths[stops <= self.last_block].min(initial=max_width))

@@ -59,6 +59,10 @@ class MissingBlocksError(PortalError):
     """The portal has no data at the requested block."""
 
 
+class SilentPortalError(PortalError):
+    """A compressor may hold back the few lines of a sparse stream, until the response ends."""
+
+
 class _Metadata(msgspec.Struct):
     start_block: BlockNumber | None = None
 
@@ -185,7 +189,8 @@ class PortalClient:
                     raise await self._interpret_refusal(response)
                 yield response
         except TimeoutError:
-            raise self._build_error(f"it has sent nothing for {IDLE_TIMEOUT_SECONDS:.0f} s") from None
+            self._counts.error_count += 1
+            raise SilentPortalError(f"it has sent nothing for {IDLE_TIMEOUT_SECONDS:.0f} s") from None
         except IsalError as error:  # type: ignore[misc]
             raise self._build_error(f"corrupt gzip body: {error}") from None
         except (aiohttp.ClientError, OSError) as error:

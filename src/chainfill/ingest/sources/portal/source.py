@@ -13,7 +13,12 @@ from numpy.typing import NDArray
 
 from chainfill.ingest.log_source import FetchedRange
 from chainfill.ingest.source_filters import build_source_filters
-from chainfill.ingest.sources.portal.client import MissingBlocksError, PortalClient, PortalError
+from chainfill.ingest.sources.portal.client import (
+    MissingBlocksError,
+    PortalClient,
+    PortalError,
+    SilentPortalError,
+)
 from chainfill.ingest.sources.portal.messages import PortalAccess, PortalCounts, PortalReport
 from chainfill.ingest.sources.portal.parser import PortalBlocks
 from chainfill.ingest.sources.portal.sample_schedule import SampleSchedule
@@ -25,12 +30,13 @@ from chainfill.rpc.headers import ZERO_HASH, BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.storage.blob_store import gather_or_cancel
 
-PROGRESS_SECONDS = 25.0
+PROGRESS_SECONDS = 40.0
 MIN_PROGRESS = 1_000
 """Blocks plus logs. A portal that gives fewer in `PROGRESS_SECONDS` of waiting counts as failing."""
 MIN_MEASURED_SECONDS = 1.5
 MAX_FAILURE_COUNT = 6
 MAX_SKIPPED_BLOCKS = 32
+REQUEST_SHRINKAGE = 8
 
 
 class PortalHint(Struct):
@@ -70,6 +76,7 @@ class PortalSource:
         self._pending_discovery_mask = pending_discovery_mask & source_mask
         self._first_block = self._next_block = first_block
         self._access = access
+        self._max_request_blocks = last_block - first_block + 1
         items = build_source_filters(
             matcher, source_mask, self._pending_discovery_mask, last_block, creation_only
         )
@@ -140,6 +147,8 @@ class PortalSource:
                     self._next_block = min(last_block, self.last_block) + 1
                     yield FetchedRange(LogBatch.empty(), first_block, self._next_block - 1, None)
                 except PortalError as error:
+                    if isinstance(error, SilentPortalError):
+                        self._max_request_blocks = 1 + len(self._choose_request()) // REQUEST_SHRINKAGE
                     failure_count += not error.retry_after
                     delay = max(error.retry_after or 0, 0.05 * 2**failure_count) * random.uniform(1, 1.5)
                     self._waiting_seconds += delay
@@ -148,9 +157,12 @@ class PortalSource:
                         raise
                     await asyncio.sleep(delay)
 
+    def _choose_request(self) -> range:
+        return range(self._next_block, self.last_block + 1)[: self._max_request_blocks]
+
     async def _read_response(self, portal: PortalClient) -> AsyncGenerator[FetchedRange, None]:
         parent_hash, previous_time = None, 0.0
-        blocks = range(self._next_block, self.last_block + 1)
+        blocks = self._choose_request()
         async with contextlib.aclosing(portal.stream_blocks(self._filters, blocks)) as stream:
             while self._next_block <= self.last_block and (lines := await self._wait_for_lines(stream)):
                 if parent_hash is None:
