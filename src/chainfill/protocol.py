@@ -113,13 +113,15 @@ class VerificationTask(Struct, frozen=True):
     """By index, of the endpoints that may settle a difference."""
     is_background: bool
     calls_per_second: float | None = None
+    is_rate_weighted: bool = False
+    """`calls_per_second` counts each call by the weight of its method."""
     settled_logs: dict[int, PackedLogs | None] = {}
     """By the number of each block that is marked as wrong. None if an earlier leader had them."""
     marked_run_ends: tuple[int, ...] = ()
     """The last block of each run of marked blocks. The next block's parent hash shows if it is a fork."""
     disputed_blocks: dict[int, int] = {}
     """As in the report. Without a proof, fewer endpoints cannot settle them."""
-    excess_rates: dict[str, tuple[float, float]] = {}
+    excess_rates: dict[str, tuple[float, float, float, bool]] = {}
     """See `FilterGroup.key`."""
     earliest_records: tuple[ManifestEntry, ...] = ()
     """Those with the first event of each source."""
@@ -143,7 +145,8 @@ class VerificationReport(Struct, tag=18):
 
     id: str
     task_id: str
-    call_count: int = 0
+    call_weight: float = 0.0
+    """Of the block check's calls."""
     compared_blocks: tuple[int, int] | None = None
     """Their stored rows are confirmed, except in `unconfirmed_ranges`."""
     proven_ranges: list[tuple[int, int]] = []
@@ -157,7 +160,9 @@ class VerificationReport(Struct, tag=18):
     wrong_blocks: list[WrongBlock] = []
     repaired_blocks: list[int] = []
     """They were marked as wrong, and all of their records now have the settled logs."""
-    excess_rates: dict[str, tuple[float, float]] = {}
+    excess_rates: dict[str, tuple[float, float, float, bool]] = {}
+    task_row_count: int = 0
+    """The rows that later tasks should have, so that their filters end in few partial responses."""
     pruned_blocks: dict[str, list[int]] = {}
     implausible_gaps: list[tuple[float, int, int]] = []
     """See `ImplausibleGap`."""

@@ -28,6 +28,9 @@ from chainfill.verification.comparison import LogHashes, compare_hashes, find_re
 
 WIDTH_GROWTH = 1.5
 BLOCK_ATTEMPTS = 3
+MIN_FULL_LOG_COUNT = 100
+REPEATED_LOG_SHARE = 0.8
+"""Of the stored logs of a refused query with at least `MIN_FULL_LOG_COUNT`, which its repetition keeps."""
 
 BlockRange = tuple[int, int]
 
@@ -87,7 +90,9 @@ class RecheckCursor:
         """A filter that is refused again and again at its first use may well have too many other logs."""
         if self._excess.rate is None and self._max_width < math.inf:
             return ExcessRate(limits.max_results / self._max_width, limits.max_results)
-        return self._excess.rate
+        if (rate := self._excess.rate) is None or not self._excess.has_measured:
+            return rate
+        return rate._replace(margin_share=self._excess.get_margin(limits.max_results) / limits.max_results)
 
     def take_query(self, limits: EndpointLimits) -> BlockRange:
         first_block, last_block = next(iter(self._unsent))
@@ -109,6 +114,11 @@ class RecheckCursor:
             return self._retry_block(query[0])
         self._excess.record_refusal()
         self._repeat_narrower(query)
+        start, stop = self.log_blocks.searchsorted((query[0], query[1] + 1))
+        if self._failure_counts[query[0]] == 1 and stop - start >= MIN_FULL_LOG_COUNT:
+            # It was planned to be nearly full, and half of its blocks may have all of its logs, or none.
+            end = self.log_blocks.item(start + int(REPEATED_LOG_SHARE * (stop - start)))
+            self._forced_ends[query[0]] = max(query[0], end - 1)
         return Judgement()
 
     def record_response(

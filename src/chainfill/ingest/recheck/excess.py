@@ -7,6 +7,8 @@ DECAY = 0.8
 ERROR_DECAY = 0.95
 MARGIN_DEVIATIONS = 2.5
 REFUSAL_ERROR_GROWTH = 1.5
+MIN_MARGIN_SHARE = 0.025
+"""Few other logs come in bursts, which their deviation understates."""
 MAX_MARGIN_SHARE = 0.5
 
 
@@ -15,9 +17,13 @@ class ExcessRate(NamedTuple):
 
     per_block: float
     per_log: float
+    margin_share: float = 0.0
+    """Of a response, which stays free because their number is uncertain."""
+    follows_logs: bool = False
+    """`per_log` has predicted them better than `per_block`."""
 
     def estimate_count(self, block_count: int, log_count: int) -> float:
-        return min(self.per_block * block_count, self.per_log * (log_count + 1))
+        return self.per_log * (log_count + 1) if self.follows_logs else self.per_block * block_count
 
 
 class ExcessModel:
@@ -35,16 +41,24 @@ class ExcessModel:
     def has_measured(self) -> bool:
         return self._error_weight > 0
 
+    @property
+    def _follows_logs(self) -> bool:
+        by_blocks, by_logs = self._squared_errors
+        return by_logs < by_blocks or (
+            by_logs == by_blocks and self.rate is not None and self.rate.follows_logs
+        )
+
     def predict_count(self, block_count: int, log_count: int) -> float:
         by_blocks, by_logs = self._list_predictions(block_count, log_count)
-        return by_blocks if self._squared_errors[0] <= self._squared_errors[1] else by_logs
+        return by_logs if self._follows_logs else by_blocks
 
     def get_margin(self, capacity: float) -> float:
         """Return the room that a response should leave for the prediction's error."""
         if not self.has_measured:
-            return 0.0 if self.rate == (0, 0) else MAX_MARGIN_SHARE * capacity
+            return 0.0 if self.rate and not any(self.rate) else MAX_MARGIN_SHARE * capacity
         deviation = math.sqrt(min(self._squared_errors) / self._error_weight)
-        return min(MARGIN_DEVIATIONS * deviation, MAX_MARGIN_SHARE * capacity)
+        min_margin = MIN_MARGIN_SHARE * capacity * bool(deviation)
+        return min(max(MARGIN_DEVIATIONS * deviation, min_margin), MAX_MARGIN_SHARE * capacity)
 
     def record_response(self, block_count: int, log_count: int, excess_count: int) -> None:
         predictions = self._list_predictions(block_count, log_count)
@@ -56,7 +70,7 @@ class ExcessModel:
         self._error_weight = ERROR_DECAY * self._error_weight + 1
         excess, blocks, logs = (DECAY * item for item in self._sums)
         self._sums = excess, blocks, logs = excess + excess_count, blocks + block_count, logs + log_count + 1
-        self.rate = ExcessRate(excess / blocks, excess / logs)
+        self.rate = ExcessRate(excess / blocks, excess / logs, 0.0, self._follows_logs)
 
     def record_refusal(self) -> None:
         """The responses that would show the largest errors are the ones that are refused."""

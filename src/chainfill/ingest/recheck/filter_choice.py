@@ -19,7 +19,13 @@ from chainfill.rpc.log_filter import LogFilter
 
 OTHER_SHAPE_COST_RATIO = 0.95
 """A filter without topics is preferred while it needs at most about 5% more calls."""
+MAX_LISTS_WITHOUT_TOPICS = 4
+"""More lists have too few responses each to learn their other logs, which differ from list to list."""
+MIN_SCAN_EXCESS, MAX_SCAN_EXCESS = 0.15, 0.3
+"""A new scan is assumed to have as many other logs as the measured ones, within these shares."""
 PARTIAL_RESPONSE_CALLS = 0.5
+PARTIAL_RESPONSE_SHARE = 0.03
+"""Of a task's calls, which decides how many rows it should have."""
 
 ExcessRates = Mapping[str, ExcessRate]
 """By `FilterGroup.key`, the logs that each of its filters returns besides the stored ones."""
@@ -63,23 +69,42 @@ class Workload(NamedTuple):
     limits: EndpointLimits
 
     def estimate_calls(self, plan: Sequence[FilterGroup], rates: ExcessRates) -> float:
-        """A group that has not been measured counts as free of other logs, so it gets its trial."""
+        """A list that has not been measured counts as free of other logs, so it gets its trial."""
         filter_count = sum(group.filter_count for group in plan)
         excess_count = sum(
             group.filter_count
-            * rates[group.key].estimate_count(self.block_count, self.log_count // filter_count)
+            * rates[group.key].estimate_count(
+                # The sources with the most contracts are scanned, so a scan has most of the logs.
+                self.block_count,
+                self.log_count // (group.filter_count if group.group.is_scan else filter_count),
+            )
             for group in plan
             if group.key in rates
         )
         excess_count += rates.get(get_overlap_key(plan), ExcessRate(0, 0)).per_log * self.log_count
+        if any(item.group.is_scan and item.key not in rates for item in plan):
+            shares = (
+                rate.per_log + rate.margin_share for key, rate in rates.items() if key.startswith("scan")
+            )
+            excess_count += min(max([MIN_SCAN_EXCESS, *shares]), MAX_SCAN_EXCESS) * self.log_count
+        margin_share = sum(
+            item.filter_count * rates[item.key].margin_share for item in plan if item.key in rates
+        )
+        capacity = self.limits.max_results * (1 - margin_share / max(1, filter_count))
         range_calls = max(1.0, self.block_count / (self.limits.max_range or math.inf))
-        result_calls = (self.log_count + excess_count) / self.limits.max_results
+        result_calls = (self.log_count + excess_count) / capacity
         call_count = max(filter_count * range_calls, result_calls + PARTIAL_RESPONSE_CALLS * filter_count)
         return call_count * (1 if all(group.has_topics for group in plan) else OTHER_SHAPE_COST_RATIO)
 
     def choose_plan(self, source_filters: Sequence[SourceFilter], rates: ExcessRates) -> list[FilterGroup]:
         plans = _list_plans(source_filters, self.limits)
         return min(plans, key=lambda plan: self.estimate_calls(plan, rates))
+
+
+def estimate_task_rows(source_filters: Sequence[SourceFilter], limits: EndpointLimits) -> int:
+    """Return the rows from which on a task loses few calls to the last, partial response of each list."""
+    filter_count = sum(group.filter_count for group in next(_list_plans(source_filters, limits)))
+    return int(filter_count * PARTIAL_RESPONSE_CALLS / PARTIAL_RESPONSE_SHARE * limits.max_results)
 
 
 def build_block_filters(
@@ -103,5 +128,6 @@ def _list_plans(
         yield [FilterGroup(group, True) for group in groups]
         lists = [group for group in groups if not group.is_scan and group.topics]
         # The contracts of a source with a stored part have logs that were compared earlier.
-        if lists and not any(item.has_stored_part for item in source_filters):
+        has_stored_part = any(item.has_stored_part for item in source_filters)
+        if 0 < sum(group.list_count for group in lists) <= MAX_LISTS_WITHOUT_TOPICS and not has_stored_part:
             yield [FilterGroup(group, group not in lists) for group in groups]

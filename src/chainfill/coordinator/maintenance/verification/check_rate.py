@@ -1,13 +1,18 @@
-"""How fast the block check may call one endpoint. No I/O and no clock."""
+"""How fast the block check may call one endpoint. No I/O and no clock.
+
+The default budget is in weighted calls, as providers count them. A configured rate is in calls.
+"""
 
 import math
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET
 
+from chainfill.model.config.model import Endpoint
 from chainfill.rpc.endpoints.permits import EndpointStatus
 
-CALLS_PER_BLOCK = 2.5
-INITIAL_CALL_COUNT = 50_000
+BLOCK_CALLS = {"eth_getBlockByNumber": 1.0, "eth_getLogs": 1.0, "eth_getBlockReceipts": 0.5}
+"""For one block on average, since some blooms exclude the sources."""
+INITIAL_WEIGHT = 50_000
 INITIAL_RATE = 100.0
 """For the first calls, which finish a short history within minutes."""
 SUSTAINED_RATE = 2.0
@@ -19,9 +24,13 @@ FACTOR_DOUBLING_SECONDS = 600.0
 
 
 class CheckRate:
-    def __init__(self, configured_rate: float | UnsetType) -> None:
+    def __init__(self, endpoint: Endpoint) -> None:
+        configured_rate = endpoint.block_check_calls_per_second
         self.is_disabled = configured_rate == 0
         self.is_configured = configured_rate is not UNSET
+        self.block_weight = sum(count * endpoint.get_weight(method) for method, count in BLOCK_CALLS.items())
+        self.block_cost = sum(BLOCK_CALLS.values()) if self.is_configured else self.block_weight
+        """In the unit of `rate`."""
         self.rate = configured_rate or SUSTAINED_RATE
         self._configured_rate = configured_rate
         self._factor = 1.0
@@ -29,13 +38,13 @@ class CheckRate:
         self._refused_count: float = math.inf
         self._update_time = 0.0
 
-    def update_rate(self, status: EndpointStatus, call_count: int, now: float) -> None:
-        """`call_count` has the check's calls under all leaders."""
+    def update_rate(self, status: EndpointStatus, weight: float, now: float) -> None:
+        """`weight` is that of the check's calls under all leaders."""
         growth = 2 ** min((now - self._update_time) / FACTOR_DOUBLING_SECONDS, 1)
         is_refused = status.refused_count > self._refused_count
         self._factor = max(self._factor / 2, MIN_FACTOR) if is_refused else min(self._factor * growth, 1)
         self._refused_count, self._update_time = status.refused_count, now
         if (rate := self._configured_rate) is UNSET:
-            rate = INITIAL_RATE if call_count < INITIAL_CALL_COUNT else SUSTAINED_RATE
+            rate = INITIAL_RATE if weight < INITIAL_WEIGHT else SUSTAINED_RATE
             rate = min(rate, MAX_RATE_SHARE * status.requests_per_second)
         self.rate = self._factor * rate

@@ -42,7 +42,7 @@ class Pass:
     endpoint_index: int
     name: str
     task_count: int = 0
-    call_count: int = 0
+    call_weight: float = 0.0
     block_count: int = 0
     busy_seconds: float = 0.0
     silent_seconds: float = 0.0
@@ -52,9 +52,10 @@ class Pass:
     is_unavailable: bool = False
     """It has work, but its endpoint is unhealthy or lacks the blocks."""
     retry_time: float = -math.inf
-    excess_rates: dict[str, tuple[float, float]] = field(default_factory=dict)
+    excess_rates: dict[str, tuple[float, float, float, bool]] = field(default_factory=dict)
     pruned_blocks: dict[str, list[int]] = field(default_factory=dict)
-    """Both only pass from one task to the next."""
+    task_row_count: int = 0
+    """These three only pass from one task to the next."""
     undecided: BlockSet = field(default_factory=BlockSet)
     undecided_reason: str = ""
     failures: deque[tuple[range, str]] = field(default_factory=lambda: deque(maxlen=RETAINED_FAILURES))
@@ -89,7 +90,8 @@ class Pass:
         return is_slow or self.silent_seconds > SILENCE_SECONDS
 
     def record_report(self, report: VerificationReport, is_proof_required: bool, now: float) -> None:
-        self.call_count += report.call_count
+        self.call_weight += report.call_weight
+        self.task_row_count = report.task_row_count or self.task_row_count
         self.excess_rates |= report.excess_rates
         self.pruned_blocks |= report.pruned_blocks
         for number, self.undecided_reason in sorted(report.undecided_blocks.items(), reverse=True):

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from chainfill.coordinator.maintenance.verification.check_rate import CALLS_PER_BLOCK, CheckRate
+from chainfill.coordinator.maintenance.verification.check_rate import CheckRate
 from chainfill.coordinator.maintenance.verification.levels import list_evidence, list_promotions
 from chainfill.coordinator.maintenance.verification.passes import (
     UNDECIDED_BLOCKS_PER_TASK,
@@ -104,7 +104,7 @@ class VerificationPlanner:
         self._endpoints = endpoints
         self._list_endpoints_with_range = list_endpoints_with_range
         self._create_id = create_id
-        self._check_rates = [CheckRate(endpoint.block_check_calls_per_second) for endpoint in endpoints]
+        self._check_rates = list(map(CheckRate, endpoints))
         self._load = VerificationLoad(True, False, 0, ())
         self._now = math.inf
         self._idle_seconds = self._busy_seconds = 0.0
@@ -387,8 +387,9 @@ class VerificationPlanner:
         checked_count = max(
             (sum(last - first + 1 for first, last in item) for _, item in sets.list_sets()), default=0
         )
-        call_count = max(own_pass.call_count, int(CALLS_PER_BLOCK * checked_count))
-        rate.update_rate(self._load.endpoints[own_pass.endpoint_index], call_count, self._now)
+        weight = max(own_pass.call_weight, rate.block_weight * checked_count)
+        rate.update_rate(self._load.endpoints[own_pass.endpoint_index], weight, self._now)
+        options["is_rate_weighted"] = not rate.is_configured
         options["calls_per_second"] = rate.rate / self._get_max_task_count(own_pass, False)
         while self._implausible_gaps:
             _, gap_start, gap_end = heapq.heappop(self._implausible_gaps)
@@ -397,7 +398,7 @@ class VerificationPlanner:
             )
             if gap_start <= min(gap_end, *map(self.get_last_block, self._state.definitions)):
                 return gap_start, gap_end, options
-        block_count = int(options["calls_per_second"] * CHECK_TASK_SECONDS / CALLS_PER_BLOCK)
+        block_count = int(options["calls_per_second"] * CHECK_TASK_SECONDS / rate.block_cost)
         return first_block, first_block + max(MIN_CHECK_BLOCKS, block_count) - 1, options
 
     def _lease_repair(self, definition: ChainDefinition) -> VerificationTask | None:
@@ -449,7 +450,8 @@ class VerificationPlanner:
         **options: Any,
     ) -> VerificationLease:
         state, disputed = self._state, self.wrong_blocks.disputed_blocks
-        last_block, records = select_records(state, definition, gap.first_block, gap.last_block)
+        row_limit = own_pass.task_row_count if own_pass else 0
+        last_block, records = select_records(state, definition, gap.first_block, gap.last_block, row_limit)
         indexes = sorted({endpoint_index, *self._list_settling_endpoints(gap.first_block)})
         if own_pass is None:  # The watermark waits for it, and an unhealthy endpoint may have returned.
             indexes = sorted({*indexes, *self._list_endpoints(gap.first_block, gap.first_block, True)})

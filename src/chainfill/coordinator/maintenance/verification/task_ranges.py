@@ -7,8 +7,9 @@ from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import ChainDefinition
 
-MAX_ROW_COUNT = 1 << 20
-"""A recheck holds 32 bytes for each."""
+DEFAULT_ROW_COUNT = 1 << 20
+MAX_ROW_COUNT = 3 << 20
+"""For a recheck with many address lists. It holds 32 bytes for each."""
 MAX_RECORD_COUNT = 1024
 MAX_INLINE_BYTES = 4 << 20
 
@@ -16,19 +17,18 @@ _get_first_block = attrgetter("first_block")
 
 
 def select_records(
-    state: ChainState, definition: ChainDefinition, first_block: int, last_block: int
+    state: ChainState, definition: ChainDefinition, first_block: int, last_block: int, row_limit: int = 0
 ) -> tuple[int, tuple[ManifestEntry, ...]]:
     """Return the task's last block, which may be below `last_block`, and its records by first block."""
     fingerprints = {source.fingerprint for source in definition.sources}
     records: list[ManifestEntry] = []
     row_count = byte_count = 0
+    row_limit = min(max(row_limit, DEFAULT_ROW_COUNT), MAX_ROW_COUNT)
     streams = (state.get_records(kind, first_block, last_block) for kind in RecordKind)
     for record in merge(*streams, key=_get_first_block):
         if fingerprints.isdisjoint(record.sources):
             continue
-        is_full = (
-            row_count >= MAX_ROW_COUNT or len(records) >= MAX_RECORD_COUNT or byte_count >= MAX_INLINE_BYTES
-        )
+        is_full = row_count >= row_limit or len(records) >= MAX_RECORD_COUNT or byte_count >= MAX_INLINE_BYTES
         if is_full and record.first_block > max(first_block, records[-1].first_block):
             return record.first_block - 1, tuple(records)
         records.append(record)

@@ -67,12 +67,13 @@ class BlockCheck:
         rate, size = task.calls_per_second, MAX_WINDOW_BLOCK_COUNT
         size = size if rate is None else min(size, 1 + int(BLOCKS_PER_CALL_RATE * rate))
         while window := range(findings.next_block, task.last_block + 1)[:size]:
-            start_time, call_count = time.monotonic(), client.call_count
+            start_time, call_count, weight = time.monotonic(), client.call_count, client.call_weight
             await self._check_window(window)
             findings.next_block = window.stop
-            call_count = max(1, client.call_count - call_count)
-            findings.report.call_count += call_count
-            await asyncio.sleep(max(0.0, start_time + call_count / rate - time.monotonic()) if rate else 0)
+            call_count, weight = max(1, client.call_count - call_count), client.call_weight - weight
+            findings.report.call_weight += weight
+            cost = weight if task.is_rate_weighted else call_count
+            await asyncio.sleep(max(0.0, start_time + cost / rate - time.monotonic()) if rate else 0)
 
     async def _check_window(self, window: range) -> None:
         blocks: dict[int, _CheckedBlock] = {}

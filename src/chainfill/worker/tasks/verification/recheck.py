@@ -8,7 +8,7 @@ import numpy as np
 
 from chainfill.ingest.recheck.cursor import BlockRange, Judgement, RecheckCursor
 from chainfill.ingest.recheck.excess import ExcessModel, ExcessRate
-from chainfill.ingest.recheck.filter_choice import FilterGroup, Workload, get_overlap_key
+from chainfill.ingest.recheck.filter_choice import FilterGroup, Workload, estimate_task_rows, get_overlap_key
 from chainfill.ingest.recheck.gaps import find_implausible_gaps
 from chainfill.ingest.source_filters import build_source_filters
 from chainfill.metastore.coverage import get_parent_mask
@@ -77,6 +77,7 @@ class Recheck:
 
     async def run(self) -> None:
         """Raises `TaskError`."""
+        self._findings.report.task_row_count = estimate_task_rows(self._source_filters, self._limits)
         for _ in range(MAX_PLAN_COUNT):  # Only the stored rows tell their count, and how the filters overlap.
             plan = self._get_workload(self._log_count).choose_plan(self._source_filters, self._rates)
             if plan == self._plan and plan:
@@ -182,7 +183,6 @@ class Recheck:
             context.report.log_count = len(result.logs or ())
             if context.report.outcome in _BLOCK_OUTCOMES:
                 context.report.outcome = Outcome.CANCELLED
-        self._findings.report.call_count += 1
         failure = result.failure
         if failure is not None and failure.outcome in _OVERLOAD_OUTCOMES:
             self._overload_count += 1
