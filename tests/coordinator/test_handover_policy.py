@@ -84,5 +84,5 @@ def test_head_is_stale_when_readers_would_refuse_it(report_interval, lag, has_ba
     freshness, report, results = HeadFreshness(0), None, []
     for now in range(1, 60):
         report = ReportHead(now, now, now) if now % report_interval == 0 else report
-        results.append(freshness.observe_chain(now, report, now - lag, has_backlog, now))
+        results.append(freshness.observe_chain(now, report, now - lag, lambda: not has_backlog, now))
     assert any(results[10:]) == is_stale

@@ -29,6 +29,7 @@ def run_locally(
     seed: int = 1,
     fault_count: int = 60,
     isolate: bool = False,
+    other_chains: Annotated[bool, typer.Option(help="Add six chains, so that leaders move by load.")] = True,
     endpoint: EndpointOptions = None,
     settings: SettingsOption = "{}",
     node_option: NodeOptions = None,
@@ -38,7 +39,7 @@ def run_locally(
 ):
     """Start a simulator and the nodes, inject faults, record and check.
 
-    --isolate adds partitions and full disks. It needs `unshare --net --mount` around the command.
+    --isolate adds partitions, slow links and full disks. It needs `unshare --net --mount` around the command.
     """
     from tests.promises.scenarios import run_random_faults
 
@@ -49,6 +50,7 @@ def run_locally(
             fault_count,
             json.loads(settings),
             is_isolated=isolate,
+            has_other_chains=other_chains,
             endpoints=endpoint or (),
             node_options=node_option or (),
             node_count=node_count,

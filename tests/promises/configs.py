@@ -4,13 +4,19 @@ import random
 import re
 
 CONFIG_VARIANTS = ("initial", "full", "changed")
+OTHER_CHAINS_MARKER = "\n# The other chains\n"
 INITIAL_START_BLOCK = 5_000
 UNCHANGED_SOURCES = ("V3Factory",)
 """Those with the same events in the initial and the full config."""
 
 
 def create_config(full_config, variant, seed=0):
-    """`changed` adds an address without logs to a factory."""
+    """`changed` adds an address without logs to a factory. The other chains stay as they are."""
+    checked_config, *others = full_config.partition(OTHER_CHAINS_MARKER)
+    return _create_variant(checked_config, variant, seed) + "".join(others)
+
+
+def _create_variant(full_config, variant, seed):
     if variant == "initial":
         tables = re.split(r"(?m)^(?=\[)", full_config)
         config = "".join(table for table in tables if not table.startswith("[sources.Lending"))

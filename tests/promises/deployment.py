@@ -10,9 +10,12 @@ import sys
 import time
 from pathlib import Path
 
+from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.simulator import Simulator
-from chainfill.testbed.waiting import wait_until
+from chainfill.testbed.verification import GroundTruthMismatchError, verify_ranges
+from chainfill.testbed.waiting import WaitTimeoutError, wait_until
+from tests.promises.configs import OTHER_CHAINS_MARKER
 from tests.promises.node import METADATA_NODE_COUNT, Node
 
 PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
@@ -20,6 +23,7 @@ REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 SECRET = "promise-checker-cluster-secret-0123456789"
 START_TIMEOUT_SECONDS = 300
 """Includes the first compilation of the kernels and the installation of etcd."""
+OTHER_SETTINGS = {"chain.block_time": 1, "chain.live_events_per_block": 5}
 SUBNET = "192.168.231"
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:ff"
 
@@ -63,6 +67,20 @@ class IsolatedMachines:
         self._cleanups.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
 
     @contextlib.contextmanager
+    def limit_link(self, index):
+        commands = [
+            f"tc qdisc {{}} dev port{index} root",
+            f"{self.prefixes[index]} tc qdisc {{}} dev eth0 root",
+        ]
+        for command in commands:
+            run_command(f"{command.format('add')} tbf rate 2mbit burst 32k latency 100ms")
+        try:
+            yield
+        finally:
+            for command in commands:
+                run_command(command.format("delete"))
+
+    @contextlib.contextmanager
     def drop_packets(self, links):
         """Silently lose what each (sender, receiver) pair of node indexes sends. Clients reach all nodes."""
         commands = [
@@ -95,6 +113,7 @@ class Deployment:
         node_count=METADATA_NODE_COUNT,
         required_assurance=None,
         block_check_rate=None,
+        has_other_chains=False,
     ):
         """`settings` and `endpoints` are the simulator's.
 
@@ -113,7 +132,25 @@ class Deployment:
         if block_check_rate:
             endpoint = rf"{{ url = \1, block_check_calls_per_second = {block_check_rate} }}"
             config = re.sub(r'("http[^"]+")', endpoint, config)
-        self.simulator.config_path.write_text(f"{config}\n[api]\npublic = {json.dumps(is_public)}\n")
+        config += f"\n[api]\npublic = {json.dumps(is_public)}\n"
+        self.other_chains = []
+        if has_other_chains:
+            (directory / "others").mkdir()
+            others = cleanups.enter_context(
+                Simulator(
+                    directory / "others",
+                    "six-chains,reorgs",
+                    OTHER_SETTINGS,
+                    seed=seed,
+                    scale=0.005,
+                    arguments=["--host", host],
+                )
+            )
+            self.other_chains = others.chains
+            config += OTHER_CHAINS_MARKER + re.sub(
+                r'(\[sources\.|source = ")', r"\1Other", others.config_path.read_text()
+            )
+        self.simulator.config_path.write_text(config)
         ports = cleanups.enter_context(contextlib.ExitStack())
         port_range = PortRange()
         ports.callback(port_range.release)
@@ -160,6 +197,24 @@ class Deployment:
             node.start()
             self.nodes.append(node)
         self.api_key = None if is_public else self._create_api_key()
+
+    def compare_chain(self, chain):
+        """Stop `chain`, and return None once every server has its events, or else the difference."""
+        chain.run_action("pause")
+        status = chain.run_action("mine", blocks=16)
+        try:
+            for client in (ApiClient(url, chain.chain, self.api_key) for url in self.api_urls):
+                wait_until(
+                    lambda client=client: (
+                        (client.get_status() or {}).get("watermark_hash") == status["head_hash"]
+                    ),
+                    f"the head of chain {chain.chain}",
+                    START_TIMEOUT_SECONDS,
+                )
+                verify_ranges([client], [chain], [(0, status["head_block"])])
+        except (WaitTimeoutError, GroundTruthMismatchError) as error:
+            return str(error)
+        return None
 
     def _create_api_key(self):
         # An attempt that fails may still have taken its name.

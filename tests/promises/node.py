@@ -22,6 +22,9 @@ from tests.promises.configs import create_config
 METADATA_NODE_COUNT = 3
 """The first nodes are the etcd members. All nodes have every other role."""
 FAULT_SECONDS = (2, 4, 7)
+SLOW_FAULT_FACTOR = 3
+"""A handover takes up to 10 s, so slow machines last longer than the other faults."""
+SLOW_PAUSE_SECONDS = 0.3
 ROLES = ("metadata", "storage", "coordinator", "worker", "api", "lookup", "task", "index")
 DISK_ROLES = ("metadata", "storage", "api")
 FILLER_FILE_NAME = "filler"
@@ -183,6 +186,16 @@ class Node:
     def resume(self, role=None):
         apply_to_processes(psutil.Process.resume, self.list_processes(role))
 
+    def slow_down(self, role, seconds):
+        """Pause the processes for most of the time, but never for long enough to miss a heartbeat."""
+        deadline, processes = time.monotonic() + seconds, self.list_processes(role)
+        while time.monotonic() < deadline:
+            apply_to_processes(psutil.Process.suspend, processes)
+            time.sleep(SLOW_PAUSE_SECONDS)
+            apply_to_processes(psutil.Process.resume, processes)
+            time.sleep(SLOW_PAUSE_SECONDS / 15)
+        return bool(processes)
+
     def kill(self, role=None):
         """Return the processes that were killed. The supervisor restarts a single role."""
         processes = self.pause(role)
@@ -290,6 +303,11 @@ class Node:
             time.sleep(seconds)
             apply_to_processes(psutil.Process.resume, processes)
             return bool(processes)
+        if kind == "slow":
+            return self.slow_down(role, SLOW_FAULT_FACTOR * seconds)
+        if kind == "terminate":
+            apply_to_processes(psutil.Process.terminate, processes := self.list_processes(role))
+            return bool(processes)
         if kind == "full-disk":
             with self.fill_disk():
                 time.sleep(seconds)
@@ -309,6 +327,8 @@ NODE_FAULTS = {
     "old-disk": (None, *DISK_ROLES),
     "flip-bits": ("storage", "api"),
     "full-disk": (None,),
+    "slow": (None, "metadata", "coordinator"),
+    "terminate": ("coordinator",),
 }
 """The roles that each kind of fault applies to."""
 
@@ -320,6 +340,8 @@ def list_node_faults():
         faults += [(kind, role, "leader") for role in (None, "coordinator")]
         faults += [(kind, role, "majority") for role in (None, "metadata", "storage")]
         faults += [(kind, role, "all") for role in ("lookup", "task")]
+    faults += [("slow", None, "leader"), ("slow", "coordinator", "leader"), ("slow", "metadata", "all")]
+    faults += [("terminate", "coordinator", "leader")]
     faults += [("kill", None, "all"), ("pause", "coordinator", "all"), ("flip-bits", "storage", "all")]
     return [*faults, ("full-disk", None, "leader"), ("full-disk", None, "all")]
 

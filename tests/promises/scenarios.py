@@ -15,9 +15,10 @@ from tests.promises.client import get_headers
 from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.deployment import START_TIMEOUT_SECONDS, Deployment
 from tests.promises.history import Fault
-from tests.promises.node import FAULT_SECONDS, draw_nodes, list_node_faults
+from tests.promises.node import FAULT_SECONDS, SLOW_FAULT_FACTOR, draw_nodes, list_node_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
 from tests.promises.recorder import create_long_workload, record_history
+from tests.promises.schedule import get_chain_leader
 
 CONFIG_INTERVAL_SECONDS = 15
 RECHECK_FAULT_COUNT = 8
@@ -67,7 +68,7 @@ class Scenario:
             for url in self.deployment.api_urls:
                 with contextlib.suppress(aiohttp.ClientError, TimeoutError, KeyError, ValueError):
                     async with http.get(f"{url}/v1/cluster") as response:
-                        leaders.append(names.index((await response.json())["leader"]))
+                        leaders.append(names.index(get_chain_leader(await response.json())))
         return leaders
 
     async def inject_fault(self, kind, role, indexes, seconds=0):
@@ -94,6 +95,16 @@ class Scenario:
             self.deployment.machines.drop_packets(links),
         ):
             await asyncio.sleep(seconds)
+
+    async def slow_link(self, index, seconds):
+        with self.record_fault("slow-link node", [index]), self.deployment.machines.limit_link(index):
+            await asyncio.sleep(seconds)
+
+    async def audit_other_chains(self):
+        """No client follows them, so each server's final digest is compared."""
+        for chain in self.deployment.other_chains:
+            failure = await asyncio.to_thread(self.deployment.compare_chain, chain)
+            self.recorder.record_audit(Promise.COMPLETE, failure)
 
     async def run_with_reorg(self, fault, kind="longer", delay=0.3):
         """Run the coroutine `fault`, with a reorg `delay` seconds after its start."""
@@ -163,6 +174,7 @@ class Scenario:
         faults += [
             ("partition", direction, "leader") for direction in ("both", "outbound", "inbound", "one link")
         ]
+        faults += [("slow-link", None, target) for target in ("leader", "any")]
         return [*faults, ("partition", "both", "any"), ("partition", "all", "any")]
 
     async def inject_drawn_fault(self, kind, role, target):
@@ -173,6 +185,8 @@ class Scenario:
         print(f"{time.time():.3f} {kind} {role or 'node'} on {indexes} for {seconds} s", flush=True)
         if kind == "partition":
             fault = self.partition_node(role, indexes[0], seconds)
+        elif kind == "slow-link":
+            fault = self.slow_link(indexes[0], SLOW_FAULT_FACTOR * seconds)
         else:
             fault = self.inject_fault(kind, role, indexes, seconds)
         await (self.run_with_reorg(fault, "deep") if target == "leader" else fault)
@@ -331,3 +345,4 @@ async def run_random_faults(directory, seed, fault_count, settings, **options):
         await config_changes
         await scenario.apply_config("full")
         await fail_during_recheck(scenario, settings["provider.requests_per_second"])
+        await scenario.audit_other_chains()

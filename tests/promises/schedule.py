@@ -60,12 +60,18 @@ def generate_faults(seed, interval, node_count):
         offset += math.ceil(QUIET_SECONDS / interval) * interval
 
 
+def get_chain_leader(cluster_status):
+    """Return the node that leads the checked chain."""
+    leaders = cluster_status.get("chain_leaders", {})
+    return leaders["sim"]["node"] if "sim" in leaders else cluster_status["leader"]
+
+
 def is_leader(node):
     with (
         contextlib.suppress(OSError),
         urllib.request.urlopen(f"{node.api_url}/v1/cluster", timeout=2) as response,
     ):
-        return json.load(response)["leader"] == node.name
+        return get_chain_leader(json.load(response)) == node.name
     return False
 
 

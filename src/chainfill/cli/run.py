@@ -37,6 +37,12 @@ ApiProcessesOption = Annotated[
         show_default="from the cores",
     ),
 ]
+CoordinatorsOption = Annotated[
+    int,
+    typer.Option(
+        "--coordinators", min=1, max=16, help="Coordinator processes of each node, for many chains."
+    ),
+]
 ApiBindOption = Annotated[
     str, typer.Option("--api-bind", help="Address of the API. Beyond loopback it requires API keys.")
 ]
@@ -70,6 +76,7 @@ def run_embedded(
     port: Annotated[int, typer.Option(help="Port of the API.")] = DEFAULT_PORT,
     worker_count: WorkersOption = None,
     api_process_count: ApiProcessesOption = None,
+    coordinator_count: CoordinatorsOption = 1,
     api_bind_host: ApiBindOption = LOOPBACK_HOST,
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
@@ -79,7 +86,13 @@ def run_embedded(
     from chainfill.supervisor.plans import CommonOptions, plan_embedded
 
     options = CommonOptions(
-        data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
+        data_directory.absolute(),
+        port,
+        worker_count,
+        api_process_count,
+        api_bind_host,
+        cache_gib,
+        coordinator_count,
     )
     _supervise_deployment(
         config_path, options, lambda: plan_embedded(options), log_format, replaces_secret, stores_only=False
@@ -95,6 +108,7 @@ def run_cluster(
     worker_count: WorkersOption = None,
     node_count: Annotated[int, typer.Option("--nodes", min=1, max=MAX_LOCAL_NODE_COUNT, help="Nodes.")] = 3,
     api_process_count: ApiProcessesOption = None,
+    coordinator_count: CoordinatorsOption = 1,
     api_bind_host: ApiBindOption = LOOPBACK_HOST,
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
@@ -105,7 +119,13 @@ def run_cluster(
     from chainfill.supervisor.plans import CommonOptions, plan_local_cluster
 
     options = CommonOptions(
-        data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
+        data_directory.absolute(),
+        port,
+        worker_count,
+        api_process_count,
+        api_bind_host,
+        cache_gib,
+        coordinator_count,
     )
     _supervise_deployment(
         config_path,
@@ -161,6 +181,7 @@ def run_node(
     ] = None,
     worker_count: WorkersOption = None,
     api_process_count: ApiProcessesOption = None,
+    coordinator_count: CoordinatorsOption = 1,
     api_bind_host: Annotated[
         str | None,
         typer.Option(
@@ -260,6 +281,7 @@ def run_node(
         api_process_count,
         api_bind_host or bind_host,
         cache_gib,
+        coordinator_count,
     )
     deployment = plan_node(options, node)
     _supervise_deployment(config_path, options, lambda: deployment, log_format, replaces_secret, stores_only)

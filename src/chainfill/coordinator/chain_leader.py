@@ -391,7 +391,7 @@ class ChainLeader:
 
     def is_at_head(self) -> bool:
         """Whether readers should get answers for `latest`."""
-        return not (self._has_backlog() or self._is_finished() or self.scheduler.list_portal_leases())
+        return not (self.state.definition is None or self.scheduler.has_work() or self._is_finished())
 
     def _has_backlog(self) -> bool:
         return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)

@@ -62,5 +62,5 @@ async def ensure_store_id(store: MetadataStore) -> None:
 
 async def raise_format_version(store: MetadataStore) -> None:
     """Keep earlier releases from opening the store, before entries that they cannot read are written."""
-    for version in READABLE_FORMAT_VERSIONS[:-1]:
+    while (version := await store.get(FORMAT_VERSION_KEY)) in READABLE_FORMAT_VERSIONS[:-1]:
         await store.transact({FORMAT_VERSION_KEY: version}, {FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION})

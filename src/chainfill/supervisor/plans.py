@@ -22,6 +22,7 @@ from chainfill.supervisor.data_directory import (
 from chainfill.supervisor.topology import (
     DISK_REPORT,
     LOOPBACK_HOST,
+    MAX_LOCAL_NODE_COUNT,
     NodePlan,
     Peer,
     Role,
@@ -52,6 +53,7 @@ class CommonOptions:
     api_process_count: int | None
     api_bind_host: str
     cache_gib: float | None
+    coordinator_count: int = 1
 
     @property
     def cache_bytes(self) -> int | None:
@@ -118,7 +120,7 @@ def plan_embedded(options: CommonOptions) -> Deployment:
         api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS),
         cache_directory=options.cache_directory,
         cache_bytes=options.cache_bytes,
-        coordinator_port=0,
+        coordinator_ports=(0,) * options.coordinator_count,
         api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
     )
     return Deployment((plan,), {"command": "`chainfill run`"}, is_self_contained=True)
@@ -149,7 +151,7 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
             api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS * node_count),
             cache_directory=options.cache_directory,
             cache_bytes=options.cache_bytes,
-            coordinator_port=peer.get_port(Service.COORDINATOR),
+            coordinator_ports=(peer.get_port(Service.COORDINATOR), *[0] * (options.coordinator_count - 1)),
             api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
             core_count=max(1, _count_processes() // node_count),
             lookup_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS * node_count),
@@ -164,7 +166,11 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
 
 def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
     check_node_name(node.name)
-    check_base_port("--port", options.port)
+    further_offsets = (
+        max(Service) + MAX_LOCAL_NODE_COUNT * index for index in range(1, options.coordinator_count)
+    )
+    coordinator_offsets = [Service.COORDINATOR, *further_offsets]
+    check_base_port("--port", options.port, max(*Service, *coordinator_offsets))
     metadata_peers = () if node.external_etcd else node.peers
     storage_peers = () if node.external_bucket else node.storage_peers or node.peers
     if not (node.external_etcd or metadata_peers) or not (node.external_bucket or storage_peers):
@@ -195,7 +201,7 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
         ),
         cache_directory=options.cache_directory,
         cache_bytes=options.cache_bytes,
-        coordinator_port=peer.get_port(Service.COORDINATOR),
+        coordinator_ports=tuple(peer.base_port + offset for offset in coordinator_offsets),
         core_count=_count_processes(),
         lookup_process_count=count_lookup_processes(),
         worker_niceness=WORKER_NICENESS if roles & {Role.STORAGE, Role.API} else 0,

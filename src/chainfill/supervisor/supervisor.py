@@ -256,7 +256,7 @@ def _reserve_port(listener: socket.socket) -> socket.socket:
 async def _check_ports(plan: NodePlan, cleanup: contextlib.AsyncExitStack) -> None:
     services_by_role = {
         Role.API: [Service.API],
-        Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_port else [],
+        Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_ports[0] else [],
         Role.METADATA: [Service.SUPERVISOR, Service.ETCD_CLIENT]
         + ([] if plan.peer_socket_directory else [Service.ETCD_PEER]),
         Role.STORAGE: [Service.LOOKUP, Service.TASK]
@@ -341,11 +341,16 @@ async def _join_cluster(
             await waiter.sleep(f"Waiting for the metadata store: {error}")
 
 
+def _get_coordinator_ports(plan: NodePlan) -> dict[str, int]:
+    """By process name."""
+    return {f"coordinator{index or ''}": port for index, port in enumerate(plan.coordinator_ports)}
+
+
 def _list_indexer_processes(
     plan: NodePlan, forks: ForkClient, local_api_key: str, data_directory: Path
 ) -> Iterator[ProcessSpec]:
     names = {
-        Role.COORDINATOR: ["coordinator"],
+        Role.COORDINATOR: list(_get_coordinator_ports(plan)),
         Role.WORKER: [f"worker{index}" for index in range(plan.worker_count)],
         Role.API: [f"api{index}" for index in range(plan.api_process_count)],
     }
@@ -372,7 +377,7 @@ def _create_indexer_spec(
 ) -> ProcessSpec:
     ports: dict[ProcessRole, int] = {
         Role.API: plan.peer.base_port,
-        Role.COORDINATOR: plan.coordinator_port,
+        Role.COORDINATOR: _get_coordinator_ports(plan).get(name, 0),
         Role.STORAGE: plan.peer.get_port(Service.STORAGE),
     }
     settings = ProcessSettings(

@@ -87,8 +87,8 @@ class NodePlan:
     api_process_count: int
     cache_directory: Path
     cache_bytes: int | None
-    coordinator_port: int
-    """0 lets the operating system choose."""
+    coordinator_ports: tuple[int, ...]
+    """One for each process. 0 lets the operating system choose."""
     core_count: int = 1
     """The node's share of the machine. A storage node forks up to one reader for each."""
     lookup_process_count: int = 1

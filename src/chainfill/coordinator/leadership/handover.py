@@ -7,7 +7,7 @@ calls to the chain's endpoints, and a write to the metadata store. Only a much f
 import math
 import statistics
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from chainfill.metastore.manifest import ReportHead
@@ -45,14 +45,19 @@ class HeadFreshness:
         self._fresh_time = self._stale_time = -math.inf
 
     def observe_chain(
-        self, sequence: int, report: ReportHead | None, watermark: int | None, has_backlog: bool, now: float
+        self,
+        sequence: int,
+        report: ReportHead | None,
+        watermark: int | None,
+        is_at_head: Callable[[], bool],
+        now: float,
     ) -> bool:
         """Return whether the head is stale."""
         if report is not None:
             times = (time for time, seen in reversed(self._samples) if seen < report.after_sequence)
             self._reports.append((next(times, self._start_time), report.head_block))
         self._samples.append((now, sequence))
-        if has_backlog and now - self._fresh_time > BACKLOG_GRACE_SECONDS:
+        if now - self._fresh_time > BACKLOG_GRACE_SECONDS and not is_at_head():
             self._poll_time = now
             return False
         while self._reports and self._reports[0][1] <= (watermark or 0):

@@ -159,9 +159,9 @@ class LeaderMonitor:
         state = leader.state
         watermark = state.get_watermark(state.query_definition) if state.query_definition else None
         is_stale = meter.freshness.observe_chain(
-            state.sequence, state.head_report, watermark, not leader.is_at_head(), now
+            state.sequence, state.head_report, watermark, leader.is_at_head, now
         )
-        if permits.is_node_suspect(leader.name, LEADER_PROCESS):
+        if permits.reachability[leader.name].is_cut_off(LEADER_PROCESS):
             return True
         return is_stale and permits.has_spare_rate(leader.name)
 
