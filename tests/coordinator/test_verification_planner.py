@@ -119,6 +119,16 @@ def test_recheck_starts_after_its_delay_yields_survives_failovers_and_ends():
     assert (len(world.tasks), world.compared_counts) == (task_count, [LAST_BLOCK + 1])
 
 
+def test_planner_is_idle_only_without_work_and_wrong_blocks():
+    world = World([FAST])
+    for seconds, is_idle in (5, False), (START_DELAY_SECONDS, False), (30, True):
+        world.run_for(seconds)
+        assert world.planner.is_idle == is_idle
+    fingerprints = tuple(source.fingerprint for source in world.chain.definition.sources)
+    assert commit(world.state, MarkWrongBlocks(fingerprints, (500,), True)) is None
+    assert not world.planner.is_idle
+
+
 def test_recheck_can_be_turned_off():
     world = World([FAST], "recheck = false")
     world.run_for(200)

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from chainfill.coordinator.record_checks.network_state import (
+    IDLE_INTERVAL_SECONDS,
     MIN_INTERVAL_SECONDS,
     PASSES_AFTER_MISMATCH,
     NetworkState,
@@ -74,6 +75,10 @@ class NetworkGuard:
             for endpoint_index in range(len(self._labels)):
                 group.create_task(self._run_checks(endpoint_index))
             while True:
+                if self._network.is_idle:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(IDLE_INTERVAL_SECONDS):
+                            await self._change.wait()
                 await asyncio.sleep(MIN_INTERVAL_SECONDS)
                 self._publish_change()
 
@@ -122,6 +127,7 @@ class NetworkGuard:
 
     def request_check(self, endpoint_index: int) -> None:
         self._network.endpoints[endpoint_index].is_requested = True
+        self._wake_checks()
 
     def set_head_conflict(self, endpoint_index: int, reason: str | None) -> None:
         """Exclude an endpoint whose head is on another branch, or with `reason` None stop doing so."""
@@ -147,6 +153,9 @@ class NetworkGuard:
             reason = self._head_conflicts.get(index) or state.exclusion_reason
             self._permits.set_endpoint_excluded(self._name, index, reason)
             self._permits.set_mismatch(self._name, index, state.mismatch)
+        self._wake_checks()
+
+    def _wake_checks(self) -> None:
         self._change.set()
         self._change = asyncio.Event()
 
@@ -154,7 +163,7 @@ class NetworkGuard:
         network = self._network
         while True:
             call_count = self._permits.describe_endpoints(self._name)[endpoint_index].call_count
-            has_spare_rate, now = self._has_spare_rate(), time.monotonic()
+            has_spare_rate, now = bool(self._callbacks) and self._has_spare_rate(), time.monotonic()
             has_spare_rate |= network.endpoints[endpoint_index].verified_time < self._urgent_time
             if self._state.tip and network.is_check_due(endpoint_index, call_count, has_spare_rate, now):
                 network.record_start(endpoint_index, call_count, now)

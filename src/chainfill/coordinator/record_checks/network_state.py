@@ -16,6 +16,7 @@ from dataclasses import dataclass
 CALLS_PER_CHECK = 1_000
 """Bounds the calls that are wasted on another network while no commit asks for a check."""
 MIN_INTERVAL_SECONDS = 0.25
+IDLE_INTERVAL_SECONDS = 2.0
 CALLS_PER_COMMIT = 1_000
 MAX_COMMIT_DELAY_SECONDS = 20.0
 """While calls are scarce, commits share a check until one of these is reached. The delay starts lower."""
@@ -57,6 +58,14 @@ class NetworkState:
         """All responses before this time came from the stored branch, or were discarded."""
         times = (state.verified_time for state in self.endpoints if state.exclusion_reason is None)
         return -math.inf if self.pending_discard_count else min(times, default=-math.inf)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether only a new request, or `CALLS_PER_CHECK` further calls, can make a check due."""
+        return self.awaited_time == -math.inf and not any(
+            state.is_requested or state.is_running or state.failure or state.exclusion_reason
+            for state in self.endpoints
+        )
 
     def is_check_due(self, endpoint_index: int, call_count: int, has_spare_rate: bool, now: float) -> bool:
         state = self.endpoints[endpoint_index]

@@ -10,6 +10,7 @@ from chainfill.protocol import AssignVerification, CancelTask
 logger = logging.getLogger(__name__)
 
 SEARCH_INTERVAL_SECONDS = 0.5
+IDLE_SEARCH_INTERVAL_SECONDS = 5.0
 MAX_TASKS_PER_WORKER = 8
 """Of all chains, which bounds its memory."""
 MAX_TASKS_PER_SEARCH = 16
@@ -42,6 +43,8 @@ class VerificationAssigner:
             self._owners[task.id], self._sessions[session][task.id] = session, chain.key
             session.send_update(chain.key, chain.state, task.last_record_block)
             session.channel.send(AssignVerification(task))
+        if self._planner.is_idle:
+            self._search_time = now + IDLE_SEARCH_INTERVAL_SECONDS
 
     def release_task(self, task_id: str, error: str | None = None) -> None:
         if error is not None:

@@ -39,6 +39,8 @@ from chainfill.storage.record_content import read_block_rows, read_record_rows
 logger = logging.getLogger(__name__)
 
 POLL_SECONDS = 0.1
+IDLE_POLL_SECONDS = 2.0
+"""A pending config usually starts a new term, which does not wait for this."""
 RETRY_SECONDS = 1.0
 CALL_TIMEOUT_SECONDS = 30.0
 CALL_ATTEMPT_COUNT = 3
@@ -174,6 +176,7 @@ class NumberingChecker:
         while True:
             if self._state.pending_definition is None:
                 self._verdicts, self._repair_count, self.stall_reason = {}, 0, None
+                await asyncio.sleep(IDLE_POLL_SECONDS)
             elif check_activation(self._state) is None:
                 with suppress(MetadataUnavailableError):
                     await self._run_step()

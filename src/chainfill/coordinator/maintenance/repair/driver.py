@@ -71,6 +71,8 @@ class RepairDriver:
         self._fetch_headers = fetch_headers
         self._save_progress = save_progress
         self._timestamps = TimestampReader(blobs)
+        self._has_requests = asyncio.Event()
+        self._tracker.on_request = self._has_requests.set
         self._jobs: asyncio.Queue[Callable[[], Coroutine[object, object, object]]] = asyncio.Queue()
 
     async def run(self) -> None:
@@ -219,9 +221,15 @@ class RepairDriver:
             self._scheduler.suspect_block = change.block_number
         return rejection
 
+    async def _wait_for_requests(self) -> None:
+        if not self._tracker.has_requests:
+            self._has_requests.clear()
+            await self._has_requests.wait()
+
     async def _retry_after_losses(self) -> None:
         """An attempt that was rejected because a loss was unconfirmed need not wait out its backoff."""
         while True:
+            await self._wait_for_requests()
             loss_count = self._blobs.damage.loss_count
             await asyncio.sleep(POLL_SECONDS)
             if self._blobs.damage.loss_count != loss_count:
@@ -231,6 +239,7 @@ class RepairDriver:
         """Workers fetch by block number, which does not identify an unfinalized block."""
         tracker = self._tracker
         while True:
+            await self._wait_for_requests()
             tracker.now = time.monotonic()
             targets = {create_id(): item for item in select_window(tracker.iterate_targets(is_head=True))}
             for attempt_id, target in targets.items():

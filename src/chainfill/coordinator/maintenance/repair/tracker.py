@@ -13,7 +13,7 @@ Rules:
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import product
 from typing import NamedTuple
@@ -71,6 +71,7 @@ class RepairTracker:
     def __init__(self, state: ChainState) -> None:
         self.now = 0.0
         """The caller's monotonic time."""
+        self.on_request: Callable[[], None] = lambda: None
         self.attempts: dict[str, RepairAttempt] = {}
         self.committing_ids: set[str] = set()
         """The attempts that have sent their rows. Adopted, one would resend them as its own second fetch."""
@@ -94,6 +95,7 @@ class RepairTracker:
 
     def add_request(self, request: RepairRequest) -> list[ManifestEntry]:
         """Return the records that `request` names. A request that has started starts again."""
+        self.on_request()
         state, pending = self._state, Coverage()
         if request.object_key is not None:
             records = [record for record in state.records.values() if _has_object(record, request.object_key)]

@@ -21,6 +21,8 @@ from chainfill.storage.record_builder import create_id
 logger = logging.getLogger(__name__)
 
 PROMOTION_SECONDS = 1.0
+IDLE_SECONDS = 5.0
+"""Between promotions, and between updates of the progress, while the planner has no work."""
 
 FindMismatch = Callable[[Sequence[ReferenceLog], bool], Awaitable[str | None]]
 
@@ -45,6 +47,8 @@ class VerificationDriver:
         self._permits = permits
         self._find_mismatch = find_mismatch
         self._has_other_work = has_other_work
+        self._idle_progress: tuple[float, VerificationProgress] | None = None
+        """With the time at which it expires."""
         self._reports: asyncio.Queue[tuple[VerificationReport, CommitCallback]] = asyncio.Queue()
 
     async def run(self) -> None:
@@ -71,18 +75,22 @@ class VerificationDriver:
         return explain_stall(self._state, self.planner, self._endpoints)
 
     def get_progress(self) -> VerificationProgress:
-        planner = self.planner
-        return VerificationProgress(
+        planner, now = self.planner, time.monotonic()
+        if self._idle_progress is not None and now < self._idle_progress[0] and planner.is_idle:
+            return self._idle_progress[1]
+        progress = VerificationProgress(
             len(planner.leases),
             list(map(planner.get_compared_block, planner.rechecks)),
             list(map(planner.get_compared_block, planner.block_checks)),
             build_warning(self._state, planner, self._endpoints),
         )
+        self._idle_progress = (now + IDLE_SECONDS, progress) if planner.is_idle else None
+        return progress
 
     async def _promote_blocks(self) -> None:
         """Also without a report, since the level may stop waiting for a weak endpoint."""
         while True:
-            await asyncio.sleep(PROMOTION_SECONDS)
+            await asyncio.sleep(IDLE_SECONDS if self.planner.is_idle else PROMOTION_SECONDS)
             await self._committer.commit(self.planner.decide_promotions)
 
     async def _handle_report(self, report: VerificationReport, callback: CommitCallback) -> None:
@@ -109,6 +117,7 @@ class VerificationDriver:
             lease.is_void = True
             return "the blocks have changed since they were compared"
         planner.record_report(lease, report)
+        self._idle_progress = None
         self._log_report(report)
         if report.compared_blocks:
             await self._committer.commit(planner.decide_promotions)

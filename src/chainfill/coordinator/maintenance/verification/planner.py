@@ -123,6 +123,18 @@ class VerificationPlanner:
             item.busy_seconds += seconds * bool(item.task_count)
             item.silent_seconds += seconds * bool(item.task_count or item.is_unavailable or item.is_failing)
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether no answer waits for verification, and a later search delays no retry."""
+        definitions, assurance = self._state.definitions, self._state.assurance
+        return (
+            self._is_due
+            and not (self.leases or assurance.has_wrong_block(0, MAX_BLOCK))
+            and not any(item.required_level for item in definitions)
+            and self._state.pending_definition is None
+            and not any(item.is_failing or item.deferred for item in (*self.rechecks, *self.block_checks))
+        )
+
     def get_last_block(self, definition: ChainDefinition) -> int:
         """Return the highest block that can be verified. The head follower has those above the base."""
         blocks = self._state.get_saved_block(definition), self._state.backfill_end_block
