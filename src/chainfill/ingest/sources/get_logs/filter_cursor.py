@@ -64,7 +64,8 @@ class FilterCursor:
         """The forward queries that have left the window."""
         self._is_window_closed = False
         """No forward query follows until the window is proven."""
-        self._first_confirmation: RangeQuery | None = None
+        self._first_confirmations: deque[RangeQuery] = deque()
+        """Of the gaps beside a large forward response, which is no confirmation itself."""
         self._last_forward_query: RangeQuery | None = None
         self._unanchored_count = 0
         """The last forward queries in a row that have repeated no log."""
@@ -79,7 +80,7 @@ class FilterCursor:
 
     def count_calls(self, limits: EndpointLimits) -> int:
         """Return the calls to request a permit for."""
-        if self._first_confirmation is not None or self._cap_check.is_due:
+        if self._first_confirmations or self._cap_check.is_due:
             return 1
         if self._is_moving_forward(limits):
             return self._count_forward_queries(limits)
@@ -88,7 +89,7 @@ class FilterCursor:
 
     def plan_batch(self, limits: EndpointLimits, call_count: int) -> Batch | None:
         """Return None if the block at the frontier must be read whole."""
-        query, self._first_confirmation = self._first_confirmation, None
+        query = self._first_confirmations.popleft() if self._first_confirmations else None
         if query is not None and self._is_allowed(query, limits):
             return Batch([query], [])
         if (query := self._cap_check.take_query()) is not None and self._is_allowed(query, limits):
@@ -259,7 +260,8 @@ class FilterCursor:
 
     def _clear_window(self) -> None:
         self._window.clear()
-        self._is_window_closed, self._first_confirmation = False, None
+        self._first_confirmations.clear()
+        self._is_window_closed = False
 
     def _record_forward_response(self, summary: ResponseSummary, logs: LogBatch, is_anchored: bool) -> None:
         query, blocks = summary.query, logs.block_number
@@ -269,6 +271,8 @@ class FilterCursor:
         self._unanchored_count = (
             self._unanchored_count + 1 if summary.is_confirmation and not is_anchored else 0
         )
+        if max_range := self._limits[summary.endpoint_index].max_range:
+            self._plan_first_confirmations(query, logs, is_anchored, max_range)
         # What follows a possible cut needs another query, unless that was this one.
         last_block = query.last_block if summary.is_confirmation else blocks.item(-1)
         is_repeated = query == self._last_forward_query and last_block < self.forward_block
@@ -276,13 +280,24 @@ class FilterCursor:
         self._window.append(self.forward_block - 1)
         if is_repeated:
             self.close_window()  # The next forward query would be the same again.
-        max_range = self._limits[summary.endpoint_index].max_range
-        if max_range and not is_anchored and len(blocks) >= MIN_HIDDEN_CAP:
-            # The response does not confirm the end of a gap, and checks count only after a confirmation.
-            anchor_block = self.buffer.find_last_block(query.first_block - 1) or self.proof.next_block
-            last_block = blocks.item(MIN_HIDDEN_CAP - 1) - 1
-            if blocks.item(0) - anchor_block >= max_range and query.first_block <= last_block:
-                self._first_confirmation = RangeQuery(query.first_block, last_block)
+
+    def _plan_first_confirmations(
+        self, query: RangeQuery, logs: LogBatch, is_anchored: bool, max_range: int
+    ) -> None:
+        """Checks count only after a confirmation, so a gap that lacks one would need its own checks."""
+        if is_anchored:
+            return
+        anchor_block = self.buffer.find_last_block(query.first_block - 1) or self.proof.next_block
+        if logs and logs.block_number.item(0) - anchor_block < max_range:
+            return  # The gap can be bridged.
+        if anchor_block + 1 == self.forward_block < query.first_block:
+            # An earlier query of the batch has had many logs.
+            is_small = self.buffer.count_logs(anchor_block, anchor_block) < MIN_HIDDEN_CAP
+            self._first_confirmations.append(RangeQuery(anchor_block + (not is_small), query.first_block - 1))
+        if len(logs) >= MIN_HIDDEN_CAP:
+            last_block = logs.block_number.item(MIN_HIDDEN_CAP - 1) - 1
+            if query.first_block <= last_block:
+                self._first_confirmations.append(RangeQuery(query.first_block, last_block))
 
     def _is_moving_forward(self, limits: EndpointLimits) -> bool:
         block = self.forward_block
