@@ -29,6 +29,7 @@ TIER_LEAD = 2
 """A tier asks until it is this many responses of the next tier ahead, so that both can ask at once."""
 MAX_HELD_RESPONSES = 1.5
 """A tier that holds this many waits instead."""
+MAX_EXTRA_LEAD = 3
 RESULT_CAP_MARGIN = 1.25
 """Responses may exceed the largest one so far by this factor, so that a higher cap is found."""
 SPILL_MARGIN = 1.25
@@ -71,6 +72,8 @@ class PlanRunner:
         create_stream: Callable[[Group, LogFilter, RangeSizer], FilterStream],
     ) -> None:
         self.concurrent_share = CONCURRENT_FILTER_SHARE
+        self._extra_lead = 0
+        """The further responses that each filter may hold."""
         self._plan = plan
         self._numbering = numbering
         self._planner = planner
@@ -210,7 +213,7 @@ class PlanRunner:
             return False
         forecast, capacity = state.stream.sizer.forecast, state.stream.sizer.get_capacity(limits)
         return (
-            forecast.count_known_logs(complete_block + 1) < MAX_HELD_RESPONSES * capacity
+            forecast.count_known_logs(complete_block + 1) < (MAX_HELD_RESPONSES + self._extra_lead) * capacity
             and state.upper_tier.stream.sizer.forecast.predict_covered_logs(forecast.next_block)
             < response_count * capacity
         )
@@ -220,7 +223,7 @@ class PlanRunner:
         first_block = stream.next_block
         logs = await stream.fetch_next()
         block_count = max(1, stream.next_block - first_block)
-        state.due_block = stream.next_block - int(CONCURRENT_FILTER_SHARE * block_count)
+        state.due_block = stream.next_block - int((CONCURRENT_FILTER_SHARE + self._extra_lead) * block_count)
         masks = self._planner.match_logs(logs)
         if state.group.is_scan:
             self._planner.meter.record_false_positives(
@@ -246,9 +249,13 @@ class PlanRunner:
         filter_memory = min(get_filter_memory(available_bytes, len(sizers)), full_response)
         block_count = min(self._get_last_block() - self._next_block + 1, limits.max_range or math.inf)
         byte_count = bytes_per_log * block_count * sum(sizer.forecast.density or 0.0 for sizer in sizers)
-        await self._reservation.resize(
-            int(min(self._plan.response_count * filter_memory, DENSITY_MARGIN * byte_count))
-        )
+        response_count = self._plan.response_count
+        if limits.has_rate_limit and len(sizers) > 1:
+            # With a longer lead a slow response holds up no other filter. A second task would cost calls.
+            spare_count = self._reservation.get_window_bytes(True) // full_response - response_count
+            self._extra_lead = max(0, min(spare_count // len(sizers), MAX_EXTRA_LEAD))
+            response_count += self._extra_lead * len(sizers)
+        await self._reservation.resize(int(min(response_count * filter_memory, DENSITY_MARGIN * byte_count)))
         self._filter_memory = filter_memory
         spill_ratio = self._planner.get_spill_ratio(self._plan, limits)
         self._response_limit = min(spill_ratio * filter_memory, full_response)

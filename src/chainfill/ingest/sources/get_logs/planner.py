@@ -43,11 +43,13 @@ DISCOVERY_PENALTY = 1.1
 MIN_CALL_RATIO = 1.1
 EXTRAPOLATION_CALL_RATIO = 0.25
 """Calls per full response. Each of n equal filters extrapolates over an nth of its range."""
+HALF_WASTE_ERROR = 0.27
+"""At this mean error of the forecast, a full response takes 1.5 calls."""
 FILL_MARGIN = 3
 """A tier loses this many times the relative error with which the lower tiers predict its logs."""
 MAX_CLASS_COUNT = 4
 PARTIAL_RESPONSE_CALLS = 0.5
-PARTITION_CALLS = 0.9
+PARTITION_CALLS = 1.2
 """Each further filter starts with a guessed share and ends with a partial response."""
 SHARE_ERROR = 0.05
 """Of a filter's share of the logs, which was measured on earlier blocks."""
@@ -59,6 +61,7 @@ REPEATED_BLOCKS = 2
 """Of each response: the one that it repeats, and what rounding and the variance of a block leave unused."""
 WHOLE_BLOCK_CALLS = 6
 """The refusals, the header, the query by hash and the receipts of a block that no range can prove."""
+MIN_RANGE_CALLS_PER_FILTER = 2
 MAX_SPILL_RATIO = 8
 LONG_BLOCK_COUNT = 1 << 40
 """Over this many blocks, the fixed costs of a plan vanish."""
@@ -141,7 +144,9 @@ class Planner:
         candidates = (plan for plan in plans if plan.filter_count == 1 and estimate_calls(plan) <= max_calls)
         plan = next(candidates, plans[0])
         is_dense = any(self._is_dense(group, limits) for group in plan.groups)
-        return self.choose_plan(block_count, limits) if is_dense else plan
+        # A later change would discard a response of each filter.
+        is_final = is_dense or (limits.has_rate_limit and plan.filter_count > 1)
+        return self.choose_plan(block_count, limits) if is_final else plan
 
     def choose_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
         estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
@@ -160,12 +165,15 @@ class Planner:
             # Ranges are not sized for a cap that only truncates, but it costs the same calls.
             response_limit = min(response_limit, max(limits.truncation_count, limits.max_log_count, 1))
         call_count = 0.0
+        # At the worst every range is refused, and then its hint is followed.
+        measured_ratio = 1 + 1 / (1 + HALF_WASTE_ERROR / max(self.statistics.errors.untiered_error, 1e-3))
         for group in plan.groups:
             list_density = (self.statistics.estimate_density(group) or 0.0) / group.list_count
             shares = [topic_set.share for topic_set in group.topic_sets] or [1.0]
             group_calls = PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * PARTITION_CALLS
             for index, share in enumerate(shares):
                 call_ratio = MIN_CALL_RATIO + EXTRAPOLATION_CALL_RATIO / group.list_count
+                call_ratio = max(call_ratio, measured_ratio) if limits.has_rate_limit else call_ratio
                 if index:
                     variance = (1 + share / sum(shares[:index])) / limits.max_results
                     call_ratio = 1 + FILL_MARGIN * math.hypot(math.sqrt(variance), SHARE_ERROR / 2)
@@ -278,11 +286,18 @@ class Planner:
         """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""
         response_bytes = limits.max_results * TYPICAL_LOG_BYTES
         max_response_count = self._reservation.get_available_bytes() // response_bytes
+        max_filter_count = math.inf
+        if limits.max_range is not None:
+            # Each filter costs a call for each range, and several for each empty one.
+            range_calls = (
+                self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) / LONG_BLOCK_COUNT * limits.max_range
+            )
+            max_filter_count = range_calls / MIN_RANGE_CALLS_PER_FILTER
         for index, group in enumerate(plan.groups):
-            divisions = divide_group(group, shares := self.statistics.topic_shares)
+            divisions = divide_group(group, shares := self.statistics.topic_shares, limits.has_rate_limit)
             if self._is_dense(group, limits):
                 divisions = chain(divisions, divide_dense_group(group, shares))
             for divided in divisions:
                 other = Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)
-                if other.response_count <= max_response_count:
+                if other.response_count <= max_response_count and other.filter_count <= max_filter_count:
                     yield other

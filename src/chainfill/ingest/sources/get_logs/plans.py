@@ -15,8 +15,8 @@ from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import collect_topics, partition_topics
 
 MAX_PARTITION_COUNT = 8
-"""A group is divided into at most this many filters for the sake of its forecast."""
-TIER_BOUNDS = ((0.09,), (0.04, 0.15))
+"""A group is divided into at most this many filters for the sake of its forecast, except into tiers."""
+TIER_BOUNDS = ((0.09,), (0.04, 0.15), (0.03, 0.08, 0.25))
 """Ways to divide topics into *tiers*. An event is in the next tier once the rarer ones have this share."""
 DENSE_PARTITION_COUNTS = 2, 3, 4, 6, 8, 12
 MIN_PARTITION_SHARE = 0.03
@@ -88,12 +88,12 @@ class Plan(NamedTuple):
         return sum(group.response_count for group in self.groups)
 
 
-def divide_group(group: Group, topic_shares: dict[bytes, float]) -> Iterator[Group]:
+def divide_group(group: Group, topic_shares: dict[bytes, float], has_rate_limit: bool) -> Iterator[Group]:
     """Yield `group` with more filters. Topics come first: a contract's burst shows in only one list."""
     divided = group
-    for bounds in (
-        () if group.topic_sets else TIER_BOUNDS[: max(0, MAX_PARTITION_COUNT // group.list_count - 1)]
-    ):
+    # Each filter also costs CPU time, which is scarcer than calls unless the rate is limited.
+    option_count = len(TIER_BOUNDS) if has_rate_limit else min(2, MAX_PARTITION_COUNT // group.list_count - 1)
+    for bounds in () if group.topic_sets else TIER_BOUNDS[: max(0, option_count)]:
         tiers = _divide_topics(group, topic_shares, bounds)
         if len(tiers) > 1 and min(tier.share for tier in tiers) >= MIN_PARTITION_SHARE:
             yield (divided := group._replace(topic_sets=tiers, has_tiers=True))

@@ -253,8 +253,8 @@ class RangeFetcher:
         )
 
     def _get_window_bytes(self, limits: EndpointLimits) -> int:
-        """A plan of several filters reads no window until its first range has shown its cost."""
-        if self._plan.filter_count > 1 and not self._range_count:
+        """A plan is reviewed only between ranges, so one that may prove too costly reads no window."""
+        if self._plan.has_optional_filters or (self._plan.filter_count > 1 and not self._range_count):
             return 0
         return self._reservation.get_window_bytes(limits.has_rate_limit) // self._plan.filter_count
 
