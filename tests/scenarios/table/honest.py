@@ -67,6 +67,17 @@ def require_history_start_block(row):
 ROWS = [
     Scenario("plain", EXACT, new_block_count=5, max_call_count=2_000),
     Scenario(
+        "rate_limit_and_range_cap_cost_little_more_than_the_floor",
+        EXACT,
+        [cap_range(100)],
+        Chain(100_000, own=Scattered(4), other=()),
+        variants=WITH_ROOT,
+        endpoint_options={"max_requests_per_second": 200},
+        chain_options={"recheck": False},
+        is_recheck_possible=False,
+        max_call_count=1_500,  # The floor is 1,000, and the overlaps add 50.
+    ),
+    Scenario(
         "range_cap",
         EXACT,
         [cap_range(50)],

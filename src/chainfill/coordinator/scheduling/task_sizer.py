@@ -35,6 +35,8 @@ PRIOR_DENSITY_CALLS = 60
 """In the density of one task, that of all tasks counts as this many calls."""
 MIN_BACKLOG_BLOCKS = 10_000
 """This many blocks may need far more calls than their task has estimated so far."""
+BACKLOG_SHARE = 0.02
+"""Under a rate limit they must also be this share of the chain."""
 HINT_BUCKET_BITS = 10
 MIN_LARGE_BACKFILL_CALLS = 10_000
 CALLS_PER_SPECULATIVE_TASK = 200
@@ -137,11 +139,13 @@ class TaskSizer:
         self.is_large_backfill = False
         """And it has no rate limit, so an idle worker costs more than the calls of a split."""
         self._limit_time = self._pacing_time = float("-inf")
+        self._has_ignored_slow_start = False
         self._observation_time = math.inf
         self._range_cap: int | None = None
 
     def observe_load(self, load: BackfillLoad, now: float) -> None:
-        self.is_limit_new = load.has_rate_limit and self.ignores_slow_start
+        self.is_limit_new = load.has_rate_limit and self._has_ignored_slow_start
+        self._has_ignored_slow_start &= not load.has_rate_limit
         self._limit_time = now if load.has_rate_limit else self._limit_time
         self._pacing_time = now if load.is_paced else self._pacing_time
         has_limit = now - self._limit_time <= RATE_LIMIT_MEMORY_SECONDS
@@ -157,6 +161,7 @@ class TaskSizer:
             max_task_count = max(max_task_count, load.call_count / ACCEPTED_CALLS_PER_TASK)
             self.is_large_backfill |= load.call_count > MIN_UNLIMITED_CALLS
         self.ignores_slow_start = not has_limit and load.task_count < max_task_count
+        self._has_ignored_slow_start |= self.ignores_slow_start and not self.has_known_limit
         # Otherwise pacing counts as a limit, since the first rejected call can take many seconds to come.
         is_paced = now - self._pacing_time <= RATE_LIMIT_MEMORY_SECONDS
         self.is_rate_limited = has_limit or (is_paced and not self.ignores_slow_start)
@@ -207,6 +212,10 @@ class TaskSizer:
 
     def is_far_from_end(self, task: Task, status: TaskStatus) -> bool:
         has_many_blocks = status.last_block - status.next_block >= MIN_BACKLOG_BLOCKS
+        if self.has_known_limit:
+            # The last tasks leave much of the rate unused, and the head's calls are due anyway.
+            has_many_blocks &= status.last_block - status.scanned_block > BACKLOG_SHARE * status.last_block
+            return has_many_blocks or status.remaining_calls > 2 * (TASK_CALLS + status.calls_per_task)
         if self.is_rate_limited:
             return has_many_blocks or status.remaining_calls > TASK_CALLS
         is_unmeasured = status.next_block == task.first_block
