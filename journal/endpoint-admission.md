@@ -18,7 +18,7 @@ passed the node, and the chain went live with 372 of 977 events. Each such case 
   other queries, each tested on the same witness. The finding keeps the failing query, which is how it expires.
 - The probe starts at the lowest block that a waiting task needs.
 
-`ingest/admission` has about 2,400 lines. The aim was 1,000. About half of the excess is the defence against backends that differ,
+`ingest/admission` had about 2,400 lines then. The aim was 1,000. About half of the excess is the defence against backends that differ,
 where every trial has to be repeated and compared with a control, and the rest is the search for a trailing log index and for gaps.
 
 ## Options and wrong guesses
@@ -61,4 +61,27 @@ The first guess, that a backend's errors erased a confirmed defect, was wrong.
 ## A probe outlived its finding
 
 In seed 474895045 an endpoint's head fell while it was found to be pruned, so the leader dropped all that it knew about it. A probe that had begun before examined only the blocks
-above the pruned ones, and its report admitted them all (2 of 32 runs). A report now names the finding that it has assumed, and counts only while one as high exists.
+above the pruned ones, and its report admitted them all (2 of 32 runs). Reports of shapes had the same race. Both now carry the endpoint's *epoch*, which every finding, restore and
+change of the URL or the sources replaces. It is random, since a counter repeats after a restore.
+
+## A review's findings
+
+Made by a model that had not written the code. [admission-budget.md](admission-budget.md) has the later costs.
+
+| Fault | Fix |
+|---|---|
+| A test without a witness or a response admitted its shape | It is tried three times, with shorter lists and narrower ranges. Then the range passes, since a chain may have no log, but the test is repeated with each sample and with a task's first logs |
+| Of a range's endpoints only one was tested, and a sampled query hid a wider one | Each endpoint gets its own plan |
+| On a sparse chain the windows were as wide as the query, and a width passed with one witness | They keep the trusted width, and grow in number until 12 blocks have logs. The tested range grows with them |
+| Seed 568501001 lost 5% of its events in 1 of 2 runs: 24 rare witnesses miss such a fault in 3 of 10 tests | New lists are also tested with all frequent events of a window of 200 logs |
+| Seed 789465271 lost events in 2 of 4 runs: malformed logs did not count towards a hidden cap, and voided every witness of their blocks | They count, and void only their own contract |
+| A fault of 1 response in 10 passed 32 trials, and became `max_range = 3` | A query passes after the trials in which the faulty one fails 12 times |
+| Seeds 511405401 and 789465141 took a shard's boundary for ever smaller range limits, because a refusal of the control counted as a failure | A short range across the edge decides first |
+| Seeds 474894844 and 143989451: in an outage of 2 s every other query fails too, so single blocks were read for good | The search waits for a known log and runs again. A last resort whose query always failed expires once a quarter of its trials pass |
+| An index that trailed far got the last resort at once: over 60,000 calls | It waits 60 s like any other: 8,084 calls |
+| Seed 474894769 skips numbers and has no parent links, which passed for pruned headers | If recent headers show both, a header within three times their longest run counts |
+
+Retrying each block of a window of single blocks gained nothing where half of the backends were pruned (92 s against 79 s), and was removed.
+
+**Undecidable.** At the head of that last chain, a skipped number and a block that the node lacks answer alike: no header, and a next block whose parent nobody has.
+The head waits there until the number is finalized.
