@@ -44,4 +44,6 @@ Each of these is the only defence in some row of the scenario table.
 
 ## The price
 
-On a bursty chain most gaps are no longer tested, so a hole there is left to the recheck and the block check. Before, it was found if the filter had a log in at least 1 of 32 blocks.
+At first a gap without credit was not tested at all, and `pruning/hole_after_bursts_that_have_spent_the_budget` became wrong. Such a gap now gets one unfiltered query,
+and 16 headers if that is empty, which finds a hole of all contracts on a chain with logs in a third of its blocks. On a bursty chain, a hole of only some contracts
+is left to the recheck and the block check. Before, it was found if the filter had a log in at least 1 of 32 blocks.

@@ -24,7 +24,16 @@ from tests.scenarios.faults import (
     prune_silently,
     refuse_below,
 )
-from tests.scenarios.scenario import DETECTED, EXACT, RECHECKED, STALLED, UNDECIDABLE, Endpoint, Scenario
+from tests.scenarios.scenario import (
+    DETECTED,
+    EXACT,
+    RECHECKED,
+    STALLED,
+    UNDECIDABLE,
+    WITH_ROOT,
+    Endpoint,
+    Scenario,
+)
 from tests.scenarios.table.common import (
     BOUNDARY,
     SHORT_CHAIN,
@@ -122,6 +131,19 @@ ROWS = [
         Chain(own=Scattered(7), other=[1]),
     ),
     Scenario("hole", STALLED, [lose_logs(lambda log, _: BOUNDARY < log.block < 2_800)]),
+    Scenario(
+        "hole_after_bursts_that_have_spent_the_budget",
+        STALLED,
+        [lose_logs(lambda log, _: 33_500 < log.block < 34_700), cap_range(1_000)],
+        Chain(40_000, own=[n for n in range(0, 40_000, 12) if n % 4_000 < 2_800], other=range(1, 40_000, 2)),
+    ),
+    Scenario(
+        "hole_of_one_contract_after_bursts_that_have_spent_the_budget",
+        DETECTED,
+        [lose_logs(lambda log, _: log.address == OWN and 3_300 < log.block < 3_450), cap_range(100)],
+        Chain(4_000, own=[n for n in range(0, 4_000, 6) if n % 500 < 400], other=range(1, 4_000, 2)),
+        variants=WITH_ROOT,
+    ),
     Scenario("sparse_chain_without_state_roots", STALLED, [prune_silently(10_000)], SPARSE_CHAIN),
     Scenario(
         "sparse_chain_with_a_range_cap", STALLED, [prune_silently(10_000), cap_range(500)], SPARSE_CHAIN

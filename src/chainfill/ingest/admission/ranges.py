@@ -39,6 +39,7 @@ from chainfill.rpc.validation import MIN_HIDDEN_CAP
 MIN_GAP_SHARE = 0.02
 LONG_GAP_BLOCK_COUNT = 10_000
 MAX_GAP_HEADER_COUNT = 192
+UNFUNDED_GAP_BLOCK_COUNT = 16
 EDGE_BLOCK_COUNT = 32
 CATCH_UP_HEADER_COUNTS = 64, 1_024
 """With and without unfiltered windows."""
@@ -124,12 +125,13 @@ class RangeAdmission:
         min_gap_length = min(MIN_GAP_SHARE * limits.lowest_head, LONG_GAP_BLOCK_COUNT)
         gap, spacing = self._gaps.find_gap(served.logs, served.blocks, min_gap_length)
         header_count = GAP_SPACINGS * spacing
-        tests_gap = allowance.allows_gap_tests and header_count <= MAX_GAP_HEADER_COUNT
+        gap = gap[: math.ceil(header_count)] if header_count <= MAX_GAP_HEADER_COUNT else range(0)
         first_new_block = max(served.blocks.start, limits.admission.admitted_through + 1)
         return _Plan(
             not all(limits.admission.covers(entry.query.shape, not is_due) for entry in served.queries),
             is_sampled and allowance.allows_samples,
-            gap[: math.ceil(header_count)] if tests_gap else range(0),
+            gap if allowance.allows_gap_tests else range(0),
+            range(0) if allowance.allows_gap_tests else gap[-UNFUNDED_GAP_BLOCK_COUNT:],
             range(first_new_block, served.blocks.stop) if served.is_at_edge else range(0),
             _list_omitted_logs(Query(self._log_filter, served.blocks), served.logs, limits),
         )
@@ -192,6 +194,8 @@ class _Plan(NamedTuple):
     is_sampled: bool
     gap: range
     """The first blocks after the filter's logs have stopped abruptly."""
+    unfunded_gap: range
+    """The last of those, if the budget pays for no headers. They show only a hole of all contracts."""
     new_blocks: range
     """Above the admitted history."""
     omitted_logs: list[ReferenceLog]
@@ -244,6 +248,7 @@ class _RangeTest:
             *([shape_test.read_witnesses()] if tests_shape else []),
             *([self._read_random_sample()] if plan.is_sampled else []),
             *([self._read_suspects(plan.gap, 2)] if plan.gap else []),
+            *([self._read_unfunded_gap(plan.unfunded_gap)] if plan.unfunded_gap else []),
             *([self._read_new_blocks(plan.new_blocks)] if plan.new_blocks else []),
             *map(self._read_known_log, plan.omitted_logs),
         )
@@ -290,6 +295,15 @@ class _RangeTest:
             numbers, self._served.logs, self._reader.log_filter, max_count
         )
         await self._add_blocks([header.number for header in suspects])
+
+    async def _read_unfunded_gap(self, blocks: range) -> None:
+        reader = self._reader
+        width = reader.get_window_width(reader.admission.median_log_density, MAX_WINDOW_LOG_COUNT)
+        logs = (await reader.read_window(blocks[:width])).logs
+        self._witnesses.add_logs(logs)
+        if not logs:
+            suspects = await reader.find_suspects(blocks, LogBatch.empty(), reader.widest_filter)
+            await self._add_blocks([header.number for header in suspects])
 
     async def _read_new_blocks(self, blocks: range) -> None:
         """A fault may have begun since the history was admitted."""
