@@ -106,7 +106,10 @@ class BlockCheck:
                 and block.verdict is not _BLOOM_EXCLUDES
                 and number not in shown
             ):
-                await self._pruned_sources.check_block(block.header, block.receipt_logs, block.queried_logs)
+                stored = [rows.slice_blocks(number, number) for rows in partitions]
+                await self._pruned_sources.check_block(
+                    block.header, block.receipt_logs, block.queried_logs, stored
+                )
 
     async def _check_links(self, headers: list[BlockHeader], window: range) -> None:
         headers = self._last_headers + headers

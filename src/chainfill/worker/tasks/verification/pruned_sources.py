@@ -1,7 +1,7 @@
 """Finds the logs that an endpoint had pruned without an error before it served their blocks.
 
 Only the header's bloom shows them then. On some chains a failed transaction has bloom bits and no receipt
-too, but pruning differs in that it leaves no older log of the source.
+too. They have no usable root, and pruning differs in that it leaves no older log of the source.
 """
 
 from collections.abc import Sequence
@@ -48,14 +48,18 @@ class PrunedSourceCheck:
         """Both are by source fingerprint."""
 
     async def check_block(
-        self, header: BlockHeader, receipt_logs: LogBatch, queried_logs: LogBatch | None
+        self,
+        header: BlockHeader,
+        receipt_logs: LogBatch,
+        queried_logs: LogBatch | None,
+        stored: Sequence[LogBatch],
     ) -> None:
         """The block has no complete receipts. A node that refuses its query has not served it as empty."""
         vouched_block, number = self._client.endpoint.history_start_block, header.number
         if queried_logs is None or (vouched_block is not UNSET and vouched_block <= number):
             return
-        for source in self.list_unserved_sources(header, [receipt_logs, queried_logs]):
-            if number < await self._find_first_event_block(source) and await self._is_pruned(source, number):
+        for source in self.list_unserved_sources(header, [receipt_logs, queried_logs, *stored]):
+            if await self._is_pruned(source, number):
                 reason = f"the bloom of block {number} shows a log of {source.name} that it does not serve"
                 self._findings.add_contradiction(
                     self._task.endpoint_index, Contradiction(number, reason, needs_refetch=True)
@@ -92,6 +96,10 @@ class PrunedSourceCheck:
 
     async def _is_pruned(self, source: Source, number: int) -> bool:
         """A node that has pruned only since the backfill also lacks the oldest log that it has served."""
+        # Where receipts reproduce the root, a failed transaction has one too.
+        has_root = (await get_profile(self._client)).receipt_encoding is not None
+        if number >= await self._find_first_event_block(source) and not has_root:
+            return False
         limits = self._client.limits
         known = limits.lowest_reference_log or limits.highest_reference_log
         control_block = min(
@@ -105,8 +113,6 @@ class PrunedSourceCheck:
         self._pruned_blocks[source.fingerprint] = self._findings.report.pruned_blocks[source.fingerprint] = (
             numbers
         )
-        # Where receipts reproduce the root, a failed transaction has one too.
-        has_root = (await get_profile(self._client)).receipt_encoding is not None
         return has_root or control_block > number or len(numbers) >= MIN_BLOCK_COUNT
 
     async def _has_receipts(self, number: int) -> bool:
