@@ -94,9 +94,10 @@ def measure_chain(seed, options):
         }
         if options.head_seconds:
             time.sleep(10)
-            chain.post("counters/reset")
+            first_count = indexer.api.get("activity")["calls_by_purpose"]["head"]
             time.sleep(options.head_seconds)
-            head_calls = chain.get("counters")["calls"] * 86_400 / options.head_seconds
+            head_calls = indexer.api.get("activity")["calls_by_purpose"]["head"] - first_count
+            head_calls *= 86_400 / options.head_seconds
             pairs["head"] = head_calls, sum_calls(plan["head_calls_per_day"])
         details = {"floor": chain.get("floor")["calls"], "methods": counters["calls_by_method"], "plan": plan}
     return {"seed": seed, "profile": profile, "settings": settings, "pairs": pairs} | details
@@ -112,7 +113,7 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbelow(2**30), help="of the first run")
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--floor-seconds", type=float, default=15, help="sets the rate limit")
-    parser.add_argument("--head-seconds", type=float, default=0, help="also measure the head, for up to 30 s")
+    parser.add_argument("--head-seconds", type=float, default=0, help="also count the calls at the head")
     parser.add_argument("--json", type=Path, help="also write all figures to this file")
     options, results = parser.parse_args(), []
     with ProcessPoolExecutor(options.jobs) as executor:

@@ -39,14 +39,14 @@ class Estimate(Struct, frozen=True):
 
 
 ZERO, ONE = Estimate(0, 0, 0), Estimate(1, 1, 1)
-RESULT_CAP_OVERHEAD = Estimate(1.05, 1.35, 1.9)
-RANGE_CAP_OVERHEAD = Estimate(1.0, 1.3, 2.3)
+RESULT_CAP_OVERHEAD = Estimate(1.05, 1.45, 2.3)
+RANGE_CAP_OVERHEAD = Estimate(1.0, 1.35, 2.2)
 SPARSE_RANGE_OVERHEAD = Estimate(1.05, 1.7, 3.0)
 RECHECK_OVERHEAD = Estimate(1.0, 1.1, 1.5)
 HEADERS_PER_QUERY = Estimate(0.01, 0.05, 0.25)
-FIXED_CALLS = {LOGS: Estimate(15, 60, 250), HEADERS: Estimate(15, 70, 500), CHAIN_ID: Estimate(2, 5, 30)}
+FIXED_CALLS = {LOGS: Estimate(15, 120, 500), HEADERS: Estimate(15, 70, 500), CHAIN_ID: Estimate(2, 9, 30)}
 FIXED_RECEIPTS = Estimate(0, 8, 30)
-HEAD_VARIATION = Estimate(0.7, 1, 1.5)
+HEAD_VARIATION = Estimate(0.65, 0.95, 1.4)
 DISK_VARIATION = Estimate(0.75, 1, 1.3)
 START_SECONDS = Estimate(1, 4, 10)
 CPU_SECONDS_PER_EVENT = Estimate(1 / 700_000, 1 / 300_000, 1 / 100_000)

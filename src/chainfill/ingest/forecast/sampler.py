@@ -34,6 +34,8 @@ class Sampler:
         self.endpoint = endpoint
         self.call_count = call_count
         """Refused calls included."""
+        self.reserved_count = 0
+        """Calls that are kept for a later step."""
         self.limiter = RateLimiter(endpoint.max_requests_per_second)
         self.refused_rate: float | None = None
         """The weight a second that was accepted between the first refusal and the last."""
@@ -45,7 +47,7 @@ class Sampler:
 
     @property
     def remaining_count(self) -> int:
-        return MAX_CALL_COUNT - self.call_count
+        return max(0, MAX_CALL_COUNT - self.reserved_count - self.call_count)
 
     def build_error(self, cause: str) -> RpcError:
         return RpcError(f"{self.endpoint.label}: {cause}")

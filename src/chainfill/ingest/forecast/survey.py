@@ -30,7 +30,8 @@ from chainfill.storage import SegmentWriter
 
 RECENT_BLOCK_DISTANCES = (10, 100, 1_000)
 DISCOVERY_STRATUM_COUNT = 36
-CAP_CALL_COUNT = 8
+CAP_CALL_COUNT, CAP_SEARCH_COUNT = 5, 3
+"""A burst beside one window is refused long before the window reaches the cap, so several are widened."""
 RETRY_SHARE = 0.3
 """Of the remaining calls, for the windows that are refused."""
 MAX_ENCODED_ROWS = 200_000
@@ -196,11 +197,15 @@ async def _survey_history(sampler: Sampler, windows: WindowSampler, survey: Surv
         block_count = len(np.unique(rows.block_number))
         return LogCounts(len(logs), event_count, len(rows), block_count, bool(rows.block_timestamp.all()))
 
-    stratum_count = max(1, int((1 - RETRY_SHARE) * (sampler.remaining_count - CAP_CALL_COUNT)))
+    sampler.reserved_count = 0 if caps.max_results else CAP_CALL_COUNT * CAP_SEARCH_COUNT
+    stratum_count = max(1, int((1 - RETRY_SHARE) * sampler.remaining_count))
     survey.windows = await windows.sample_strata(log_filter, survey.blocks, stratum_count, count_logs)
-    densest, _ = max(survey.windows, key=lambda item: item[1].log_count / len(item[0].blocks))
-    blocks = range(survey.blocks.start, densest.blocks.stop)
-    await windows.find_result_cap(log_filter, blocks, len(densest.blocks), CAP_CALL_COUNT)
+    sampler.reserved_count = 0
+    fullest = sorted(survey.windows, key=lambda item: -item[1].log_count)[:CAP_SEARCH_COUNT]
+    for window, _ in fullest:
+        blocks = range(survey.blocks.start, window.blocks.stop)
+        await windows.search_result_cap(log_filter, blocks, len(window.blocks), CAP_CALL_COUNT)
+    windows.infer_result_cap()
     if row_count := sum(map(len, encoded_batches)):
         writer = SegmentWriter()
         for rows in sorted(filter(None, encoded_batches), key=lambda rows: rows.block_number[0]):

@@ -24,6 +24,7 @@ WINDOW_LOG_COUNT = 5_000
 WINDOW_FILL = 0.4
 """Of the result cap. A refused window costs a call, and makes bursts count for too little."""
 SHRINKAGE = 5
+MIN_CUT_COUNT = 3
 CAP_PRECISION = 1.15
 UNUSED_TOPIC = b"\xfe" * 32
 ADDRESS_LIST_LENGTHS = (EndpointLimits().max_addresses, 1_000, 500, 100, 10, 1)
@@ -62,6 +63,8 @@ class WindowSampler:
         self._sampler = sampler
         self._generator = generator
         self._max_log_count = 0
+        self._cut_ends: set[int] = set()
+        """The last blocks of the responses with that count, if it is round."""
         self._has_refusal = False
 
     async def _query(self, log_filter: LogFilter, blocks: range) -> CallResult:
@@ -112,15 +115,18 @@ class WindowSampler:
         received = result.logs or LogBatch.empty()
         logs = drop_unrequested_logs(received, log_filter, blocks[0], blocks[-1])
         logs = logs.take(logs.block_number.argsort(kind="stable"))
+        if len(received) > self._max_log_count:
+            self._cut_ends.clear()
         if logs and is_round_count(len(received)) and len(received) >= self._max_log_count:
-            # It may be cut without an error. A second response of that size shows the cap.
-            if len(received) == self._max_log_count:
+            # It may be cut without an error.
+            self._cut_ends.add(last_block := int(logs.block_number[-1]))
+            if len(self._cut_ends) >= MIN_CUT_COUNT:
                 self.caps.max_results = len(received)
-            blocks = range(blocks.start, max(blocks.start + 1, int(logs.block_number[-1])))
+            blocks = range(blocks.start, max(blocks.start + 1, last_block))
         self._max_log_count = max(self._max_log_count, len(received))
         return blocks, logs.slice_blocks(blocks[0], blocks[-1])
 
-    async def find_result_cap(
+    async def search_result_cap(
         self, log_filter: LogFilter, blocks: range, width: int, call_count: int
     ) -> None:
         """Widen a window of `width` at the end of `blocks` until it is refused, or its response is huge."""
@@ -136,6 +142,9 @@ class WindowSampler:
                     refused = wider
                 else:
                     width = wider
+
+    def infer_result_cap(self) -> None:
+        """Where no refusal has stated the cap, the largest response stands for it."""
         if self._has_refusal and not self.caps.max_results and self._max_log_count:
             self.caps.max_results = self._max_log_count
 
@@ -158,7 +167,7 @@ class WindowSampler:
         def choose_width(index: int) -> int:
             neighbours = sorted(densities, key=lambda other: (abs(other - index), other))[:3]
             density = max((densities[other] for other in neighbours), default=1e-12)
-            guessed_cap = 2 * self._max_log_count if self._has_refusal else 0
+            guessed_cap = 3 * self._max_log_count if self._has_refusal else 0
             log_count = min(
                 WINDOW_LOG_COUNT, WINDOW_FILL * (self.caps.max_results or guessed_cap or math.inf)
             )
