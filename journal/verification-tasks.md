@@ -57,8 +57,32 @@ It must also give up on a range, which that reader never does. Calls of `eth_get
 - **The run that never ended** had two plans that each looked dearer than the other once it was running, so tasks replaced each other without progress.
 - **Refusals of a saved range** made the endpoint unhealthy for good, since only a range query clears that and nothing else sent one. They no longer count,
   and an unhealthy endpoint still gets a task after each backoff.
-- **Not solved: `many-children` costs 1.38.** With 180,000 children, the last partial response of each address list in each task costs more than the 28% of other logs in a scan.
-  Tasks of up to 3M rows gave 1.31 for 70 MiB more, and were not kept. A task for a few lists over many blocks would avoid both.
+
+### Many address lists
+
+`many-children`, with 180,000 children, cost 1.38. **Wrong guess: the cause is each list's last partial response.** Larger tasks alone gave 1.31, since the planner still chose a scan with 28% other logs.
+Each row below adds to those above it. The figures are from shorter chains in virtual time, one seed each; the full `many-children` row now takes 1.195.
+
+| Change | 12M events, 10,000 results | 1.2M events, 500 results |
+|---|---|---|
+| Before | 1.34 | 1.24 |
+| Tasks of up to 3M rows; a response's margin counts as cost; an unmeasured scan counts as 10% other logs | 1.32 | 1.14 |
+| An unmeasured scan counts like the measured ones. Before, each subset of the sources got a whole task as its trial | 1.33 | 1.15 |
+| Topics stay in the filter from five lists on | 1.31 | 1.20 |
+| A scan's other logs are estimated from all stored logs, by the better of the two rates. Beside one small list it had been given half of them | 1.33 | 1.17 |
+| A refused query keeps 80% of its stored logs. Half of its blocks often had all of them or none | 1.28 | 1.13 |
+
+Lists with topics are not exact either: a child's logs from before its creation come in bursts.
+
+### Two endpoints still cost 2.15
+
+Each reads every range, so each spends 1.07 of the floor on its own rate limit. Half of that is redundant only where one endpoint has served a whole range, and the backfill divides each task's calls
+among all endpoints. Tying tasks to endpoints would save it, but a task could then no longer use another endpoint's spare rate. It was not built.
+
+### Idle chains
+
+A live chain with nothing to verify searched for tasks twice a second, rebuilt its progress each second, and ran five polling loops. These now wait for an event, or for 2 to 5 s.
+In a profile of one chain over 200 s of virtual time, the planner, its progress and those loops fell from 4.1 s to 0.6 s, with the profiler's overhead.
 
 A task holds 32 bytes for each stored log, a hash and its block, and no rows. The filters of a plan therefore need no merging.
 
