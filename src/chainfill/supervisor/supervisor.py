@@ -56,6 +56,8 @@ PORT_RELEASE_SECONDS = 1.0
 """The children of a supervisor that was just killed need a moment to exit."""
 BUCKET_CHECK_SECONDS = 2.0
 """After this, the check continues beside the node's processes, so that an outage does not block the start."""
+DISPLAY_DELAY_SECONDS = 0.05
+"""The display's imports block the event loop, so the requests to start the processes go first."""
 
 ProgressDisplay = Callable[[str, str], Coroutine[Any, Any, None]]
 
@@ -205,6 +207,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         logger.info("Data directory: %s. API: %s", directory, ", ".join(api_urls) or "not on this node")
         try:
             if api_urls:
+                await asyncio.sleep(DISPLAY_DELAY_SECONDS)
                 await options.show_progress(api_urls[0], local_api.key)
         except Exception:
             logger.exception("The progress display failed; indexing continues")
