@@ -5,6 +5,7 @@ from contextlib import aclosing
 
 import pytest
 
+from chainfill.ingest.sources.get_logs.filter_stream import FilterStream
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import AddressFilterRequiredError
@@ -288,6 +289,22 @@ async def test_blocks_with_half_the_result_cap_are_divided_among_filters(testbed
         driver.check_digest(await driver.backfill(task_count=1))
         calls = driver.control.get("counters")["calls_by_method"]
     assert calls["eth_getBlockReceipts"] < chain["block_count"] / 4, calls
+
+
+async def test_slow_response_is_hedged_early_without_a_rate_limit(provider, monkeypatch):
+    async def make_attempt(stream, is_hedge):
+        await original(stream, is_hedge)
+        hedges.append(is_hedge)
+
+    hedges, original = [], FilterStream._make_attempt
+    monkeypatch.setattr(FilterStream, "_make_attempt", make_attempt)
+    monkeypatch.setattr("chainfill.rpc.endpoints.state.MIN_HEDGE_DELAY", 600)
+    monkeypatch.setattr("chainfill.rpc.endpoints.state.MIN_EARLY_HEDGE_QUERY_COUNT", 0)
+    monkeypatch.setattr("chainfill.rpc.endpoints.state.MIN_EARLY_HEDGE_DELAY", 0.02)
+    provider.configure(max_results=300, tail_share=0.15, tail_latency_ms=200)
+    async with provider.open_driver() as driver:
+        driver.check_digest(await driver.backfill(8_000), 8_000)
+    assert any(hedges)
 
 
 async def test_a_stalled_task_gives_its_memory_to_one_that_waits(provider, monkeypatch):

@@ -123,6 +123,8 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     """(error signature, block count): on a wider range, that error is known to mean `RANGE_TOO_WIDE`."""
     accepted_batch_size: int = 1
     hedge_delay: float = 3.0
+    early_hedge_delay: float | None = None
+    """Set where calls are plentiful. A range query is repeated after it, without counting as overdue."""
     has_rate_limit: bool = False
 
     required_confirmations: int = 20

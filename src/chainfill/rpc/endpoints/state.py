@@ -25,6 +25,11 @@ UNHEALTHY_FAILURE_COUNT = 4
 MAX_BACKOFF_ALONE = 1.0
 MAX_BACKOFF = 8.0
 MIN_HEDGE_DELAY = 1.0
+MIN_EARLY_HEDGE_DELAY = 0.25
+EARLY_HEDGE_FACTOR = 5
+"""Times the mean latency. The end of a fast backfill usually waits for one of the rare slow responses."""
+MIN_EARLY_HEDGE_QUERY_COUNT = 1_000
+LATENCY_WEIGHT = 0.01
 INITIAL_SLOW_LATENCY = 2.0
 MIN_SLOW_CALL_LATENCY = 0.6
 HEDGE_QUANTILE = 0.97
@@ -83,6 +88,8 @@ class EndpointState:
         self._failure_count = 0
         self._has_failed_query = self._has_hanging_logs = False
         self._retry_time = -math.inf
+        self._mean_query_latency = 0.0
+        self._query_count = 0
         self._slow_query_latency = INITIAL_SLOW_LATENCY
         self._slow_call_latency = MIN_SLOW_CALL_LATENCY
         """Of the calls other than range queries, which are all that a live chain sends."""
@@ -196,6 +203,7 @@ class EndpointState:
             range_errors=self.caps.list_range_errors(),
             accepted_batch_size=values.accepted_batch_size,
             hedge_delay=max(MIN_HEDGE_DELAY, 1.5 * max(self._slow_query_latency, self._slow_call_latency)),
+            early_hedge_delay=self._get_early_hedge_delay(),
             has_rate_limit=self.limiter.has_limit,
             required_confirmations=trust.get_required_confirmations(),
             has_omitted_logs=trust.omission_count > 0,
@@ -320,8 +328,15 @@ class EndpointState:
         self._failure_count += 1
         self._has_failed_query = True
 
+    def _get_early_hedge_delay(self) -> float | None:
+        if self.limiter.has_limit or self._query_count < MIN_EARLY_HEDGE_QUERY_COUNT:
+            return None
+        return max(MIN_EARLY_HEDGE_DELAY, EARLY_HEDGE_FACTOR * self._mean_query_latency)
+
     def _record_success(self, report: CallReport, now: float) -> None:
         if report.query is not None:
+            self._query_count += 1
+            self._mean_query_latency += (report.latency - self._mean_query_latency) * LATENCY_WEIGHT
             self._slow_query_latency = _update_quantile(self._slow_query_latency, report.latency)
         else:
             estimate = _update_quantile(self._slow_call_latency, report.latency)

@@ -117,6 +117,7 @@ class FilterStream:
         self._retries = RetryState()
         self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
         self._hedge_count = 0
+        self._is_hedge_early = False
         self._endpoint_index = 0
         """Of the last response."""
         self._failed_endpoints = 0
@@ -333,6 +334,8 @@ class FilterStream:
         return self._cursor.proof.next_block > self.next_block
 
     def _record_overdue_request(self) -> None:
+        if self._is_hedge_early:
+            return
         self._hedge_count += 1
         if self._in_flight is not None:
             context, batch = self._in_flight
@@ -451,7 +454,12 @@ class FilterStream:
             report.query = QueryShape(*query[:2], query_filter.address_count, query_filter.checksum)
         self._in_flight = context, batch
         hedge_delay = context.limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
-        self._attempts.set_hedge_delay(hedge_delay)
+        early_delay = context.limits.early_hedge_delay or hedge_delay
+        is_only_attempt = self._attempts.running_count == 1
+        self._is_hedge_early = (
+            early_delay < hedge_delay and is_only_attempt and batch.is_forward and not batch.checks
+        )
+        self._attempts.set_hedge_delay(early_delay if self._is_hedge_early else hedge_delay)
         calls = batch.build_calls(
             query_filter, context.limits, self._bounds.lowest_block, self._skipped_blocks
         )
