@@ -269,7 +269,8 @@ def report_density(scheduler, next_block, calls_per_block):
 
 
 @pytest.mark.parametrize(
-    ("last_block", "idle_rate", "is_split"), [(200_000, 5, False), (200_000, 10, True), (52_000, 500, False)]
+    ("last_block", "idle_rate", "is_split"),
+    [(200_000, 5, False), (200_000, 10, True), (52_000, 10, False), (52_000, 20, True), (50_500, 500, False)],
 )
 def test_task_is_split_under_a_rate_limit_once_unused_calls_exceed_the_cost(last_block, idle_rate, is_split):
     scheduler = create_rate_limited_task(last_block, idle_rate)

@@ -28,7 +28,7 @@ SPLIT_CALLS, SPLIT_CALLS_PER_FILTER = 6, 2
 SPLIT_CHECK_CALLS = 16
 """Under a range cap, the gaps at the ends of a task may also need their own checks."""
 MIN_SPLIT_GAIN = 4
-"""And only if it has this many times those calls left."""
+"""A task with less than this many times those calls left needs more unused ones."""
 IDLE_MEMORY_SECONDS = 20.0
 DENSITY_MEMORY_CALLS = 500
 PRIOR_DENSITY_CALLS = 60
@@ -206,7 +206,11 @@ class TaskSizer:
         """Return whether the unused calls pay for a split of the task, and if so charge it to them."""
         split_calls = SPLIT_CALLS + SPLIT_CALLS_PER_FILTER * status.calls_per_task
         split_calls += SPLIT_CHECK_CALLS * (self._range_cap is not None)
-        if is_paid := self.idle_calls >= split_calls and remaining_calls >= MIN_SPLIT_GAIN * split_calls:
+        if remaining_calls < split_calls * (1 if self._range_cap is None else 2):
+            return False
+        # The halves of a short task use little of the rate, so only a rate that stays idle justifies them.
+        required_calls = split_calls * max(1, MIN_SPLIT_GAIN * split_calls / remaining_calls)
+        if is_paid := self.idle_calls >= required_calls:
             self.idle_calls -= split_calls
         return is_paid
 

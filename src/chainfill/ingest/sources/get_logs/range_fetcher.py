@@ -263,7 +263,9 @@ class RangeFetcher:
         self._planner.meter.record_range(logs, last_block - first_block + 1)
         self._next_block = last_block + 1
         self._range_count += 1
-        if self._range_count < REPLAN_INTERVAL or self._range_count % REPLAN_INTERVAL == 0:
+        # Under a range cap, optional filters multiply the calls as soon as the logs are sparse.
+        is_costly = self._plan.has_optional_filters and self._get_limits().max_range is not None
+        if is_costly or self._range_count < REPLAN_INTERVAL or self._range_count % REPLAN_INTERVAL == 0:
             self._review_plan()
             self._update_gains()
         has_hash = len(logs) and logs.block_number[-1] == last_block
