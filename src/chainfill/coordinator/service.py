@@ -231,8 +231,7 @@ class Coordinator:
         finally:
             del self._terms[key]
             term.leadership.has_ended = True
-            level = logging.WARNING if reason else logging.INFO
-            logger.log(level, "Term %d has ended on chain %s%s", number, key, f": {reason}" if reason else "")
+            logger.info("Term %d has ended on chain %s%s", number, key, f": {reason}" if reason else "")
         await asyncio.sleep(RESTART_DELAY_SECONDS)
         asyncio.get_running_loop().call_soon(self._has_changes.set)
 

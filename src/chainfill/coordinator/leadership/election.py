@@ -171,6 +171,8 @@ class Election:
             conditions = {LEADER_KEY: fence, TABLE_KEY: record, **silent}
             if await store.transact(conditions, puts, list(map(get_key_range, silent))):
                 record, table = puts[TABLE_KEY], proposal
+                for name in silent_names:
+                    logger.warning("The coordinator %s sends no heartbeats, and leads no chain now", name)
         self._table_record = record
         return table
 

@@ -104,13 +104,23 @@ class Scheduler:
         self._lease_starts: dict[RecordKind, list[tuple[int, str]]] = {kind: [] for kind in RecordKind}
         """The sorted (first block, id) of the tasks that fill a gap."""
         self._memo = Coverage()
+        self._lowest_unclaimed: tuple[object, int] = (None, -1)
+        """A lower bound while no record or lease is removed. A live chain asks for it 40 times a second."""
         self._removal_count = 0
         self._replaced_ids: set[str] = set()
         self._oversized_ids: set[str] = set()
 
     def has_unleased_blocks(self, definition: ChainDefinition) -> bool:
-        timelines = self._list_timelines(definition, *RecordKind)
-        return find_lowest_unclaimed(timelines) <= self._get_last_block(definition)
+        last_block, version = (
+            self._get_last_block(definition),
+            (definition.cache_key, self._state.coverage.removal_count),
+        )
+        if self._lowest_unclaimed[0] != version or self._lowest_unclaimed[1] <= last_block:
+            self._lowest_unclaimed = (
+                version,
+                find_lowest_unclaimed(self._list_timelines(definition, *RecordKind)),
+            )
+        return self._lowest_unclaimed[1] <= last_block
 
     def count_remaining_blocks(self) -> int:
         definition, coverage = self._state.definitions[-1], self._state.coverage
@@ -584,6 +594,7 @@ class Scheduler:
             blocks.add(task.first_block, task.last_block)
 
     def _release_blocks(self, lease: Lease, first_block: int) -> None:
+        self._lowest_unclaimed = (None, -1)
         for coverage in (self._leased, self._memo):
             for blocks in _get_sets(coverage, lease.task, lease.definition):
                 blocks.remove(first_block, lease.task.last_block)

@@ -47,6 +47,8 @@ MAX_PENDING_BYTES = 6 << 30
 """Of the segments whose indexes, about a sixteenth of that, are being downloaded or wait for a run."""
 MAX_UNMERGED_SECONDS = 1.0
 """How long segments wait for enough others to fill a new run."""
+MAX_POLL_INTERVAL_SECONDS = 1.0
+"""For a chain that has had no work for ten times as long."""
 POLL_INTERVAL_SECONDS = 0.25
 MERGE_FAN_IN = 6
 SMALL_RUN_ROW_GROUPS = 4096
@@ -170,6 +172,7 @@ class MergedIndex:
         """Call `update` until cancelled."""
         while (first_snapshot := get_snapshot()) is None:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        work_time = time.monotonic()
         while True:
             try:
                 has_worked = await self.update(lambda: get_snapshot() or first_snapshot)
@@ -177,7 +180,13 @@ class MergedIndex:
                 logger.warning("cannot write the merged index: %s", error)
                 await asyncio.sleep(RETRY_SECONDS)
             else:
-                await asyncio.sleep(0 if has_worked else POLL_INTERVAL_SECONDS)
+                work_time = time.monotonic() if has_worked else work_time
+                idle_seconds = time.monotonic() - work_time
+                await asyncio.sleep(
+                    0
+                    if has_worked
+                    else min(max(POLL_INTERVAL_SECONDS, idle_seconds / 10), MAX_POLL_INTERVAL_SECONDS)
+                )
 
     async def update(
         self, get_snapshot: SnapshotGetter, max_unmerged_seconds: float = MAX_UNMERGED_SECONDS
