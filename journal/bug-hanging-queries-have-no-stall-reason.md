@@ -7,6 +7,7 @@ and then stayed `backfilling` without a reason. So `ChainfillChainStalled` did n
 
 **Fix.** The pool sees every report. While blocks wait to be fetched, a chain is stalled once `eth_getLogs` has timed out for 15 s with no answer from any endpoint.
 That alone took 121 to 129 s in 8 runs, since a worker reports nothing before its timeout of 120 s, and once over 150 s. So a query also counts once its permit is 30 s old.
+The test still failed: a caller's vaguer reason, such as `no response`, came first and hid this one. It is now added to the other.
 
 **Wrong guesses.** That the pool forgets a reason sooner than a query times out. It does, but renewing the reason changed nothing: the task had reported none.
 And `has_backlog` is false for a short catch-up, as is `has_work` while the head follower still has the blocks.

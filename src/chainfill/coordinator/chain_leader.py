@@ -426,8 +426,10 @@ class ChainLeader:
                 or self.worker_error
                 or self._numbering.stall_reason
                 or self.stall_detector.get_stall_reason(time.monotonic())
-                or (self._permits.describe_log_timeouts(self.name) if self._needs_logs() else None)
             )
+            # Each caller that times out gives a reason of its own, which does not name the method.
+            if self._needs_logs() and (timeouts := self._permits.describe_log_timeouts(self.name)):
+                stall_reason = f"{stall_reason.rstrip('.')}. {timeouts}" if stall_reason else timeouts
         operations = self._suspect_ranges.decide_additions() or self._suspect_ranges.decide_progress()
         if stall_reason != state.stall_reason:
             operations.append(SetStallReason(stall_reason))
