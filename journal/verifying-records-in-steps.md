@@ -29,11 +29,12 @@ nearly empty epochs, which is 0.065 of the floor. A header for each is a lower b
 - Honest: a node whose block n has one matching log, with none within the range cap around it.
 - Faulty: a URL that sends the queries for that range to a backend on a fork, or on another network, which has a log in its block n.
 
-All other responses are equal, so only a call about block n tells them apart. Two cheaper designs were rejected without being built:
+All other responses are equal, so only a call about block n tells them apart. Three cheaper designs were rejected without being built:
 
 | Option | Why not |
 |---|---|
 | One header for each step, whatever the runs | A response of another network would be served until the recheck. `test_backfill_saves_nothing_of_a_network_that_is_served_between_two_checks` has that case |
+| Send the gap's second query in one batch with an anchor | A URL that reroutes only `eth_getLogs` passes, and so does a gateway that splits the batch |
 | Accept a hash that the gap's second query repeats | A stopped backend can answer both. [That exemption](bug-unverified-responses-of-another-branch.md) has saved abandoned events before |
 
 Other contracts' logs link the responses, so the cost needs a chain that is nearly empty, not only quiet sources.
