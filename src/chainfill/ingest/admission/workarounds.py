@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 QUICK_TRIAL_COUNT = 3
 RATE_TRIAL_COUNT = 32
 """A backend that gets a quarter of the calls answers none of these in 1 of 10,000 tests."""
+CONCURRENT_TRIAL_COUNT = 4
 MIN_FAILURE_COUNT = 3
 EXPECTED_FAILURE_COUNT = 12
 """A query passes once it has had the trials in which the faulty one fails this often."""
@@ -175,6 +176,7 @@ class _Search:
         """By range, of the nonempty responses that lacked the log."""
         self._large_failure_counts: Counter[tuple[range, int]] = Counter()
         """By range and filter checksum."""
+        self._has_large_responses = False
         self._has_inner_omission = self._has_later_log = False
         """Both are of the responses that lacked the log. No range proof notices the first."""
 
@@ -240,6 +242,7 @@ class _Search:
             return False
         if (logs := (await reader.send_query(query)).logs) is None:
             return None
+        self._has_large_responses |= len(logs) > MAX_REPEATED_LOG_COUNT
         if not reader.find_missing_logs(self._expected, logs):
             self._large_failure_counts[key] = -MAX_BLOCK
             return True
@@ -282,13 +285,18 @@ class _Search:
         is_decided: Callable[[list[Counter[bool | None]]], bool] = lambda _: False,
     ) -> list[Counter[bool | None]]:
         results: list[Counter[bool | None]] = [Counter() for _ in trials]
-        for _ in range(count):
+        while (remaining := count - results[0].total()) > 0 and not is_decided(results):
+            indexes = [*range(len(trials))] * min(remaining, self._get_round_count(results[0]))
             # In a fixed order, a round-robin balancer could send each query to its own backend.
-            for index in random.sample(range(len(trials)), len(trials)):
-                results[index][await trials[index]()] += 1
-            if is_decided(results):
-                break
+            random.shuffle(indexes)
+            outcomes = await asyncio.gather(*(trials[index]() for index in indexes))
+            for index, outcome in zip(indexes, outcomes, strict=True):
+                results[index][outcome] += 1
         return results
+
+    def _get_round_count(self, results: Counter[bool | None]) -> int:
+        """Return how many trials of one query run at once. The first shows whether responses are large."""
+        return 1 if self._has_large_responses or not results else CONCURRENT_TRIAL_COUNT
 
     def _is_noise(self, results: list[Counter[bool | None]]) -> bool:
         """Tell whether the query passes at times, and a control fails about as often."""
@@ -329,8 +337,11 @@ class _Search:
     async def _is_served(self, query: Query, accepts_refusal: bool = False) -> bool:
         results: Counter[bool | None] = Counter()
         if self._is_intermittent:
-            while results.total() < self._trial_count and results[False] <= self._allowed_failure_count:
-                results[await self._send_query(query)] += 1
+            [results] = await self._run_trials(
+                [partial(self._send_query, query)],
+                self._trial_count,
+                lambda counts: counts[0][False] > self._allowed_failure_count,
+            )
             return results[False] <= self._allowed_failure_count and (results[True] > 0 or accepts_refusal)
         # A rare healthy backend lets any query pass, and any response may be empty at random.
         max_failure_count = REPEAT_COUNT if self._reader.client.limits.has_omitted_logs else REPEAT_COUNT // 2
