@@ -212,13 +212,27 @@ class RequestContext:
                 call,
                 failure,
                 start_time,
-                self._send_trial,
+                self._send_trial if failure.outcome is Outcome.TIMEOUT else self._send_hedged_trial,
                 self._report_limit,
                 self.limits.has_omitted_logs,
             )
         )
 
+    async def _send_hedged_trial(self, calls: Sequence[Call]) -> CallResult | None:
+        """All requests with the same error wait for the search, so a trial that hangs is repeated."""
+        hedger = self._transport.hedgers[self.endpoint, (calls[0].method, len(calls) > 1)]
+        result = await hedger.run_request(
+            self._post_trial(calls),
+            lambda: self._post_trial(calls),
+            lambda result: result.failure is None or result.failure.outcome is not Outcome.TIMEOUT,
+        )
+        return None if result.failure else result
+
     async def _send_trial(self, calls: Sequence[Call]) -> CallResult | None:
+        result = await self._post_trial(calls)
+        return None if result.failure else result
+
+    async def _post_trial(self, calls: Sequence[Call]) -> CallResult:
         """Its failure is expected, so it counts against neither the endpoint's health nor its rate."""
         chain = self.report.chain
         # At a lower priority, the retries of a refused head call would starve its search.
@@ -229,7 +243,7 @@ class RequestContext:
         )
         if permit.pause_seconds:
             await asyncio.sleep(MAX_OWN_RETRY_AFTER)
-            return None
+            return CallResult(failure=Failure(Outcome.RATE_LIMITED, "the endpoint is paused"))
         report = build_release_report(chain, permit)
         try:
             await self._reserve_calls((len(calls) - permit.call_count) * permit.is_count_binding)
@@ -243,7 +257,7 @@ class RequestContext:
             self._permits.report(report)
         if failure is not None:
             await wait_before_retry(0, failure.retry_after)
-        return result if failure is None else None
+        return result
 
     def _report_limit(self, limit: ProbedLimit) -> None:
         self._permits.report(CallReport(self.report.chain, self.permit.endpoint_index, probed_limit=limit))

@@ -441,6 +441,18 @@ ROWS = [
     ),
     Scenario("first_numbers_are_skipped_and_parents_are_unlinked", EXACT, [UNLINKED_PARENTS], SKIPPING_CHAIN),
     Scenario(
+        "range_cap_has_an_unknown_text_and_some_requests_hang",
+        EXACT,
+        [
+            Reply(Error("declined"), Route.RANGE, lambda call: len(call.blocks) > 500),
+            Backend(0.15, Delay(1_000, Route.RANGE)),
+        ],
+        Chain(20_000, own=Scattered(50)),
+        chain_options={"recheck": False},
+        is_recheck_possible=False,
+        timeout_seconds=40,
+    ),
+    Scenario(
         "numbers_below_the_first_block_have_its_header",
         EXACT,
         [Redirect(lambda number: max(number, BOUNDARY))],
