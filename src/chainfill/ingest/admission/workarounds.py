@@ -242,6 +242,10 @@ class _Search:
             return False
         if (logs := (await reader.send_query(query)).logs) is None:
             return None
+        if not logs and self._has_inner_omission:
+            # The range proof copes with empty responses. They hide no fault of a query that has other logs.
+            other = await self._request_nonempty_logs(query)
+            logs = other if other and len(other) > len(self._expected) else logs
         self._has_large_responses |= len(logs) > MAX_REPEATED_LOG_COUNT
         if not reader.find_missing_logs(self._expected, logs):
             self._large_failure_counts[key] = -MAX_BLOCK
@@ -255,6 +259,13 @@ class _Search:
             self._has_inner_omission |= first_block < number < last_block
             self._has_later_log |= bool(logs.block_number[-1] > number)
         return False
+
+    async def _request_nonempty_logs(self, query: Query) -> LogBatch | None:
+        """Repeat an empty response, if the endpoint is known to send some by chance."""
+        for _ in range(REPEAT_COUNT if self._reader.client.limits.has_omitted_logs else 1):
+            if (logs := (await self._reader.send_query(query)).logs) is None or logs:
+                break
+        return logs
 
     async def _may_be_capped(self, query: Query, logs: LogBatch) -> bool:
         """No cap has cut a smaller response, so resume as the range proof would."""
@@ -271,7 +282,7 @@ class _Search:
                 if number >= last_block
                 else range(blocks.start, first_block + 1)
             )
-        other = (await self._reader.send_query(Query(query.log_filter, blocks))).logs
+        other = await self._request_nonempty_logs(Query(query.log_filter, blocks))
         return (
             other is None
             or len(other) >= len(logs)
