@@ -10,36 +10,32 @@ from pathlib import Path
 import msgspec
 
 from chainfill.coordinator.commit_requests import add_commit_request
-from chainfill.coordinator.head.commands import (
-    Commit,
-    FetchAncestors,
-    FetchBranchHashes,
-    FetchHeaders,
-    FetchHeadersByHash,
-    IndexBlocks,
-    Observation,
-    ProbeBlock,
-)
-from chainfill.coordinator.head.finality import FinalityCheck
+from chainfill.coordinator.head.block_search import list_sparse_blocks
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import get_gate_mask, split_by_depth
 from chainfill.metastore.manifest import (
+    REORG_REASON,
+    AddCheckpoint,
+    AppendBlocks,
+    BlockId,
+    FinalityMode,
     InlineBlob,
     ManifestEntry,
     Mutation,
     ProposeDefinition,
     RecordKind,
+    ReportHead,
     RowCount,
+    SetBase,
 )
-from chainfill.metastore.operations import Append, FetchContext, Reorg, list_unclippable_records
+from chainfill.metastore.operations import Append, FetchContext, Finalize, Reorg, list_unclippable_records
 from chainfill.metastore.preconditions import PendingEntry, Rejection, build_entry
 from chainfill.model.config import parse_config
 from chainfill.protocol import CommitRequest, TaskStatus
 from chainfill.rpc.client import BlockHeader
-from chainfill.rpc.errors import RpcError
 from chainfill.storage.record_builder import list_fingerprints
 
 FINALITY_DEPTH = 8
@@ -214,8 +210,8 @@ class World:
         for payload in self.entries[self.state.sequence :]:
             self.state.apply(self.state.sequence + 1, msgspec.msgpack.decode(payload, type=list[Mutation]))
         self.scheduler = Scheduler(self.state, self.ids.__next__)
-        self.follower = HeadFollower(self.state, ["endpoint"])
-        self.poll = None
+        self.follower = HeadFollower(self.state, ["endpoint"], self.time)
+        self.head_operations = None
         self.commit([ProposeDefinition(self.definition)])
         for running in self.tasks.values():
             if self.rng.random() < 0.7:
@@ -393,72 +389,71 @@ class World:
             self.scheduler.release_task(task.id)
 
     def step_follower(self, is_faulty=False):
-        """Run one command, so that reorgs and commits fall between the calls of one poll."""
-        self.time += 0.4
-        try:
-            if self.poll is None:
-                lag = self.rng.randint(1, 4) if is_faulty else 0
-                head = self.chain.blocks[max(0, len(self.chain.blocks) - 1 - lag)].header
-                self.observed_head = head
-                self.follower.disputes.record_head(0, head, self.time, self.time)
-                finality = FinalityCheck(None) if self.rng.random() < 0.5 else None
-                observation = Observation(
-                    0, head, self.state.sequence, self.state.branch_epoch, self.time, 0.0, finality
-                )
-                active = self.state.definition
-                is_following = self.follower.can_index(active) and not self.scheduler.has_unleased_blocks(
-                    active
-                )
-                steps = self.follower.handle_observation(observation, is_following)
-                self.poll = (steps, next(steps))
-                return
-            steps, command = self.poll
-            if is_faulty and not isinstance(command, Commit):
-                self.poll = (steps, steps.throw(RpcError("injected")))
-            else:
-                self.poll = (steps, steps.send(self.execute(command)))
-        except (StopIteration, RpcError):
-            self.poll = None
+        """Prepare an entry or commit it, so that reorgs and other commits fall between the two.
 
-    def execute(self, command):
-        match command:
-            case FetchHeadersByHash(hashes):
-                return [
-                    self.chain.by_hash[key].header if key in self.chain.by_hash else None for key in hashes
-                ]
-            case FetchHeaders(numbers) | FetchAncestors(numbers):
-                return [self.chain.get_header(number) for number in numbers]
-            case FetchBranchHashes(numbers):
-                if self.chain.get_header(self.observed_head.number) != self.observed_head:
-                    return None
-                return {
-                    header.number: header.hash for header in map(self.chain.get_header, numbers) if header
-                }
-            case ProbeBlock(block):
-                return any(item.header.hash == block.hash for item in self.chain.blocks)
-            case IndexBlocks(definition, gap, headers):
-                assert [header.number for header in headers] == list(
-                    range(gap.first_block, gap.last_block + 1)
-                )
-                logs = [log for header in headers for log in self.chain.by_hash[header.hash].logs]
-                children = self.read_children()
-                for mask in split_by_depth(DEFINITION, gap.child_mask):
-                    add_children(children, select_logs(logs, RecordKind.CHILDREN, mask, children))
-                blocks = [self.chain.by_hash[header.hash] for header in headers]
-                stages = list_stages(gap)
-                records = [self.index_blocks(definition, *stage, blocks, children, True) for stage in stages]
-                return [Append(item, self.build_context(definition, item), is_head=True) for item in records]
-            case Commit(operations):
-                if isinstance(reorg := operations[0], Reorg):
-                    records = list_unclippable_records(self.state, reorg.ancestor.number)
-                    operations[0] = replace(
-                        reorg, prefixes=self.build_prefixes(records, reorg.ancestor.number)
-                    )
-                entry = build_entry(self.state, operations)
-                if isinstance(entry, Rejection):
-                    raise RpcError(entry.reason)
-                self.commit_entry(entry)
-                return None
+        `head_harness.py` has the real follower. This one knows the chain, so that many seeds can run.
+        """
+        self.time += 0.4
+        if self.head_operations is None:
+            self.head_operations = self.state.branch_epoch, self.prepare_head_operations()
+            return
+        (epoch, operations), self.head_operations = self.head_operations, None
+        if operations and not is_faulty and epoch == self.state.branch_epoch:
+            self.commit_head_operations(operations)
+
+    def commit_head_operations(self, operations):
+        if isinstance(reorg := operations[0], Reorg):
+            records = list_unclippable_records(self.state, reorg.ancestor.number)
+            operations = [replace(reorg, prefixes=self.build_prefixes(records, reorg.ancestor.number))]
+        entry = build_entry(self.state, operations)
+        if not isinstance(entry, Rejection):
+            self.commit_entry(entry)
+        return not isinstance(entry, Rejection)
+
+    def prepare_head_operations(self):
+        state, blocks = self.state, self.chain.blocks
+        head_block, tip = len(blocks) - 1, state.tip
+
+        def get_block(number):
+            return BlockId(number, blocks[number].header.hash)
+
+        final = get_block(max(0, head_block - FINALITY_DEPTH))
+        finalize = Finalize(final.number, FinalityMode.CONFIGURED_DEPTH, head_block, None)
+        if tip is not None and (tip.number > head_block or tip != get_block(tip.number)):
+            stored = [*list_sparse_blocks(state), *state.blocks]
+            shared = [item for item in stored if item.number <= head_block and item == get_block(item.number)]
+            reorg = Reorg(shared[-1], REORG_REASON, 0.0, is_chain_id_checked=True)
+            return [reorg] if reorg.ancestor.number < head_block else []
+        if tip is None or final.number > tip.number + 32:
+            report = ReportHead(head_block, None, state.sequence)
+            return [AddCheckpoint(get_block(0)), SetBase(final), finalize, report]
+        is_following = self.follower.can_index(state.definition)
+        is_following = is_following and not self.scheduler.has_unleased_blocks(state.definition)
+        last_block = min(head_block, tip.number + 16 * is_following)
+        hashes = tuple(block.header.hash for block in blocks[tip.number + 1 : last_block + 1])
+        operations = [AppendBlocks(hashes)] * bool(hashes) + [
+            ReportHead(head_block, last_block, state.sequence)
+        ]
+        for definition in self.follower.list_indexable_definitions() if is_following else ():
+            if (first_block := self.follower.find_first_missing(definition)) <= last_block:
+                gap = self.follower.find_gap(definition, first_block, last_block)
+                operations += self.index_gap(definition, gap, blocks[first_block : gap.last_block + 1])
+                break
+        if (state.finalized_block or 0) < final.number <= last_block:
+            operations.append(finalize)
+        covered = min(map(self.follower.find_first_missing, state.definitions)) - 1
+        if (number := min(covered, state.finalized_block or 0)) > state.backfill_end_block:
+            operations.append(SetBase(get_block(number)))
+        return operations if len(operations) > 1 or state.unverified_records else []
+
+    def index_gap(self, definition, gap, blocks):
+        logs, children = [log for block in blocks for log in block.logs], self.read_children()
+        for mask in split_by_depth(DEFINITION, gap.child_mask):
+            add_children(children, select_logs(logs, RecordKind.CHILDREN, mask, children))
+        records = [
+            self.index_blocks(definition, *stage, blocks, children, True) for stage in list_stages(gap)
+        ]
+        return [Append(item, self.build_context(definition, item), is_head=True) for item in records]
 
     def list_actions(self):
         return [
@@ -495,7 +490,7 @@ class World:
         """Stop the faults. A shorter branch is accepted only once it grows, so the chain goes on."""
         self.chain.mine(45)
         head = self.chain.blocks[-1].header
-        for _ in range(5000):
+        for index in range(5000):
             is_idle = self.run_maintenance()
             snapshot = self.state.get_snapshot(self.state.query_definition)
             if is_idle and (snapshot.watermark, snapshot.watermark_hash) == (head.number, head.hash):
@@ -504,6 +499,9 @@ class World:
                 del self.tasks[task_id]
             if self.rng.random() < 0.02:
                 self.expire_lease()  # A worker ends a task when one of its records is rejected.
+            if index == 4000 and self.tasks:  # The random choice may always have missed the one that waits.
+                self.scheduler.release_task(next(iter(self.scheduler.leases)))
+                continue
             self.lease_task()
             self.advance_task()
             self.deliver_commit_requests(duplicate_share=0)

@@ -3,33 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from chainfill.coordinator.head.commands import FetchHeaders
-from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.model.config.model import MAX_BLOCK
 from tests.coordinator.model import Block
 from tests.coordinator.test_follower import Poller, add_backends
 
+pytestmark = pytest.mark.usefixtures("virtual_time")
+
 
 class RoutingPoller(Poller):
-    """A read that names an endpoint gets the blocks of that endpoint's last poll."""
-
-    def __init__(self):
-        self.served_blocks, self.routed_read_count = {}, 0
-        super().__init__()
-        self._execute, self.world.execute = self.world.execute, self._route_command
-        self.poll(0, self.world.chain.blocks)  # The first poll of a term compares no hash.
-
-    def poll(self, endpoint_index, blocks, seconds=0.3):
-        self.served_blocks[endpoint_index] = blocks
-        return super().poll(endpoint_index, blocks, seconds)
-
-    def _route_command(self, command):
-        if not isinstance(command, FetchHeaders) or command.endpoint_index is None:
-            return self._execute(command)
-        self.routed_read_count += 1
-        blocks = self.served_blocks[command.endpoint_index]
-        return [blocks[number].header if number < len(blocks) else None for number in command.blocks]
-
     def list_blocks_without_hash(self):
         return [number for number in range(self.state.tip.number) if not self.state.get_block_hash(number)]
 
@@ -39,7 +20,7 @@ def set_head_timestamp(blocks, timestamp):
 
 
 @pytest.fixture
-def poller():
+def poller(virtual_time):
     return RoutingPoller()
 
 
@@ -69,7 +50,7 @@ def test_endpoint_that_syncs_again_disputes_nothing_and_costs_few_reads(poller):
             poller.poll(0, blocks[: number + 1])
             assert poller.poll(1, blocks)
             assert poller.state.first_disputed_block == MAX_BLOCK
-    assert poller.routed_read_count < 30 < len(numbers)
+    assert sum(endpoint.call_counts["number"] for endpoint in poller.endpoints) < 60 < 4 * len(numbers)
 
 
 def test_block_of_a_late_endpoint_right_after_the_reorg_prevents_no_dispute(poller):
@@ -93,7 +74,7 @@ def test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip
         poller.poll(0, old := poller.fork(old, 0, 1))
         poller.poll(late_index, old[:-1])
     if late_index:
-        poller.follower = HeadFollower(poller.state, ["first", "second"])
+        poller.fail_over()
         poller.poll(1, old)
     new, first_block = poller.fork(old, 20, 4), len(old) - 20
     for is_disputed in (is_newer, False):
@@ -110,7 +91,7 @@ def test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip
 
 def test_blocks_are_disputed_if_all_endpoints_move_to_an_older_head_without_a_stored_hash(poller):
     head_block = poller.list_blocks_without_hash()[-1]
-    new = poller.served_blocks[1] = poller.fork(poller.world.chain.blocks[: head_block + 1], 2, 2)
+    new = poller.served_blocks[1] = poller.fork(poller.world.chain.blocks[: head_block + 1], 12, 12)
     for endpoint_index in (0, 1) * 4:
         poller.poll(endpoint_index, new, seconds=1)
     assert poller.state.first_disputed_block < head_block
@@ -120,7 +101,7 @@ def test_blocks_are_disputed_if_all_endpoints_move_to_an_older_head_without_a_st
 def test_new_leader_keeps_an_idle_chain_readable_beside_a_fork_that_mines(poller):
     blocks = poller.world.chain.blocks
     forked = poller.fork(blocks, 30, 5)
-    poller.follower = HeadFollower(poller.state, ["first", "second"])
+    poller.fail_over()
     for served in forked[:-1], set_head_timestamp(forked, blocks[-1].header.timestamp + 1):
         poller.poll(1, blocks)
         poller.poll(0, served)
@@ -134,7 +115,7 @@ def test_later_timestamp_alone_causes_no_rollback(poller):
         for endpoint_index in (0, 1):
             poller.poll(endpoint_index, set_head_timestamp(blocks[: number + 1], 10_000 + number), seconds=1)
     assert poller.is_on(blocks)
-    for endpoint_index in (0, 1):
+    for endpoint_index in (0, 1) * 2:
         poller.poll(endpoint_index, blocks, seconds=6)
     assert poller.state.first_disputed_block == MAX_BLOCK
 

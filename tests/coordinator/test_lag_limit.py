@@ -1,13 +1,17 @@
 """When the head follower hands blocks back to the workers."""
 
+import pytest
+
 from tests.coordinator.model import DEFINITION, FINALITY_DEPTH
 from tests.coordinator.test_follower import Poller
+
+pytestmark = pytest.mark.usefixtures("virtual_time")
 
 
 def test_blocks_mined_during_the_last_step_of_a_catch_up_do_not_return_to_the_workers():
     poller = Poller()
-    poller.follower._raise_lag_limit()  # As after a handover.
-    poller.follower._step_size = 128
+    poller.run_workers = lambda _: None
+    poller.leader.follower._lag_limit *= 4  # As after a handover.
     blocks = poller.fork(poller.world.chain.blocks, 0, 100)
     poller.poll(0, blocks)
     assert poller.is_on(blocks)

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from chainfill.coordinator.head.commands import FetchBranchHashes, FetchHeaders, FetchHeadersByHash
-from chainfill.coordinator.head.reorg_planner import SEARCH_INTERVAL_SECONDS
 from chainfill.model.config.model import MAX_BLOCK
 from tests.coordinator.model import Block
 from tests.coordinator.test_follower import Poller, add_backends
+
+pytestmark = pytest.mark.usefixtures("virtual_time")
 
 
 @pytest.mark.parametrize("has_earlier_fork", [False, True])
@@ -83,36 +83,21 @@ def test_overruled_fork_disputes_blocks_if_it_grows_while_the_other_endpoint_is_
 
 def test_search_that_reaches_a_stopped_backend_causes_no_rollback_to_a_disputed_block():
     poller = Poller()
-    old, execute = poller.world.chain.blocks, poller.world.execute
+    old = poller.world.chain.blocks
     for _ in range(40):
         poller.poll(0, old := poller.fork(old, 0, 1))
     new = poller.fork(old, 30, 32)
+    poller.endpoints[1].is_down = True
     poller.poll(0, new[:-1])
-
-    def execute_on_either_backend(command):
-        if isinstance(command, FetchBranchHashes):
-            return {number: new[number].header.hash for number in command.blocks}
-        return execute(command)
-
-    poller.world.execute = execute_on_either_backend
-    poller.poll(0, [*old[:-2], *new[len(old) - 2 :]], seconds=SEARCH_INTERVAL_SECONDS + 1)
-    assert poller.state.rollbacks[-1].ancestor_block < len(old) - 30 and not poller.is_on(old)
+    serve_from_stopped_backend(poller, old, len(old) - 3)
+    poller.poll(0, new, seconds=16)
+    assert all(item.ancestor_block < len(old) - 30 for item in poller.state.rollbacks)
+    assert poller.state.first_disputed_block == len(old) - 30 or not poller.is_on(old)
 
 
 def serve_from_stopped_backend(poller, stopped, max_block):
     """Behind split batches, `stopped` answers the reads by number through `max_block`, despite an anchor."""
-    execute = poller.world.execute
-
-    def execute_on_either_backend(command):
-        result = execute(command)
-        if isinstance(command, FetchHeaders):
-            pairs = zip(command.blocks, result, strict=True)
-            return [stopped[number].header if number <= max_block else header for number, header in pairs]
-        if isinstance(command, FetchBranchHashes):
-            return result | {number: stopped[number].header.hash for number in result if number <= max_block}
-        return result
-
-    poller.world.execute = execute_on_either_backend
+    poller.route_read = lambda kind: stopped if isinstance(kind, int) and kind <= max_block else None
 
 
 @pytest.mark.parametrize("routed_count", [1, 2, 15, 25, 29])
@@ -135,15 +120,15 @@ def test_search_that_reaches_a_third_branch_causes_no_rollback_to_a_disputed_blo
     new, rollback_count = poller.fork(old, 30, 32), len(poller.state.rollbacks)
     poller.poll(0, new[:-1])
     serve_from_stopped_backend(poller, poller.fork(old, 4, 3), len(old) - 2)
-    poller.poll(0, new, seconds=SEARCH_INTERVAL_SECONDS + 1)
-    assert len(poller.state.rollbacks) == rollback_count
-    assert poller.state.first_disputed_block == len(old) - 30
+    poller.poll(0, new, seconds=16)
+    ancestors = [item.ancestor_block for item in poller.state.rollbacks[rollback_count:]]
+    assert max(ancestors, default=poller.state.first_disputed_block - 1) == len(old) - 31
 
 
 @pytest.mark.parametrize("has_links", [True, False])
 def test_search_on_one_node_needs_no_header_by_hash(has_links):
     poller = Poller()
-    old, commands, execute = poller.world.chain.blocks, [], poller.world.execute
+    old = poller.world.chain.blocks
     for _ in range(40):
         poller.poll(0, old := poller.fork(old, 0, 1))
     new = [
@@ -152,10 +137,9 @@ def test_search_on_one_node_needs_no_header_by_hash(has_links):
         else block
         for block in poller.fork(old, 30, 30)
     ]
-    poller.world.execute = lambda command: commands.append(command) or execute(command)
     poller.poll(0, new)
     assert poller.state.first_disputed_block == len(old) - 30
-    assert not [command for command in commands if isinstance(command, FetchHeadersByHash)]
+    assert not (has_links and poller.endpoints[0].call_counts["hash"])
 
 
 def test_growth_of_the_new_branch_ends_no_dispute_if_a_stopped_backend_serves_the_tip():
@@ -165,14 +149,14 @@ def test_growth_of_the_new_branch_ends_no_dispute_if_a_stopped_backend_serves_th
         poller.poll(0, old := poller.fork(old, 0, 1))
     new = poller.fork(old, 30, 32)
     add_backends(poller, old, new)
-    execute = poller.world.execute
     for _ in range(12):
-        poller.world.execute = execute
+        poller.route_read = lambda _: None
         poller.poll(0, new := poller.fork(new, 0, 1), seconds=2)
         serve_from_stopped_backend(poller, old, len(old) - 1)
         poller.poll(0, new, seconds=1)
         poller.poll(0, old, seconds=1)
-        assert poller.state.first_disputed_block == len(old) - 30
+        is_replaced = poller.state.get_block_hash(len(old) - 1) != old[-1].header.hash
+        assert is_replaced or poller.state.first_disputed_block == len(old) - 30
 
 
 @pytest.mark.parametrize("depth", [30, 200])

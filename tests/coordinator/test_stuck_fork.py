@@ -1,7 +1,11 @@
 """An endpoint that has stopped on a higher fork delays the advancing one only for a bounded time."""
 
-from chainfill.coordinator.head.endpoint_views import STOPPED_SECONDS
+import pytest
+
 from tests.coordinator.test_follower import Poller
+from tests.harness.balanced_chain import MAX_LAG_SECONDS
+
+pytestmark = pytest.mark.usefixtures("virtual_time")
 
 
 def test_endpoint_stuck_on_a_higher_fork_loses_after_the_timeout():
@@ -12,7 +16,7 @@ def test_endpoint_stuck_on_a_higher_fork_loses_after_the_timeout():
         poller.poll(1, stuck)
     assert poller.is_on(stuck)
 
-    for poll_count in (int(STOPPED_SECONDS) + 1, 3):
+    for poll_count in (MAX_LAG_SECONDS + 1, 3):
         blocks = poller.fork(blocks, 0, 1)
         for _ in range(poll_count):
             poller.poll(0, blocks, seconds=1)

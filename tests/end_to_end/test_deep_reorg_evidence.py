@@ -55,7 +55,8 @@ def test_stopped_backend_hides_no_replaced_block_from_the_search(testbed, last_r
 
     def has_refused_all_replaced_blocks():
         chain.mine_through(131 + int(time.monotonic() - start_time) // 2)
-        return not is_readable(indexer, "main", 96)
+        page = indexer.api.get_if_available("events", from_block=96, to_block=96, timeout=0)
+        return page is None or page["events"][0]["block_hash"] == chain.get_block_hash(96)
 
     wait_until(has_refused_all_replaced_blocks, "the refusal of block 96", 20)
     for _ in range(25):

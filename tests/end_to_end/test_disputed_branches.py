@@ -6,10 +6,9 @@ from types import SimpleNamespace
 
 import psutil
 
-from chainfill.coordinator.head.endpoint_views import STOPPED_SECONDS
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_stopped_backend_limits import check_latest_events
-from tests.harness.balanced_chain import LoadBalancer, copy_chain
+from tests.harness.balanced_chain import MAX_LAG_SECONDS, LoadBalancer, copy_chain
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 from tests.harness.scripted_chain import CLIENT_PORT
 
@@ -146,7 +145,7 @@ def test_idle_chain_stays_readable_beside_an_endpoint_with_another_genesis_block
 
     other.replace_branch(-1, other.head_block + 1)
 
-    deadline = time.monotonic() + STOPPED_SECONDS + 6
+    deadline = time.monotonic() + MAX_LAG_SECONDS + 6
     while time.monotonic() < deadline:
         assert is_readable(indexer, "main", 2_000)
         other.mine_through(other.head_block + 1)

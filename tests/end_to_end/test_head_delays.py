@@ -1,14 +1,12 @@
 """A step of the head follower that cannot succeed does not hold up the next polls."""
 
+import contextlib
 import threading
 import time
 
-import pytest
-
-from chainfill.coordinator.head.driver import PROBE_COUNT, THOROUGH_PROBE_ROUNDS
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.rpc.client import ANCHOR_ATTEMPTS
-from chainfill.testbed.waiting import WaitTimeoutError, wait_until
+from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_stopped_backend_limits import check_latest_events
 from tests.harness.balanced_chain import LoadBalancer, copy_chain, get_header_number
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
@@ -51,7 +49,6 @@ def test_endpoint_that_hangs_during_a_catch_up_leaves_it_to_the_other(testbed):
     assert_follows_chain(indexer, "main", healthy)
 
 
-@pytest.mark.xfail(raises=WaitTimeoutError, reason="It may only be slow, and the other one may have stopped")
 def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed):
     hanging, healthy = chains = [IrregularChain(head_block=100) for _ in range(2)]
     indexer = start_irregular_indexer(testbed, {"main": chains})
@@ -63,7 +60,13 @@ def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed
     indexer.start(wait=False)
 
     assert has_call.wait(40)
-    indexer.wait_for_watermark(105, timeout=MAX_TAKEOVER_SECONDS)
+
+    def is_confirmed():
+        healthy.mine_through(healthy.head_block + 1)
+        with contextlib.suppress(OSError):
+            return indexer.api.get_if_available("events", to_block=105, timeout=1)
+
+    wait_until(is_confirmed, "a confirmation", MAX_TAKEOVER_SECONDS)
     assert_follows_chain(indexer, "main", healthy)
 
 
@@ -129,7 +132,7 @@ def test_head_that_a_shorter_reorg_has_removed_is_not_requested_again_and_again(
     indexer = start_irregular_indexer(testbed, {"main": chain})
     assert_follows_chain(indexer, "main", chain)
     longer, head_requests = copy_chain(chain), []
-    longer.mine_through(140)
+    longer.mine_through(400)
 
     def is_routed(request):
         """The reorg happens at the first call that has the longer head as its anchor."""
@@ -142,4 +145,4 @@ def test_head_that_a_shorter_reorg_has_removed_is_not_requested_again_and_again(
 
     wait_until(lambda: head_requests, "an anchored call", 40)
     assert_follows_chain(indexer, "main", chain)
-    assert len(head_requests) < 2 * ANCHOR_ATTEMPTS + THOROUGH_PROBE_ROUNDS * PROBE_COUNT
+    assert len(head_requests) < 6 * ANCHOR_ATTEMPTS

@@ -88,6 +88,7 @@ def test_latest_is_served_beside_a_stopped_backend_before_the_next_block(testbed
         return request.get("params", [])[:1] == ["latest"] and next(counter) % 2 == 0
 
     wait_for_polls(LoadBalancer(chain, stopped, is_routed), 12)
+    time.sleep(5)  # The last confirmation expires.
     if indexer.api.get_if_available("events", from_block=90, timeout=3) is None:
         raise RefusalError
 

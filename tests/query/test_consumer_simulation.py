@@ -13,8 +13,7 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from chainfill.coordinator.head.indexer import plan_head_records
-from chainfill.coordinator.head.prefetcher import BlockLogs
+from chainfill.coordinator.head.indexer import BlockLogs, plan_head_records
 from chainfill.coordinator.scheduling.copy_planner import CopyPlanner
 from chainfill.coordinator.scheduling.gaps import find_gap, find_lowest_unclaimed, list_timelines
 from chainfill.metastore import chain_state, refetched_rows

@@ -222,6 +222,8 @@ class ReportHead(Struct, frozen=True, array_like=True, tag=6):
     """The stored blocks through this one are ancestors of the provider's head."""
     after_sequence: int
     """The poll started after this entry was committed, which lets readers bound its age."""
+    silent_endpoints: tuple[str, ...] = ()
+    """The labels of those that do not answer, for whose first poll the next leader does not wait."""
 
 
 class DisputeBlocks(Struct, frozen=True, array_like=True, tag=18):

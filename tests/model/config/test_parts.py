@@ -9,8 +9,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from chainfill.coordinator.head.indexer import plan_head_records
-from chainfill.coordinator.head.prefetcher import BlockLogs
+from chainfill.coordinator.head.indexer import BlockLogs, plan_head_records
 from chainfill.coordinator.scheduling.gaps import find_gap, find_lowest_unclaimed, list_timelines
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import Scope, find_deepest_change

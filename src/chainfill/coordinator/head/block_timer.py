@@ -25,6 +25,10 @@ class BlockTimer:
         return self._arrival_time + self.idle_seconds
 
     @property
+    def block_seconds(self) -> float:
+        return sum(self._intervals) / len(self._intervals) if len(self._intervals) > 1 else math.inf
+
+    @property
     def is_slow(self) -> bool:
         return self.idle_seconds > LIVE_POLL_SECONDS
 

@@ -10,6 +10,8 @@ Rules:
 - Where finality is unknown or stuck, workers still fetch all but the newest blocks, which stay unfinalized.
 """
 
+import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from chainfill.metastore.chain_state import ChainState
@@ -21,6 +23,7 @@ from chainfill.rpc.headers import BlockHeader
 
 MIN_FAILED_CHECKS = 4
 """One backend behind a URL may lack the tag, and finality can't be taken back."""
+MAX_TAG_COUNT = 4
 
 
 class FinalityCheck(NamedTuple):
@@ -39,41 +42,52 @@ class FinalizedBlock(NamedTuple):
 class Finality(NamedTuple):
     finalized: FinalizedBlock | None
     backfill_end_block: int
+    time: float
+    """When the check ended."""
 
 
 class FinalityResolver:
     def __init__(self, state: ChainState, endpoint_count: int) -> None:
+        self.is_due = False
+        """A check has ended since finality was last committed."""
+        self.is_requested = False
+        """The last check is too old to tell which blocks go to the workers."""
         self._state = state
         self._rejection_counts = [0] * endpoint_count
-        self._tags: dict[int, BlockHeader] = {}
-        """By endpoint, its last finalized block."""
+        self._tags: list[list[tuple[BlockHeader, float]]] = [[] for _ in range(endpoint_count)]
+        """By endpoint, with their times. The newest may be above the head until a later poll."""
         self._failure_count = 0
-        self._header_above_head: BlockHeader | None = None
 
     def is_undecided(self, endpoint_index: int) -> bool:
         """Whether a few more checks of this endpoint may start finality by depth."""
         count = self._rejection_counts[endpoint_index]
         return may_use_default_depth(self._state) and 0 < count < MIN_FAILED_CHECKS
 
-    def record_check(self, endpoint_index: int, check: FinalityCheck) -> None:
-        counts = self._rejection_counts
+    def request_check(self, forgets_tags: bool = False) -> None:
+        self.is_requested = True
+        if forgets_tags:
+            self._tags = [[] for _ in self._tags]
+
+    def record_check(self, endpoint_index: int, check: FinalityCheck, now: float) -> None:
+        counts, tags = self._rejection_counts, self._tags[endpoint_index]
         counts[endpoint_index] = counts[endpoint_index] + 1 if check.is_unsupported else 0
-        if check.header is not None:
-            self._tags[endpoint_index] = check.header
+        self.is_due, self.is_requested = True, False
+        self._failure_count += check.header is None
+        if (header := check.header) is not None and (not tags or tags[-1][0] != header):
+            kept = [tag for tag in tags if (self._state.finalized_block or 0) < tag[0].number < header.number]
+            tags[:] = [*kept[:MAX_TAG_COUNT], (header, now)]
 
-    def list_new_tags(self, head_block: int) -> list[BlockHeader]:
-        """Return the blocks through `head_block` that only an endpoint has finalized, the highest first."""
-        tags = (
-            tag
-            for tag in self._tags.values()
-            if (self._state.finalized_block or 0) < tag.number <= head_block
-        )
-        return sorted(tags, key=lambda tag: tag.number, reverse=True)
-
-    def resolve_finality(self, check: FinalityCheck, head_block: int) -> Finality | None:
+    def resolve_finality(self, endpoint_indexes: Iterable[int], head_block: int) -> Finality | None:
         """Return None while the first checks fail, since the next one may place the backfill's end better."""
-        finalized = self._find_finalized_block(check, head_block)
-        self._failure_count += finalized is None
+        get_hash = self._state.header_chain.get_hash
+        tags = (
+            (header, time)
+            for index in endpoint_indexes
+            for header, time in self._tags[index]
+            if header.number <= head_block and get_hash(header.number) in (None, header.hash)
+        )
+        header, time = max(tags, key=lambda tag: tag[0].number, default=(None, -math.inf))
+        finalized = self._find_finalized_block(header, head_block)
         number = max(finalized.number if finalized else -1, self._state.finalized_block or -1)
         if number < 0 and self._failure_count < MIN_FAILED_CHECKS:
             return None
@@ -81,19 +95,13 @@ class FinalityResolver:
             number = max(0, head_block - DEFAULT_FINALITY_DEPTH)
         # No source needs the blocks below its start, and a node may not have them.
         start_block = min(source.start_block for item in self._state.definitions for source in item.sources)
-        return Finality(finalized, max(number, min(start_block, head_block - DEFAULT_FINALITY_DEPTH)))
+        return Finality(finalized, max(number, min(start_block, head_block - DEFAULT_FINALITY_DEPTH)), time)
 
-    def _find_finalized_block(self, check: FinalityCheck, head_block: int) -> FinalizedBlock | None:
+    def _find_finalized_block(self, header: BlockHeader | None, head_block: int) -> FinalizedBlock | None:
         if (depth := self._get_depth()) is not None:
             return FinalizedBlock(max(0, head_block - depth), None, FinalityMode.CONFIGURED_DEPTH)
-        if (header := check.header) is not None:
-            if header.number > head_block:
-                # The head is the older of the two, and may be on an abandoned branch.
-                earlier = self._header_above_head or header
-                self._header_above_head = earlier if earlier.number > head_block else header
-                header = earlier
-            is_reached = header.number <= head_block
-            return FinalizedBlock(header.number, header.hash, FinalityMode.TAG) if is_reached else None
+        if header is not None:
+            return FinalizedBlock(header.number, header.hash, FinalityMode.TAG)
         if not may_use_default_depth(self._state) or min(self._rejection_counts) < MIN_FAILED_CHECKS:
             return None
         return FinalizedBlock(max(0, head_block - DEFAULT_FINALITY_DEPTH), None, FinalityMode.DEFAULT_DEPTH)

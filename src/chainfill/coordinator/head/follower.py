@@ -1,84 +1,37 @@
-"""The head follower. It turns polls of `latest` into commits, with no I/O and no clock.
+"""Turns the choice of `choose_head` into reads and commits. No I/O and no clock.
 
-`handle_observation` is a generator: it yields commands and is sent their results.
-
-Rules:
-
-- Only a different hash at a known height proves a reorg. A lower head proves and confirms nothing.
-- A rollback is committed as soon as the ancestor is known, before any log of the new branch is fetched.
-- A block is appended only if `LinkVerifier` finds that it follows the tip, and its logs have its hash.
-- A block that was read by number is stored, confirmed or finalized only if it is tied to the observed head.
-- A poll stores and confirms nothing while `RivalHeads` finds that it may come from a stopped backend.
-- A poll confirms nothing while `BranchDisputes` finds that a node shows another branch, which may be right.
-- A catch-up confirms its blocks only once they link to the head.
+- A rollback is committed as soon as its ancestor is known, before any log of the new branch is fetched.
+- A catch-up appends and confirms the blocks below a shortcut. It finalizes them only once parent hashes lead
+  past the head of any backend that may have stopped.
 - Finalized blocks that the follower has not reached go to the workers: it raises the base above them.
   Blocks whose logs it has failed to verify, for any reason, never do: the workers' checks are weaker.
 - While the workers have a backlog nobody can read the head, so the follower only tracks finality.
 """
 
-import contextlib
+import math
 from collections.abc import Sequence
 
-from chainfill.coordinator.head.block_search import (
-    MAX_RELINK_ROUNDS,
-    BlockUnchangedError,
-    confirm_ancestors,
-    fetch_block_hash,
-    fetch_branch_hashes,
-    fetch_retained_header,
-    find_first_header,
+from chainfill.coordinator.head.block_tree import BlockTree, get_block_id
+from chainfill.coordinator.head.finality import Finality, FinalityResolver
+from chainfill.coordinator.head.fork_choice import (
+    CONTEST_SECONDS,
+    LINK_SECONDS,
+    MAX_LAG_SECONDS,
+    SETTLE_SECONDS,
+    Candidate,
+    ForkChoice,
+    choose_head,
 )
-from chainfill.coordinator.head.branch_disputes import BranchDisputes
-from chainfill.coordinator.head.commands import (
-    Commit,
-    FetchAncestors,
-    FetchHeaders,
-    InconsistentEndpointError,
-    IndexBlocks,
-    Observation,
-    Steps,
-    fetch_headers,
-    require_headers,
-)
-from chainfill.coordinator.head.descendant_verifier import DescendantVerifier
-from chainfill.coordinator.head.endpoint_views import EndpointView
-from chainfill.coordinator.head.finality import Finality, FinalityCheck, FinalityResolver
-from chainfill.coordinator.head.link_verifier import LinkVerifier, PendingLinkError
-from chainfill.coordinator.head.low_heads import LowHeads
-from chainfill.coordinator.head.reorg_planner import ReorgPlanner
-from chainfill.coordinator.head.rival_heads import RivalHeads
+from chainfill.coordinator.head.shown_heads import HeadSource, Poll, ShownHead
 from chainfill.coordinator.scheduling.gaps import Gap, find_gap, list_timelines
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
-from chainfill.metastore.manifest import (
-    AddCheckpoint,
-    AppendBlocks,
-    BlockId,
-    RecordKind,
-    RejectLogs,
-    ReportHead,
-    SetBase,
-    SetEndBlock,
-)
+from chainfill.metastore.manifest import BlockId, DisputeBlocks, RecordKind, ReportHead, SetBase
 from chainfill.metastore.operations import Finalize, Operation
+from chainfill.metastore.preconditions.branch import is_deep_reorg
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
-from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 
-INITIAL_BLOCKS_PER_STEP = 16
-"""Only a failure makes a step smaller, since each step costs about five calls besides its headers."""
-MAX_BLOCKS_PER_STEP = 512
-MAX_LIVE_BLOCKS_PER_STEP = 128
-MAX_BLOCKS_PER_LOG_STEP = 4_096
-MAX_LOGS_PER_STEP = 100_000
-MAX_LOG_STEP_GROWTH = 8
-"""A range of logs costs the same calls whatever its length, so a catch-up fetches them in longer steps."""
-STEP_SECONDS = 1.0
-"""A step commits all of its blocks or none, and no reorg is seen during it, so it has to be short."""
-CATCH_UP_SPEED = 4
-"""However long it takes, a step that is behind covers this many times the blocks mined during the last."""
-PENDING_BLOCKS_PER_STEP = 16
-"""Keeps the active definition's confirmations fresh while a pending one catches up."""
 MAX_FOLLOWER_LAG_BLOCKS = 32
 LAG_LIMIT_GROWTH = 4
 MAX_LAG_LIMIT = 8_192
@@ -86,291 +39,373 @@ MAX_LAG_LIMIT = 8_192
 until the follower has reached the head."""
 MAX_BACKFILL_LAG_BLOCKS = 512
 """The base rises in such steps during a backfill: each step costs tasks, and discovery has to reach it."""
+MIN_PROOF_BLOCKS = 64
+HOLD_SECONDS = 3.0
+"""A conflict leaves the last confirmation alone until it has about expired. Most conflicts end sooner."""
+RETAINED_HEAD_COUNT = 3
+CHOICE_SECONDS = 0.1
 
 
-class UnverifiedLogsError(RpcError):
-    """The follower has had the headers of some blocks, but could not read or verify their logs."""
+def get_end_block(*definitions: ChainDefinition) -> int:
+    return max(MAX_BLOCK if item.end_block is None else item.end_block for item in definitions)
 
 
 class HeadFollower:
-    def __init__(self, state: ChainState, endpoint_labels: Sequence[str]) -> None:
-        self.views = [EndpointView(label) for label in endpoint_labels]
-        self.is_behind = False
-        """More blocks can be fetched at once, with no wait for the next poll."""
+    def __init__(self, state: ChainState, endpoint_labels: Sequence[str], now: float) -> None:
+        self.tree = BlockTree()
+        self.choice = ForkChoice()
+        self.finality = FinalityResolver(state, len(endpoint_labels))
+        self.sources = [HeadSource(label, index) for index, label in enumerate(endpoint_labels)]
+        """By endpoint index. The subscriptions follow."""
+        self.has_changed = True
+        """Set after a change of the heads or of the tree."""
+        self.is_following = False
         self.is_base_disputed = False
         """The workers get no calls until the base rises above the head of a backend that is on a fork."""
-        self.finality = FinalityResolver(state, len(self.views))
-        self.disputes = BranchDisputes(state, len(self.views))
+        self.is_stuck = False
+        """The header after the tip is never served. The workers need none, and get it once it is final."""
         self._state = state
-        self._step_size = INITIAL_BLOCKS_PER_STEP
-        self._log_step_size = MAX_LIVE_BLOCKS_PER_STEP
+        self._now, self._sequence = now, -1
+        """Both as of `choice`."""
+        self._first_missing: tuple[int, dict[str, int]] = -1, {}
+        """A sequence number, and by version the results of `find_first_missing` for it."""
         self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
-        self._is_link_pending = False
-        self._deferred_headers: list[BlockHeader] = []
-        """Of appended blocks whose logs are not fetched yet."""
-        self._links = LinkVerifier(state)
-        self._rivals = RivalHeads(state)
-        self._low_heads = LowHeads(state, self.views, self.disputes)
-        self._descendants = DescendantVerifier(state, self._links, self._rivals)
-        self._reorgs = ReorgPlanner(state, self.views, self._rivals, self.disputes)
+        self._confirming_poll = Poll(-math.inf, -1)
+        self._is_dispute_inherited = state.first_disputed_block < MAX_BLOCK
+        silent_labels = state.head_report.silent_endpoints if state.head_report else ()
+        for source in self.sources:
+            source.is_awaited = source.label not in silent_labels
+            if (tip := state.tip) is not None:
+                header = BlockHeader(tip.number, tip.hash, b"", 0)
+                source.heads[tip.hash] = ShownHead(header, source, now, now, is_assumed=True)
 
-    @property
-    def is_verifying_tip(self) -> bool:
-        """The next step reads headers above the tip, and appends none."""
-        return self._descendants.pending_finality is not None
+    def record_head(
+        self, source: HeadSource, header: BlockHeader, request_time: float, now: float
+    ) -> ShownHead:
+        # The endpoint's own header lists the transactions, unlike an announced one.
+        if not (source.is_subscription and self.tree.get_header(get_block_id(header))):
+            self.tree.add_headers([header])
+        self.has_changed = True
+        return source.record_head(header, request_time, now)
+
+    def update_choice(self, now: float) -> ForkChoice:
+        """Call before any decision. Without a change, a recent choice stands."""
+        state = self._state
+        is_current = self._sequence == state.sequence and now - self._now < CHOICE_SECONDS
+        if state.tip is None or (is_current and not self.has_changed):
+            return self.choice
+        self._now, self._sequence, self.has_changed = now, state.sequence, False
+        choice = self.choice = choose_head(self.tree, state, self.sources, now)
+        for head in choice.gone_heads:
+            head.is_gone = True
+        for head, branch in choice.forks:
+            if branch.ancestor is not None and branch.ancestor.number < max(0, state.lowest_ancestor):
+                self.tree.mark_fork(get_block_id(head.header), branch.ancestor, is_final=True)
+        for source in self.sources:
+            max_time = now - CONTEST_SECONDS * source.is_gateway(now)
+            stored = [head for head, branch in choice.line if head.source is source and branch.is_stored]
+            source.has_agreed |= any(not head.is_assumed for head in stored)
+            low = [head for head, branch in choice.unlinked if head.source is source and not branch.missing]
+            for head in stored[RETAINED_HEAD_COUNT:] + low:
+                if head.last_time < max_time and head is not source.last_head:
+                    del source.heads[head.header.hash]
+        # Most polls of a gateway may reach a backend that lags, and those confirm nothing.
+        if self.is_following and choice.lead and now - choice.lead.head.last_time > SETTLE_SECONDS:
+            source = choice.lead.head.source
+            if source.is_gateway(now) and source.last_head is not choice.lead.head:
+                choice.request_samples(source, choice.lead.head.last_time)
+        return choice
+
+    def record_rollback(self, ancestor: BlockId, removed: list[BlockId], target: Candidate) -> None:
+        self.has_changed = True
+        self.tree.record_rollback(ancestor, removed, target.branch)
+        self._confirming_poll = Poll(-math.inf, -1)
+
+    def record_handover(self, head: BlockHeader, is_first: bool) -> None:
+        """No parent hash leads to the new base, which a read beside `head` has confirmed."""
+        state = self._state
+        for item, branch in self.choice.line:
+            if not branch.is_stored and item.header.hash != head.hash:
+                item.source.heads.pop(item.header.hash, None)
+        if head.number > state.blocks[-1].number and not self.is_following:
+            self.tree.add_shortcut(BlockId(head.number - 1, head.parent_hash), state.blocks[-1])
+        self.tree.discard_blocks(state.header_chain, state.blocks[-1].number)
+        self.finality.is_due, self.has_changed = False, True
+        if is_first and any(source.factories for item in state.definitions for source in item.sources):
+            self._lag_limit = MAX_BACKFILL_LAG_BLOCKS  # The base may trail by this much when discovery ends.
+        elif self.is_following:
+            self._lag_limit = min(LAG_LIMIT_GROWTH * self._lag_limit, MAX_LAG_LIMIT)
+
+    def record_append(self, block_count: int) -> None:
+        state, line = self._state, self.choice.line
+        definitions = self.list_indexable_definitions()
+        last_block = min(map(self.find_first_missing, definitions), default=0) - 1
+        self.tree.discard_blocks(state.header_chain, min(last_block, state.blocks[-1].number))
+        # The chain has grown during a long step, so only a short one shows that the head is reached.
+        if line and line[0].branch.number - state.blocks[-1].number + block_count <= MAX_FOLLOWER_LAG_BLOCKS:
+            self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
 
     def can_index(self, definition: ChainDefinition) -> bool:
         """Blocks above the base can be filtered only when all children through the base are known."""
-        backfill_end_block = self._state.backfill_end_block
-        if backfill_end_block is None or (
-            definition.end_block is not None and definition.end_block <= backfill_end_block
-        ):
+        base_block = self._state.backfill_end_block
+        if base_block is None or get_end_block(definition) <= base_block:
             return False
-        return self._state.coverage.get_frontier(definition, -1) >= backfill_end_block
+        return self._state.coverage.get_frontier(definition, -1) >= base_block
 
-    def get_contest_reason(self, now: float) -> str | None:
-        return self._reorgs.get_contest_reason(now)
+    def list_indexable_definitions(self) -> list[ChainDefinition]:
+        return list(filter(self.can_index, self._state.definitions))
 
-    def list_current_definitions(self, head_block: int) -> list[ChainDefinition]:
-        """Return the definitions that are indexed through the tip, and need the blocks up to `head_block`."""
+    def find_first_missing(self, definition: ChainDefinition) -> int:
+        state = self._state
+        if self._first_missing[0] != state.sequence:
+            self._first_missing = state.sequence, {}
+        if definition.version not in (numbers := self._first_missing[1]):
+            timelines = list_timelines(definition, RecordKind, [state.coverage])
+            first_block = (state.backfill_end_block or 0) + 1
+            numbers[definition.version] = min(item.find_unclaimed(first_block) for item in timelines)
+        return numbers[definition.version]
+
+    def find_gap(self, definition: ChainDefinition, first_block: int, last_block: int) -> Gap:
+        timelines = list_timelines(definition, RecordKind, [self._state.coverage])
+        return find_gap([timeline._replace(start_block=0) for timeline in timelines], first_block, last_block)
+
+    def get_hash(self, number: int) -> bytes | None:
+        """Return the hash on the followed branch, which may continue the stored one."""
+        line = self.choice.line
+        return self._state.header_chain.get_hash(number) or (
+            line[0].branch.hashes.get(number) if line else None
+        )
+
+    def get_appendable_block(self, is_checked: bool) -> int:
+        """Return the last block that may be read or, if its chain id `is_checked`, appended."""
+        choice, tip_block = self.choice, self._state.blocks[-1].number
+        if not choice.may_append or not self._is_past_lagging_backend(choice.line[0]):
+            return tip_block
+        items = (item for item in choice.line if not is_checked or _is_checked(item))
+        return max(
+            tip_block, min(choice.line[0].branch.linked_block, next((i.branch.number for i in items), 0))
+        )
+
+    def needs_chain_id(self, item: Candidate) -> bool:
+        """A fork with another chain id may continue the stored branch, so no earlier check counts."""
+        (head, branch), tip_block = item, self._state.blocks[-1].number
+        if branch.ancestor and branch.ancestor_block < tip_block:
+            return not branch.is_stored and head.source.identified_time < head.first_time
+        if branch.number <= tip_block or _is_checked(item):
+            return False
+        if any(other.is_subscription and head.header.hash in other.heads for other in self.sources):
+            return False
+        # In a catch-up, one checked head covers the blocks below the shortcut that the later ones share.
+        gaps = {other.branch.gap for other in self.choice.line if _is_checked(other)} - {None}
+        is_covered = branch.gap in gaps or (bool(gaps) and branch.ancestor is None)
+        return not is_covered if self.is_following else self.finality.is_due
+
+    def plan_links(self, head: ShownHead, lookahead_count: int) -> tuple[int, bool] | None:
+        """Return the block through which links from the tip are needed, and whether it is to be appended.
+
+        Return None until a check of finality shows which blocks need no header.
+        """
+        state, number = self._state, head.header.number
+        tip_block, last_block = state.blocks[-1].number, min(number, get_end_block(*state.definitions))
+        is_appending = self.is_following and last_block > tip_block
+        if is_appending and number - tip_block <= self._get_lag_limit():
+            return last_block, True
+        if is_appending and self.finality.is_requested:
+            return None
+        finality = self._resolve_finality(head)
+        if finality is not None and finality.backfill_end_block > tip_block:
+            is_finalizing = not is_appending and (state.finalized_block or 0) < tip_block
+            if is_finalizing or self._is_far_behind(finality):
+                return self._get_proof_block(number, finality), False
+        if not is_appending:
+            return tip_block, False
+        lagging_block = self._find_lagging_block(tip_block + RETAINED_HASH_COUNT)
+        return min(last_block, max(tip_block + lookahead_count, lagging_block + 1)), True
+
+    def get_final_block(self) -> int:
+        finality = self._resolve_finality(self.choice.line[0].head) if self.choice.line else None
+        return min(finality.backfill_end_block if finality else 0, get_end_block(*self._state.definitions))
+
+    def is_handover_due(self) -> bool:
+        choice, tip_block = self.choice, self._state.blocks[-1].number
+        if not choice.line or choice.line[0].branch.number - tip_block <= self._get_handover_limit():
+            return False
+        finality = self._resolve_finality(choice.line[0].head)
+        return self.finality.is_requested or (finality is not None and self._is_far_behind(finality))
+
+    def plan_handover(self) -> tuple[Candidate, Finality] | None:
+        """Return a head with which the finalized blocks above the tip can go to the workers now."""
+        for item in self.choice.line if self.is_handover_due() and not self.finality.is_requested else ():
+            finality = self._resolve_safe_finality(item, self._state.blocks[-1].number)
+            if finality is not None and self._is_far_behind(finality):
+                return item, finality
+        return None
+
+    def decide_dispute(self) -> list[Operation]:
+        state, choice, now = self._state, self.choice, self._now
+        if choice.first_disputed_block < state.first_disputed_block:
+            return [DisputeBlocks(choice.first_disputed_block)]
+        self._is_dispute_inherited &= state.first_disputed_block < MAX_BLOCK
+        if state.first_disputed_block == MAX_BLOCK or choice.first_disputed_block < MAX_BLOCK:
+            return []
+        finalized_block = state.finalized_block or 0
+        heads = [
+            h for h, branch in choice.line if branch.ancestor_block >= finalized_block and not h.is_assumed
+        ]
+        if not heads or any(
+            branch.missing
+            and branch.ancestor is None
+            and (branch.missing.number <= state.blocks[-1].number or now - head.first_time > LINK_SECONDS)
+            for head, branch in choice.unlinked
+        ):
+            return []
+        # The node that caused the dispute of an earlier term is unknown, and polls may have missed it.
+        ready_time = min(head.source.ready_time for head in heads)
+        has_grown = heads[0].first_time > ready_time + MAX_LAG_SECONDS
+        is_early = now - ready_time < CONTEST_SECONDS or not all(item.last_head for item in self.sources)
+        if self._is_dispute_inherited and is_early and not has_grown:
+            return []
+        return [DisputeBlocks(MAX_BLOCK)]
+
+    def decide_report(self, new_hashes: dict[int, bytes]) -> list[Operation]:
+        """Return the news about the head and finality, for an entry that appends `new_hashes`."""
+        state, choice, lead, poll = self._state, self.choice, self.choice.lead, self.choice.poll
+        if lead is None or poll is None or self._is_holding() or not self._is_past_lagging_backend(lead):
+            return []
+        tip_block = state.blocks[-1].number
+        number = min(tip_block + len(new_hashes), lead.branch.linked_block, choice.last_shared_block)
+        if number > tip_block and lead.branch.hashes.get(number) != new_hashes[number]:
+            number = tip_block
+        silent_labels = tuple(source.label for source in self.sources if source.is_silent)
+        report = ReportHead(lead.branch.number, number, poll.after_sequence, silent_labels)
+        operations: list[Operation] = [] if report == state.confirmation else [report]
+        if choice.last_shared_block == MAX_BLOCK:
+            self._confirming_poll = poll
+        item = next(
+            (i for i in choice.line if _is_checked(i) and i.head.last_time < choice.barrier_time), None
+        )
+        item = item if self.finality.is_due else None
+        finality = item and self._resolve_safe_finality(item, tip_block + len(new_hashes))
+        if item is None or finality is None or self._is_far_behind(finality, len(new_hashes)):
+            return operations and operations + self._advance_base(state.finalized_block or 0, new_hashes)
+        self.finality.is_due = False
+        finalized = self.decide_finalize(item.head.header, finality, new_hashes)
+        last_block = state.finalized_block or 0
+        if finalized or finality.finalized is None or finality.finalized.number < finality.backfill_end_block:
+            last_block = min(finality.backfill_end_block, tip_block + len(new_hashes))
+        return operations + finalized + self._advance_base(last_block, new_hashes)
+
+    def decide_finalize(
+        self, head: BlockHeader, finality: Finality, hashes: dict[int, bytes]
+    ) -> list[Operation]:
+        """`hashes` are those that the same log entry adds."""
+        state = self._state
+        if finality.finalized is None:
+            return []
+        number, block_hash, mode = finality.finalized
+        if block_hash and (hashes.get(number) or state.get_block_hash(number)) not in (None, block_hash):
+            return []
+        last_block = max(
+            min(number, max(hashes) if hashes else state.blocks[-1].number), state.finalized_block or 0
+        )
+        if last_block == state.finalized_block and mode <= state.finality_mode:
+            return []
+        return [Finalize(last_block, mode, head.number, block_hash if number == last_block else None)]
+
+    def _advance_base(self, last_block: int, new_hashes: dict[int, bytes]) -> list[Operation]:
+        state = self._state
+        if last_block <= (state.backfill_end_block or 0):
+            return []
+        covered = min(map(self.find_first_missing, state.definitions)) - 1
+        lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else self._get_lag_limit()
+        if last_block - covered <= lag_limit:
+            last_block = min(last_block, covered)
+        last_block = min(last_block, self._get_max_base_block())
+        if last_block <= (state.backfill_end_block or 0):
+            return []
         return [
-            definition
-            for definition in filter(self.can_index, self._state.definitions)
-            if self._state.blocks[-1].number < self._find_first_missing(definition)
-            and head_block <= _get_end_block(definition)
+            SetBase(
+                BlockId(last_block, new_hashes.get(last_block) or state.get_block_hash(last_block) or b"")
+            )
         ]
 
-    def is_far_behind(self, finalized_block: int, is_following: bool = True) -> bool:
-        """Whether the blocks through `finalized_block` go to the workers."""
-        last_block = min(finalized_block, self._get_end_block())
-        backfill_lag_limit = 0 if self.is_base_disputed else MAX_BACKFILL_LAG_BLOCKS
-        lag_limit = self._get_lag_limit() if is_following else backfill_lag_limit
-        is_far = last_block > self._state.blocks[-1].number + lag_limit
-        return is_far and self._get_max_base_block() == MAX_BLOCK
+    def _is_holding(self) -> bool:
+        is_fresh = self._now - self._confirming_poll.start_time < HOLD_SECONDS
+        return is_fresh and self.choice.last_shared_block < MAX_BLOCK
 
-    def list_new_blocks(self, head_block: int) -> range:
-        """Return the blocks that the next step appends, if they continue the stored branch."""
-        first_block = self._state.blocks[-1].number + 1
-        return range(first_block, min(head_block, self._get_end_block()) + 1)[: self._step_size]
-
-    def record_log_fetch(self, block_count: int, log_count: int, seconds: float) -> None:
-        growth = min(
-            MAX_LOG_STEP_GROWTH, MAX_LOGS_PER_STEP / max(1, log_count), STEP_SECONDS / max(1e-3, seconds)
-        )
-        self._log_step_size = min(MAX_BLOCKS_PER_LOG_STEP, int(block_count * growth))
-
-    def record_step(self, seconds: float, has_failed: bool) -> None:
-        has_failed &= not self._is_link_pending  # No smaller step would shorten that wait.
-        if self.is_verifying_tip and not has_failed:
-            return
-        if has_failed:
-            self._log_step_size = 0
-        if has_failed or seconds > 2 * STEP_SECONDS:
-            self._step_size = max(1 if has_failed else INITIAL_BLOCKS_PER_STEP, self._step_size // 2)
-        elif seconds < STEP_SECONDS and (self.is_behind or self._step_size < INITIAL_BLOCKS_PER_STEP):
-            self._step_size = min(MAX_BLOCKS_PER_STEP, 2 * self._step_size)
-        elif not self.is_behind:
-            self._step_size = min(self._step_size, MAX_LIVE_BLOCKS_PER_STEP)
-
-    def record_suspended_head(self, endpoint_index: int, head: BlockHeader, now: float) -> None:
-        """Record a head on the stored branch whose blocks are left to another endpoint."""
-        self.views[endpoint_index].observe(head, self._is_outdated(head), now)
-        self.views[endpoint_index].is_suspended = True
-
-    def record_other_chain_id(self, endpoint_index: int, now: float) -> None:
-        self.views[endpoint_index].head = None
-        self.disputes.histories[endpoint_index].entries.clear()
-        self._reorgs.deep_conflicts.record_other_chain_id(endpoint_index, now)
-
-    def shows_new_branch(self, head: BlockHeader) -> bool:
-        tip = self._state.tip
-        is_conflict = self._state.get_block_hash(head.number) not in (None, head.hash)
-        if tip is not None and head.number == tip.number + 1 and not self._links.has_broken_links:
-            is_conflict = head.parent_hash != tip.hash
-        return is_conflict and not self._reorgs.is_abandoned(head)
-
-    def record_superseded_head(self, endpoint_index: int, head: BlockHeader, now: float) -> None:
-        """Record the head of a poll that gets no step, since it may be a rival of later polls."""
-        self._rivals.record_heads(endpoint_index, [head], now)
-
-    def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
-        self._is_link_pending = False
-        self._reorgs.deep_conflicts.is_following = is_following
-        try:
-            yield from self._follow_head(observation, is_following)
-        except PendingLinkError:
-            self._is_link_pending = True
-            raise
-
-    def _follow_head(self, observation: Observation, is_following: bool) -> Steps[None]:
-        state, head = self._state, observation.head
-        view = self.views[observation.endpoint_index]
-        view.is_suspended, view.rival_head, view.dispute_reason = False, None, None
-        heads = filter(None, (*observation.sampled_heads, head))
-        self._rivals.record_heads(observation.endpoint_index, heads, observation.monotonic_time)
-        if self.is_behind and not self.is_verifying_tip and head is not None and view.head is not None:
-            min_step_size = CATCH_UP_SPEED * (head.number - view.head.number)
-            self._step_size = max(self._step_size, min(min_step_size, MAX_BLOCKS_PER_STEP))
-        view.observe(head, head is not None and self._is_outdated(head), observation.monotonic_time)
-        self.is_behind = False
-        if head is None or observation.branch_epoch != state.branch_epoch:
-            return
-        if not all(other.has_been_polled for other in self.views):
-            self.is_behind = state.tip is None
-            return
-        is_stale = any(view.is_stale_relative_to(other) for other in self.views)
-        finality = None
-        if observation.finality is not None:
-            self.finality.record_check(observation.endpoint_index, observation.finality)
-            if not is_stale:
-                check = yield from self._complete_check(observation.finality, head)
-                finality = self.finality.resolve_finality(check, head.number)
-        report = ReportHead(head.number, None, observation.after_sequence)
-        if (tip := state.tip) is None:
-            if finality is not None and (yield from self._reorgs.check_first_endpoint(observation)):
-                yield Commit([*(yield from self._extend_backfill(head, finality)), report])
-                if any(source.factories for item in state.definitions for source in item.sources):
-                    # The base may trail by this much when discovery ends.
-                    self._lag_limit = MAX_BACKFILL_LAG_BLOCKS
-            return
-
-        finality = finality or self._descendants.pending_finality
-        if finality is not None and finality.backfill_end_block > head.number:
-            finality = None
-        is_far_behind = finality is not None and self.is_far_behind(finality.backfill_end_block, is_following)
-        headers: list[BlockHeader] = []
-        needs_headers = is_following and not (is_far_behind or is_stale)
-        is_rejected = view.rejection_reason is not None
-        if needs_headers and not is_rejected:
-            headers = yield from self._fetch_new_headers(observation)
-        if not (yield from self._check_branch(observation, headers, is_stale)):
-            return
-        if is_stale or head.number < tip.number:
-            return
-        if needs_headers and is_rejected:
-            # A stopped backend may have served the tip, so only these show that the stored branch has grown.
-            headers = yield from self._fetch_new_headers(observation)
-
-        is_contested = self._reorgs.get_contest_reason(observation.monotonic_time, headers) is not None
-        rival = yield from self._rivals.find_rival(observation, headers, self._reorgs.get_contest)
-        view.rival_head = rival.head if rival else None
-        if (rival and not rival.allows_append) or (is_contested and head.number == tip.number):
-            yield Commit([report])
-            return
-
-        yield from self._save_end_block_hash()
-        if is_far_behind:
-            assert finality is not None
-            if not (yield from self._verify_descendants(observation, finality, report)):
-                return
-            yield Commit([*(yield from self._extend_backfill(head, finality)), report])
-            if is_following:
-                self._raise_lag_limit()
-            return
-        yield from self._links.verify_links(
-            tip, headers, observation.endpoint_index, observation.monotonic_time
-        )
-        last = BlockId(headers[-1].number, headers[-1].hash) if headers else tip
-        if headers and (yield from self._reorgs.is_new_block_replaced(view, last)):
-            yield Commit([report])
-            return
-        is_linked = last.hash in (head.hash, head.parent_hash)
-        if last.number > (state.finalized_block or 0) and not is_linked:
-            if finality is not None and finality.backfill_end_block > last.number:
-                if headers:
-                    finality = None  # Later steps link these blocks to the finalized one.
-                elif not (yield from self._verify_descendants(observation, finality, report)):
-                    return
-            yield from confirm_ancestors([last])
-        # A gateway may split batches, so only the later steps of a catch-up show its branch.
-        awaits_link = (
-            bool(headers) and not is_linked and last.number < min(head.number, self._get_end_block())
-        )
-        if not awaits_link:
-            self.disputes.record_linked_head(head, observation.monotonic_time)
-            yield from self._reorgs.deep_conflicts.resolve_dispute(observation)
-        if dispute := (
-            yield from self.disputes.find_dispute(observation, headers, self._links.has_broken_links)
+    def _is_past_lagging_backend(self, item: Candidate) -> bool:
+        """A gateway that splits batches can send the read for a shortcut to a backend on a fork."""
+        branch, tip_block = item.branch, self._state.blocks[-1].number
+        if (
+            branch.gap is None
+            or not self.is_following
+            or tip_block >= get_end_block(*self._state.definitions)
         ):
-            label = self.views[dispute.endpoint_index].label
-            view.dispute_reason = f"{label} is on another branch at block {dispute.head.number}"
-        # New blocks end a contest, unless their endpoint has had them since its first poll.
-        if (view.has_advanced or not is_contested) and not (awaits_link or rival or dispute):
-            report = ReportHead(head.number, last.number, observation.after_sequence)
-        if is_following:
-            yield from self._extend(head, report, headers, finality)
-        else:
-            yield Commit([*self._advance_finality(head, finality, [], self._get_max_base_block()), report])
-
-    def _complete_check(self, check: FinalityCheck, head: BlockHeader) -> Steps[FinalityCheck]:
-        """Replace a failed check by another endpoint's finalized block, if it is an ancestor of `head`."""
-        tags = [] if check.header else self.finality.list_new_tags(head.number)
-        with contextlib.suppress(RpcError):
-            hashes = (yield from fetch_branch_hashes([tag.number for tag in tags])) if tags else {}
-            return next((FinalityCheck(tag) for tag in tags if hashes.get(tag.number) == tag.hash), check)
-        return check
-
-    def _verify_descendants(
-        self, observation: Observation, finality: Finality, report: ReportHead
-    ) -> Steps[bool]:
-        """Return whether the tip may be finalized. If not, the next poll goes on with the verification."""
-        if (yield from self._descendants.verify_step(observation, finality, self._step_size == 1)):
             return True
-        yield Commit([report])
-        self.is_behind = True
-        return False
+        return self._find_lagging_block(tip_block + RETAINED_HASH_COUNT) < branch.linked_block
 
-    def _check_branch(
-        self, observation: Observation, headers: list[BlockHeader], is_stale: bool
-    ) -> Steps[bool]:
-        """Tell whether the endpoint is on the stored branch. If it is not, a reorg may be committed."""
-        state, head, view = self._state, observation.head, self.views[observation.endpoint_index]
-        assert head is not None
-        height = min(head.number, state.blocks[-1].number)
-        stored_hash = state.get_block_hash(height) or b""
-        if not (stored_hash or (yield from self._low_heads.is_on_other_branch(observation))):
-            return False
-        child = headers[0] if headers else head
-        # The search for an ancestor reads the tip by number anyway, so a new conflict can skip that here.
-        trusts_parent_hash = not (is_stale or self._links.has_broken_links) and view.conflict_time is None
-        if head.number == height:
-            block_hash = head.hash
-        elif child.number == height + 1 and (child.parent_hash == stored_hash or trusts_parent_hash):
-            block_hash = child.parent_hash
-        elif header := (yield from fetch_retained_header(height)):
-            block_hash = header.hash
-        elif (yield from fetch_block_hash(height)) == stored_hash:
-            block_hash = stored_hash
-        else:
-            raise InconsistentEndpointError(f"block {height} is not available")
-        conflict: BlockId | None = BlockId(height, block_hash)
-        if block_hash == stored_hash:
-            conflict = yield from self._links.find_conflict(head.number)
-        if conflict is not None:
-            if view.conflict_time is None:
-                view.conflict_time = observation.monotonic_time
-            if is_stale or not stored_hash:  # Only a stored hash proves a reorg.
-                yield from self._reorgs.record_conflict(observation, conflict)
-                yield from self._reorgs.check_stale_fork(observation, conflict)
-                return False
-            try:
-                self.is_behind = yield from self._reorgs.resolve_conflict(observation, conflict)
-                return False
-            except BlockUnchangedError:
-                if not trusts_parent_hash or child.number != height + 1:
-                    raise
-        view.conflict_time = view.rejection_reason = None
-        if height >= (state.finalized_block or 0):
-            view.agreement_time = observation.monotonic_time
-            yield from self._reorgs.deep_conflicts.resolve_dispute(observation)
-        return True
+    def _find_lagging_block(self, max_block: int) -> int:
+        return max(source.find_lagging_block(max_block, self._now) for source in self.sources)
+
+    def _resolve_finality(self, head: ShownHead) -> Finality | None:
+        indexes = {item.head.source.endpoint_index for item in self.choice.line} | {
+            head.source.endpoint_index
+        }
+        return self.finality.resolve_finality(indexes, head.header.number)
+
+    def _resolve_safe_finality(self, item: Candidate, tip_block: int) -> Finality | None:
+        """Return the finality of `item`, unless it may be on another branch than that through `tip_block`."""
+        choice, (head, branch) = self.choice, item
+        is_usable = choice.lead is not None and head.last_time < choice.barrier_time and _is_checked(item)
+        if not is_usable or branch.linked_block < tip_block:
+            return None
+        finality = self._resolve_finality(head)
+        max_block = min(choice.last_final_block, self._state.first_disputed_block - 1, branch.number)
+        if finality is None or finality.backfill_end_block > max_block:
+            return None
+        if finality.backfill_end_block <= tip_block or (self._state.finalized_block or 0) >= tip_block:
+            return finality if self._is_linked_for_handover(item, finality) else None
+        # A check that has ended after the poll may show the finality of a branch that has replaced this one.
+        if finality.time > head.last_time and not self._is_far_behind(finality):
+            return None
+        return finality if self._is_linked(item, finality) else None
+
+    def _is_linked_for_handover(self, item: Candidate, finality: Finality) -> bool:
+        return not self._is_far_behind(finality) or self._is_linked(item, finality)
+
+    def _is_linked(self, item: Candidate, finality: Finality) -> bool:
+        return self.is_stuck or item.branch.linked_block >= self._get_proof_block(
+            item.branch.number, finality
+        )
+
+    def _get_proof_block(self, head_block: int, finality: Finality) -> int:
+        """Return the block from which parent hashes must lead to the tip before that is finalized.
+
+        It is the finalized block, or lies above the highest head of a backend that has stopped on a fork: its
+        reorg replaced the tip, and at most `RETAINED_HASH_COUNT` finalized blocks.
+        """
+        tip_block, finalized = self._state.blocks[-1].number, finality.finalized
+        if is_deep_reorg(self._state, tip_block - 1):
+            return min(head_block, tip_block + 1)
+        last_block = tip_block + head_block - finality.backfill_end_block + RETAINED_HASH_COUNT
+        if finalized is not None and finalized.hash is not None and finalized.number > tip_block:
+            last_block = min(last_block, max(finalized.number, tip_block + MIN_PROOF_BLOCKS))
+        return min(head_block, last_block)
 
     def _get_lag_limit(self) -> int:
-        """A block whose header fails in every step goes to the workers, who need none, once it is final."""
-        return self._lag_limit if self._step_size > 1 else 0
+        return 0 if self.is_stuck else self._lag_limit
 
-    def _raise_lag_limit(self) -> None:
-        self._lag_limit = min(LAG_LIMIT_GROWTH * self._lag_limit, MAX_LAG_LIMIT)
+    def _get_handover_limit(self) -> int:
+        if self.is_following:
+            return self._get_lag_limit()
+        return 0 if self.is_base_disputed else MAX_BACKFILL_LAG_BLOCKS
+
+    def _is_far_behind(self, finality: Finality, new_block_count: int = 0) -> bool:
+        """Whether the blocks through `finality.backfill_end_block` go to the workers."""
+        state = self._state
+        last_block = min(finality.backfill_end_block, get_end_block(*state.definitions))
+        is_far = last_block > state.blocks[-1].number + new_block_count + self._get_handover_limit()
+        return is_far and self._get_max_base_block() == MAX_BLOCK
 
     def _get_max_base_block(self) -> int:
         """The base stays below the blocks that the follower has yet to index, if workers may get them wrong.
@@ -378,222 +413,16 @@ class HeadFollower:
         Those are blocks with rejected logs, and those that a stopped backend may have on another branch.
         """
         state = self._state
-        stopped_block = self._rivals.get_stopped_block(state.blocks[-1].number + RETAINED_HASH_COUNT)
-        last_block = max(state.header_chain.last_rejected_block, stopped_block)
+        lagging_block = self._find_lagging_block(state.blocks[-1].number + RETAINED_HASH_COUNT)
+        last_block = max(state.header_chain.last_rejected_block, lagging_block)
         blocks = [
             number
             for definition in state.definitions
-            if definition is state.definition or self.can_index(definition)
-            if (number := self._find_first_missing(definition)) <= min(last_block, _get_end_block(definition))
+            if last_block > 0 and (definition is state.definition or self.can_index(definition))
+            if (number := self.find_first_missing(definition)) <= min(last_block, get_end_block(definition))
         ]
         return min(blocks) - 1 if blocks else MAX_BLOCK
 
-    def _save_end_block_hash(self) -> Steps[None]:
-        """A lowered `end_block` may have no stored hash. After a failure the next poll retries."""
-        state = self._state
-        end_block = state.definitions[0].end_block
-        if end_block is None or end_block > state.blocks[-1].number or state.get_watermark_hash(end_block):
-            return
-        with contextlib.suppress(RpcError):
-            (header,) = yield from fetch_headers([end_block])
-            yield from confirm_ancestors([BlockId(end_block, header.hash)])
-            yield Commit([SetEndBlock(BlockId(end_block, header.hash))])
 
-    def _is_outdated(self, head: BlockHeader) -> bool:
-        tip = self._state.tip
-        if (
-            tip is not None
-            and head.number < tip.number
-            and self._state.get_block_hash(head.number) in (None, head.hash)
-        ):
-            return True
-        return self._reorgs.is_abandoned(head)
-
-    def _extend_backfill(self, head: BlockHeader, finality: Finality) -> Steps[list[Operation]]:
-        """Hand the blocks through `finality.backfill_end_block` to the workers, and start a new run there."""
-        tip, finalized = self._state.tip, finality.finalized
-        number = min(finality.backfill_end_block, self._get_end_block())
-        operations: list[Operation] = []
-        blocks = [] if tip is None else [tip]
-        if header := (yield from fetch_retained_header(number)):
-            base = BlockId(number, header.hash)
-            if checkpoint := (yield from fetch_retained_header(max(0, number - RETAINED_HASH_COUNT))):
-                blocks.append(BlockId(checkpoint.number, checkpoint.hash))
-                operations.append(AddCheckpoint(blocks[-1]))
-        elif tip is None and not (finalized and finalized.hash and finalized.number == number):
-            first = yield from find_first_header(number, head)
-            base = BlockId(first.number - 1, first.parent_hash)
-        else:
-            raise InconsistentEndpointError(f"block {number} is not available")
-        # No parent hash links the new run to the old one, so the branch must be the same afterwards.
-        is_changed = finalized and finalized.number == base.number and finalized.hash not in (None, base.hash)
-        if is_changed or (tip is not None and (yield from fetch_block_hash(tip.number)) != tip.hash):
-            raise InconsistentEndpointError(f"block {base.number} changed during the poll")
-        yield from confirm_ancestors([*blocks, base])
-        operations.append(SetBase(base, header is None or header.is_skipped))
-        return operations + self._finalize_blocks(head, finality, {base.number: base.hash})
-
-    def _fetch_new_headers(self, observation: Observation) -> Steps[list[BlockHeader]]:
-        head = observation.head
-        assert head is not None
-        blocks = self.list_new_blocks(head.number)
-        numbers = range(blocks.start, min(blocks.stop, head.number))
-        found = (yield FetchAncestors(numbers)) if numbers else []
-        headers = require_headers(
-            numbers, (yield from self._rivals.relink_headers(observation, numbers, found))
-        )
-        headers = [*headers, head] if head.number in blocks else headers
-        self.disputes.record_headers(headers)
-        return headers
-
-    def _extend(
-        self, head: BlockHeader, report: ReportHead, headers: list[BlockHeader], finality: Finality | None
-    ) -> Steps[None]:
-        state = self._state
-        tip_number = state.blocks[-1].number + len(headers)
-        operations: list[Operation] = (
-            [AppendBlocks(tuple(header.hash for header in headers))] if headers else []
-        )
-        operations.append(report)
-        failure = None
-        work = self._find_gap(tip_number)
-        has_more_headers = tip_number < min(head.number, self._get_end_block())
-        if work is not None and has_more_headers and self._can_defer(work[1], tip_number, finality):
-            self._deferred_headers += headers
-        elif work is not None:
-            try:
-                operations += yield from self._index_gap(*work, headers)
-            except RpcError as error:
-                failure = error
-        max_base_block = self._get_max_base_block()
-        if isinstance(failure, UnverifiedLogsError) and work is not None:
-            operations.append(RejectLogs(tip_number))
-            max_base_block = min(max_base_block, work[1].first_block - 1)
-        yield Commit(operations + self._advance_finality(head, finality, headers, max_base_block))
-        if failure is not None:
-            raise failure
-        if work is not None and work[0] is state.definition:
-            # On a fast chain every poll has new blocks, which would starve the pending definition.
-            work = self._find_gap(tip_number, len(headers))
-            if work is not None and work[0] is state.pending_definition:
-                try:
-                    yield Commit((yield from self._index_gap(*work, [])))
-                except UnverifiedLogsError:
-                    yield Commit([RejectLogs(tip_number)])
-                    raise
-        self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
-        # The chain has grown during a long step, so only a short one shows that the head is reached.
-        block_count = 0 if work is None else work[1].last_block + 1 - work[1].first_block
-        if not self.is_behind and max(block_count, len(headers)) <= MAX_FOLLOWER_LAG_BLOCKS:
-            self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
-
-    def _can_defer(self, gap: Gap, tip_number: int, finality: Finality | None) -> bool:
-        """Whether the logs of `gap` can wait for those of the next headers."""
-        finalized_block = finality.backfill_end_block if finality else self._state.finalized_block or 0
-        return finalized_block < gap.first_block and tip_number + 1 - gap.first_block < self._log_step_size
-
-    def _find_gap(self, tip_number: int, new_block_count: int = 0) -> tuple[ChainDefinition, Gap] | None:
-        state = self._state
-        assert state.backfill_end_block is not None
-        for definition in filter(self.can_index, state.definitions):
-            timelines = list_timelines(definition, RecordKind, [state.coverage])
-            first_block = self._find_first_missing(definition)
-            step_size = max(self._step_size, self._log_step_size)
-            if definition is state.pending_definition:
-                step_size = min(step_size, PENDING_BLOCKS_PER_STEP) + new_block_count
-            last_block = min(tip_number, first_block + step_size - 1, _get_end_block(definition))
-            if first_block <= last_block:
-                timelines = [timeline._replace(start_block=0) for timeline in timelines]
-                return definition, find_gap(timelines, first_block, last_block)
-        return None
-
-    def _find_first_missing(self, definition: ChainDefinition) -> int:
-        state = self._state
-        assert state.backfill_end_block is not None
-        timelines = list_timelines(definition, RecordKind, [state.coverage])
-        return min(timeline.find_unclaimed(state.backfill_end_block + 1) for timeline in timelines)
-
-    def _index_gap(
-        self, definition: ChainDefinition, gap: Gap, new_headers: list[BlockHeader]
-    ) -> Steps[list[Operation]]:
-        state = self._state
-        numbers = range(gap.first_block, gap.last_block + 1)
-        known = {
-            header.number: header
-            for header in self._deferred_headers
-            if header.hash == state.get_block_hash(header.number)
-        } | {header.number: header for header in new_headers}
-        self._deferred_headers = [header for header in known.values() if header.number > gap.last_block]
-        known |= yield from self._fetch_stored_headers([number for number in numbers if number not in known])
-        headers = [known[number] for number in numbers]
-        try:
-            operations: list[Operation] = yield IndexBlocks(definition, gap, headers)
-        except RpcError as error:
-            raise UnverifiedLogsError(str(error)) from error
-        return operations
-
-    def _fetch_stored_headers(self, numbers: list[int]) -> Steps[dict[int, BlockHeader]]:
-        """Ask again for those that a stopped backend has answered for another branch, or with null."""
-        headers: dict[int, BlockHeader] = {}
-        has_stopped_backend = self._rivals.get_stopped_block(MAX_BLOCK) >= min(numbers, default=0)
-        for _ in range(MAX_RELINK_ROUNDS if has_stopped_backend else 1):
-            found: list[BlockHeader | None] = (yield FetchHeaders(numbers)) if numbers else []
-            for header in filter(None, found) if has_stopped_backend else require_headers(numbers, found):
-                if header.hash == self._state.get_block_hash(header.number):
-                    headers[header.number] = header
-            if not (numbers := [number for number in numbers if number not in headers]):
-                return headers
-        raise InconsistentEndpointError(f"blocks from {numbers[0]} changed during the poll")
-
-    def _finalize_blocks(
-        self, head: BlockHeader, finality: Finality, new_hashes: dict[int, bytes]
-    ) -> list[Operation]:
-        """`new_hashes` are those that the same log entry adds."""
-        state = self._state
-        if finality.finalized is None:
-            return []
-        number, block_hash, mode = finality.finalized
-        if block_hash and (new_hashes.get(number) or state.get_block_hash(number)) not in (None, block_hash):
-            return []
-        tip_number = max(new_hashes) if new_hashes else state.blocks[-1].number
-        finalized_block = max(min(number, tip_number), state.finalized_block or 0)
-        if finalized_block == state.finalized_block and mode <= state.finality_mode:
-            return []
-        return [
-            Finalize(finalized_block, mode, head.number, block_hash if number == finalized_block else None)
-        ]
-
-    def _advance_finality(
-        self,
-        head: BlockHeader,
-        finality: Finality | None,
-        new_headers: list[BlockHeader],
-        max_base_block: int,
-    ) -> list[Operation]:
-        state = self._state
-        assert state.backfill_end_block is not None
-        new_hashes = {header.number: header.hash for header in new_headers}
-        operations: list[Operation] = []
-        last_block = state.finalized_block or 0
-        if finality is not None:
-            operations = self._finalize_blocks(head, finality, new_hashes)
-            is_stuck = finality.finalized is None or finality.finalized.number < finality.backfill_end_block
-            if operations or is_stuck:
-                last_block = min(finality.backfill_end_block, state.blocks[-1].number + len(new_headers))
-        covered = min(self._find_first_missing(definition) for definition in state.definitions) - 1
-        lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else self._get_lag_limit()
-        if last_block - covered <= lag_limit:
-            last_block = min(last_block, covered)
-        last_block = min(last_block, max_base_block)
-        if last_block > state.backfill_end_block:
-            block_hash = new_hashes.get(last_block) or state.get_block_hash(last_block)
-            assert block_hash is not None
-            operations.append(SetBase(BlockId(last_block, block_hash)))
-        return operations
-
-    def _get_end_block(self) -> int:
-        return max(map(_get_end_block, self._state.definitions))
-
-
-def _get_end_block(definition: ChainDefinition) -> int:
-    return MAX_BLOCK if definition.end_block is None else definition.end_block
+def _is_checked(item: Candidate) -> bool:
+    return item.branch.is_stored or item.head.first_time <= item.head.source.checked_time

@@ -11,11 +11,10 @@ from numpy.typing import NDArray
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.head.inline_budget import InlineBudget
-from chainfill.coordinator.head.prefetcher import BlockLogs, build_request
 from chainfill.coordinator.head.rechecker import HeadRechecker
-from chainfill.coordinator.head.stored_blocks import StoredBlockReader
+from chainfill.coordinator.head.stored_blocks import StoredBlockReader, build_request
 from chainfill.coordinator.scheduling.gaps import Gap
-from chainfill.ingest.head.reader import HeadReader
+from chainfill.ingest.head.reader import HeadLogs, HeadReader
 from chainfill.metastore.chain_state import count_blob_bytes
 from chainfill.metastore.coverage import split_by_depth
 from chainfill.metastore.manifest import BlockId, ManifestEntry, RecordKind, SetAssurance
@@ -53,6 +52,13 @@ class RecordPlan(NamedTuple):
         rows, block = self.logs.select(self.row_masks), self.last_block
         self.builder.append(rows, block.number, block.hash, self.children)
         self.builder.finish()
+
+
+class BlockLogs(NamedTuple):
+    logs: LogBatch
+    scopes: list[InvalidLogScope]
+    reads: Sequence[HeadLogs] = ()
+    """They may also have neighboring blocks."""
 
 
 class StaleDecisionError(Exception):

@@ -11,7 +11,12 @@ CONFIRMATION_POLL_SECONDS = 2.9
 """While no block is due. Readers accept a confirmation for 4 s, and overestimate its age by up to 0.5 s."""
 MAX_LIVE_POLL_SECONDS = 0.9
 """With several endpoints each is polled less often, but one alone must still keep the head fresh."""
+FAST_BLOCK_SECONDS = 0.22
+BLOCKS_PER_POLL = 3.75
+MAX_FAST_POLL_SECONDS = 0.75
+"""A poll that finds blocks costs a call for the chain id, which those of a fast chain share."""
 FINALITY_INTERVAL_SECONDS = 3.0
+FAST_FINALITY_INTERVAL_SECONDS = 8.0
 MAX_FINALITY_INTERVAL_SECONDS = 30.0
 CALLS_PER_BACKFILL_POLL = 600
 MIN_BACKFILL_POLL_SECONDS = 10.0
@@ -26,8 +31,8 @@ ROUND_TRIPS_PER_POLL = 4
 MAX_PENDING_POLLS = 24
 MAX_RATE_SHARE = 0.3
 """Polls must leave most of a rate limit to the headers and logs."""
-MIN_FAILED_STEP_COUNT = 2
-MAX_STEP_BACKOFF_SECONDS = 60.0
+RELAXED_POLL_SECONDS = 2.0
+"""Beside a subscription, whose announcements the polls date."""
 
 
 def get_backfill_interval(calls_per_second: float) -> float:
@@ -40,34 +45,38 @@ def get_backfill_interval(calls_per_second: float) -> float:
 class PollSchedule:
     pending_count: int = 0
     start_time: float = -math.inf
-    sequence: int = 0
-    """Both as of the start of the newest poll."""
-    ready_time: float = -math.inf
-    """The start of the newest poll that is ready for the follower."""
-    ready_block: int = -1
-    """The head of that poll."""
-    prefetching_heads: dict[float, int] = field(default_factory=dict)
-    """By start time, the head of each poll that is not ready yet."""
-    finality_time: float = -math.inf
-    latency: float = 0.0
-    failure_count: int = 0
-    """Consecutive failed polls."""
-    step_time: float = -math.inf
-    """The end of the follower's last step with this endpoint."""
+    """Of the newest poll."""
+    idle_time: float = -math.inf
+    """The last start of a poll while none was running."""
     answer_time: float = -math.inf
-    """The end of the last such step that had a head."""
-    is_behind: bool = False
-    has_succeeded: bool = False
-    """The last step has found the endpoint on the stored branch, without an error."""
+    finality_time: float = -math.inf
+    """Infinite while a check is running."""
+    latency: float = 0.0
+    has_failed: bool = False
     has_confirmed: bool = True
-    """The last finished poll has confirmed the tip."""
+    """The last poll has shown the tip or a higher block."""
     block_timer: BlockTimer = field(default_factory=BlockTimer)
 
-    def get_live_interval(self, endpoint_count: int) -> float:
+    def start_poll(self, now: float) -> None:
+        self.idle_time = self.idle_time if self.pending_count else now
+        self.start_time, self.pending_count = now, self.pending_count + 1
+
+    def get_live_interval(
+        self, endpoint_count: int, is_relaxed: bool = False, is_contested: bool = False
+    ) -> float:
         interval = min(LIVE_POLL_SECONDS * endpoint_count, MAX_LIVE_POLL_SECONDS)
-        is_lagging = not (self.has_confirmed or self.failure_count)
+        if is_contested:
+            return interval
+        if (seconds := self.block_timer.block_seconds) < FAST_BLOCK_SECONDS:
+            interval = min(
+                max(BLOCKS_PER_POLL * seconds, URGENT_POLL_SECONDS) * endpoint_count,
+                max(interval, MAX_FAST_POLL_SECONDS),
+            )
+        is_lagging = not (self.has_confirmed or self.has_failed)
         if self.latency >= SLOW_LATENCY_SECONDS or (is_lagging and endpoint_count == 1):
             interval = URGENT_POLL_SECONDS
+        if is_relaxed:
+            return max(interval, RELAXED_POLL_SECONDS - ROUND_TRIPS_PER_POLL * self.latency)
         idle_seconds = self.block_timer.due_time - self.start_time
         max_interval = CONFIRMATION_POLL_SECONDS - ROUND_TRIPS_PER_POLL * self.latency
         if (
@@ -78,37 +87,24 @@ class PollSchedule:
             return interval
         return max(interval, idle_seconds / math.ceil(idle_seconds / max_interval))
 
-    def has_earlier_higher_poll(self, start_time: float, head_block: int) -> bool:
-        """A lagging backend's poll has less to prefetch, and must not supersede the leading backend's."""
-        return any(time < start_time and block > head_block for time, block in self.prefetching_heads.items())
-
-    def is_step_due(self, now: float) -> bool:
-        """Tell whether the backoff after failed steps has ended."""
-        backoff_seconds = min(2 ** min(self.failure_count, 16), MAX_STEP_BACKOFF_SECONDS)
-        return self.failure_count < MIN_FAILED_STEP_COUNT or now - self.step_time >= backoff_seconds
-
-    def subtract_latency(self, seconds: float) -> float:
-        """Return the part of a step's duration that fewer blocks would shorten."""
-        return seconds - ROUND_TRIPS_PER_POLL * self.latency
-
     def get_next_time(self, interval: float, is_following: bool, calls_per_second: float) -> float:
         paced_interval = 1 / (MAX_RATE_SHARE * calls_per_second)
         if not self.pending_count:
             interval = max(interval, min(paced_interval, MAX_LIVE_POLL_SECONDS))
-            return self.start_time + (0 if self.is_behind else interval)
+            return self.start_time + interval
         max_pending_count = min(ROUND_TRIPS_PER_POLL * self.latency / interval, MAX_PENDING_POLLS)
-        may_overlap = is_following and not self.failure_count and self.latency >= SLOW_LATENCY_SECONDS
+        may_overlap = is_following and not self.has_failed and self.latency >= SLOW_LATENCY_SECONDS
         if not may_overlap or self.pending_count >= max_pending_count:
             return math.inf
         return self.start_time + max(interval, paced_interval)
 
-    def is_finality_due(self, is_following: bool, calls_per_second: float) -> bool:
+    def is_finality_due(self, is_following: bool, calls_per_second: float, now: float) -> bool:
         interval = BACKFILL_POLLS_PER_FINALITY_CHECK * get_backfill_interval(calls_per_second)
         if is_following:
             interval = min(
                 MAX_FINALITY_INTERVAL_SECONDS,
                 max(FINALITY_INTERVAL_SECONDS, 2 * self.block_timer.idle_seconds),
             )
-        return self.start_time - self.finality_time >= max(
-            interval, CALLS_PER_FINALITY_CHECK / calls_per_second
-        )
+            if self.block_timer.block_seconds < FAST_BLOCK_SECONDS:
+                interval = FAST_FINALITY_INTERVAL_SECONDS
+        return now - self.finality_time >= max(interval, CALLS_PER_FINALITY_CHECK / calls_per_second)

@@ -1,18 +1,31 @@
 """Reads stored blocks again by their hashes, for rechecks and for repairs of unfinalized records."""
 
 import asyncio
+from collections.abc import Sequence
 from dataclasses import replace
 
-from chainfill.coordinator.head.prefetcher import build_request
-from chainfill.ingest.head.reader import HeadLogs, HeadReader
+from chainfill.ingest.head.reader import HeadLogs, HeadReader, HeadRequest
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses
+from chainfill.rpc.log_filter import build_head_filter
 
 OTHER_ENDPOINT_TIMEOUT = 10.0
 """For each further endpoint, once one has served the blocks without a proof."""
+MAX_LOG_COUNT = 750_000
+"""Bounds the memory of a read that meets a sudden rise in density. The next read is shorter."""
+
+
+def build_request(
+    state: ChainState, definition: ChainDefinition, headers: Sequence[BlockHeader]
+) -> HeadRequest:
+    """A pending definition shares the records of the active one, so the higher level applies to both."""
+    level = max(item.required_level for item in (definition, *state.definitions))
+    log_filter = build_head_filter(definition.sources)
+    return HeadRequest(headers, log_filter, level, state.finalized_block or 0, MAX_LOG_COUNT)
 
 
 class StoredBlockReader:

@@ -1,0 +1,142 @@
+"""The known blocks beside the stored branch, linked by parent hash. No I/O and no clock.
+
+A header counts only if the parent hashes from a head lead to it, so it does not matter which backend of which
+endpoint has served it. Two weaker links stand in for headers that are not fetched yet: a *shortcut* from a
+read beside the head, and a *fork mark* from a search of the stored blocks.
+"""
+
+from collections.abc import Iterable
+from itertools import pairwise
+from typing import NamedTuple
+
+from chainfill.metastore.header_chain import HeaderChain
+from chainfill.metastore.manifest import BlockId
+from chainfill.rpc.headers import BlockHeader
+
+MAX_LINK_COUNT = 16_384
+NO_ANCESTOR = BlockId(-1, b"")
+"""Of a branch that shares no stored block."""
+
+
+def get_block_id(header: BlockHeader) -> BlockId:
+    return BlockId(header.number, header.hash)
+
+
+class Branch(NamedTuple):
+    """A head's relation to the stored blocks."""
+
+    number: int
+    ancestor: BlockId | None
+    """The highest stored block that it has. None while that is unknown."""
+    hashes: dict[int, bytes]
+    """By number, of its known blocks above `ancestor`."""
+    linked_block: int
+    """Below a shortcut, parent hashes link the blocks from this one down."""
+    gap: BlockId | None = None
+    """The block from which a shortcut leads down."""
+    missing: BlockId | None = None
+    """The block at which the links end, unless that is `ancestor` or nothing more needs to be fetched."""
+
+    @property
+    def ancestor_block(self) -> int:
+        return -1 if self.ancestor is None else self.ancestor.number
+
+    @property
+    def is_stored(self) -> bool:
+        return self.ancestor_block == self.number
+
+    def find_fork(self, other: "Branch") -> int:
+        """Return the highest block that both have. Where a shortcut hides blocks, they count as shared."""
+        if self.ancestor != other.ancestor or self.is_stored or other.is_stored:
+            return min(self.ancestor_block, other.ancestor_block)
+        top = min(self.number, other.number)
+        if self.hashes.get(top, b"") == other.hashes.get(top):
+            return top
+        shared = [number for number in self.hashes.keys() & other.hashes.keys() if number <= top]
+        equal = [number for number in shared if self.hashes[number] == other.hashes[number]]
+        return top if len(equal) == len(shared) else max(equal, default=self.ancestor_block)
+
+
+class BlockTree:
+    def __init__(self) -> None:
+        self._parents: dict[BlockId, BlockId] = {}
+        self._headers: dict[int, dict[bytes, BlockHeader]] = {}
+        self._shortcuts: dict[BlockId, BlockId] = {}
+        self._fork_marks: dict[BlockId, tuple[BlockId, bool]] = {}
+
+    def add_headers(self, headers: Iterable[BlockHeader | None]) -> None:
+        for header in filter(None, headers):
+            self._headers.setdefault(header.number, {})[header.hash] = header
+            self.add_link(header)
+
+    def add_link(self, header: BlockHeader) -> None:
+        """For a header that lacks the fields which verify its logs."""
+        self._parents.setdefault(get_block_id(header), BlockId(header.number - 1, header.parent_hash))
+
+    def replace_parent(self, block: BlockId, parent: BlockId) -> None:
+        self._parents[block] = parent
+
+    def add_shortcut(self, block: BlockId, ancestor: BlockId) -> None:
+        self._shortcuts[block] = ancestor
+
+    def mark_fork(self, block: BlockId, ancestor: BlockId, is_final: bool) -> None:
+        """Unless `is_final`, the parent hashes from `block` may still refute `ancestor`."""
+        self._fork_marks[block] = ancestor, is_final
+
+    def get_header(self, block: BlockId) -> BlockHeader | None:
+        return self._headers.get(block.number, {}).get(block.hash)
+
+    def get_parent(self, block: BlockId) -> BlockId | None:
+        return self._parents.get(block)
+
+    def has_number(self, number: int) -> bool:
+        return number in self._headers
+
+    def record_rollback(self, ancestor: BlockId, removed: list[BlockId], branch: Branch) -> None:
+        """Nodes may go on showing the `removed` blocks. Marks remain for the forks below that of `branch`."""
+        pairs = pairwise([ancestor, *removed])
+        self._parents |= {block: parent for parent, block in pairs if block not in self._fork_marks}
+        self._fork_marks = {
+            block: mark
+            for block, mark in self._fork_marks.items()
+            if mark[0].number < branch.ancestor_block and branch.hashes.get(block.number) != block.hash
+        }
+
+    def discard_blocks(self, stored: HeaderChain, last_block: int) -> None:
+        """Drop the headers through `last_block`, and keep only the links of blocks that are not stored."""
+        for number in [number for number in self._headers if number <= last_block]:
+            for block_hash in self._headers.pop(number):
+                if block_hash == stored.get_hash(number):
+                    self._parents.pop(BlockId(number, block_hash), None)
+        for entries in self._parents, self._headers, self._shortcuts, self._fork_marks:
+            for key in list(entries)[: -MAX_LINK_COUNT // 2] if len(entries) > MAX_LINK_COUNT else ():
+                del entries[key]  # type: ignore[arg-type]
+
+    def trace_branch(self, head: BlockId, stored: HeaderChain) -> Branch:
+        """Follow the links from `head`. Below the stored hashes, the result may have no missing block."""
+        is_low = head.number < stored.blocks[0].number and stored.get_hash(head.number) is None
+        hashes: dict[int, bytes] = {}
+        block, linked_block = head, head.number
+        gap = marked = None
+        while block != marked:
+            if (mark := self._fork_marks.get(block)) is not None:
+                marked, is_low = mark[0], False
+                if mark[1]:
+                    return Branch(head.number, marked, hashes | {block.number: block.hash}, linked_block, gap)
+            elif not is_low and stored.get_hash(block.number) == block.hash:
+                break
+            hashes[block.number] = block.hash
+            if (parent := self._parents.get(block)) is None:
+                if (parent := self._get_shortcut(block, stored)) is None:
+                    ancestor = marked if marked is not None and marked.number < block.number else None
+                    return Branch(head.number, ancestor, hashes, linked_block, gap, None if is_low else block)
+                gap, linked_block = gap or block, parent.number
+            block = parent
+        return Branch(head.number, block, hashes, linked_block, gap)
+
+    def _get_shortcut(self, block: BlockId, stored: HeaderChain) -> BlockId | None:
+        """A shortcut says nothing about the blocks that were stored above it since."""
+        target = self._shortcuts.get(block)
+        if target is None or target.number >= stored.blocks[-1].number:
+            return target
+        return None if stored.get_hash(target.number) in (None, target.hash) else target

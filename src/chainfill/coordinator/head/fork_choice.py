@@ -1,0 +1,450 @@
+"""`choose_head` decides which branch is followed, and how much of it is confirmed. No I/O and no clock.
+
+Any URL may be a load balancer, and any node may lag or have stopped on an abandoned branch. Neither height
+nor growth alone shows which branch is right. So every shown head is a candidate until
+
+1. it is *gone*: enough later responses of its endpoint have lacked it,
+2. it is *outgrown*: another branch has grown `MAX_LAG_SECONDS` after it, when a lagging node is past it,
+3. it is *left*: a node has gone from it to another branch, on which its holders have never been, or
+4. it is *overtaken*: a longer, later branch has appeared while a backend was still on its way to it.
+
+While several branches remain, their common ancestor is confirmed. Blocks are rolled back once no remaining
+branch has them. A fork below finality may be another network, so only rules 1 and 2 make it win, and until
+then it at most disputes the blocks above it. See journal/fork-choice.md.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from itertools import permutations, product
+from typing import NamedTuple
+
+from chainfill.coordinator.head.block_tree import BlockTree, Branch, get_block_id
+from chainfill.coordinator.head.shown_heads import (
+    EVIDENCE_SECONDS,
+    LONG_SAMPLE_FACTOR,
+    HeadSource,
+    Poll,
+    ShownHead,
+)
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.preconditions.branch import has_declared_finality, is_deep_reorg
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.rpc.headers import BlockHeader
+
+MAX_LAG_SECONDS = 30.0
+SETTLE_SECONDS = 1.5
+"""The least time for a return to an earlier branch, and for a change below finality."""
+CONTEST_SECONDS = 10.0
+"""How long a head stays a candidate if samples have missed it before, or if it forks below finality."""
+LINK_SECONDS = 5.0
+"""How long appends wait for the end of a conflict, or for the ancestors of a head."""
+SILENCE_SECONDS = 2.9
+"""No endpoint that answers is polled less often."""
+ARRIVAL_SECONDS = 0.9
+"""Healthy endpoints show a block at slightly different times."""
+
+
+class Candidate(NamedTuple):
+    head: ShownHead
+    branch: Branch
+
+
+@dataclass
+class ForkChoice:
+    line: list[Candidate] = field(default_factory=list)
+    """The heads on the followed branch, the highest first."""
+    may_append: bool = False
+    is_leaving: bool = False
+    """The followed branch contradicts the stored one."""
+    may_roll_back: bool = False
+    lead: Candidate | None = None
+    poll: Poll | None = None
+    """The head that is reported, and the poll that dates the confirmation of its ancestors."""
+    barrier_time: float = math.inf
+    """From then on a reorg may have been shown, so later responses confirm and finalize nothing."""
+    last_shared_block: int = MAX_BLOCK
+    """No higher block may be confirmed."""
+    last_final_block: int = MAX_BLOCK
+    first_disputed_block: int = MAX_BLOCK
+    reason: str | None = None
+    forks: list[Candidate] = field(default_factory=list)
+    """The heads that contradict the followed branch."""
+    unlinked: list[Candidate] = field(default_factory=list)
+    """The heads whose ancestors are unknown, or not proven yet."""
+    gone_heads: list[ShownHead] = field(default_factory=list)
+    absence_times: dict[HeadSource, float] = field(default_factory=dict)
+    """By endpoint that needs further requests, since when its responses have lacked a candidate."""
+
+    def request_samples(self, source: HeadSource, absence_time: float) -> None:
+        if source.count_responses(absence_time) < LONG_SAMPLE_FACTOR * source.sample_count:
+            self.absence_times[source] = min(absence_time, self.absence_times.get(source, math.inf))
+
+
+class _Side:
+    """The heads on the branch of `leaf` above `fork_block`, the gone ones included."""
+
+    def __init__(self, leaf: Candidate, fork_block: int, candidates: Sequence[Candidate]) -> None:
+        self.leaf, self.number = leaf, leaf.branch.number
+        forks = [(head, branch.find_fork(leaf.branch)) for head, branch in candidates]
+        self.heads = [head for head, number in forks if number > fork_block]
+        self.tops = [head for head, number in forks if number == self.number]
+        """Those of `leaf` and of its descendants."""
+        self.first_time = min((head.first_time for head in self.heads), default=math.inf)
+        self.top_time = min((head.first_time for head in self.tops), default=math.inf)
+        self.has_grown = any(head.first_time < self.top_time and not head.is_assumed for head in self.heads)
+        # The first samples of several backends are no growth.
+        is_new = self.has_grown and all(head.first_time > head.source.ready_time for head in self.tops)
+        self.growth_time = self.top_time if is_new else -math.inf
+        self.arrival_time = max([self.first_time, *(head.return_time for head in self.tops)])
+
+    def get_first_time(self, source: HeadSource) -> float:
+        return min((head.first_time for head in self.heads if head.source is source), default=math.inf)
+
+    def get_last_time(self, source: HeadSource | None = None) -> float:
+        heads = (head for head in self.heads if source in (None, head.source) and not head.is_assumed)
+        return max((head.last_time for head in heads), default=-math.inf)
+
+
+def choose_head(tree: BlockTree, state: ChainState, sources: Sequence[HeadSource], now: float) -> ForkChoice:
+    return _Chooser(tree, state, sources, now).choose()
+
+
+def is_newer_than_higher_block(state: ChainState, heads: Sequence[ShownHead], header: BlockHeader) -> bool:
+    """Compare `header` with the newest rows and the stored ones of `heads`. Timestamps rarely decrease."""
+    records = state.get_records(RecordKind.EVENTS, (state.backfill_end_block or 0) + 1)
+    timestamps = [
+        max((item.last_timestamp for item in records if item.first_block > header.number), default=0)
+    ]
+    timestamps += [
+        other.timestamp
+        for other in (head.header for head in heads)
+        if other.number > header.number and other.hash == state.header_chain.get_hash(other.number)
+    ]
+    return any(0 < timestamp < header.timestamp for timestamp in timestamps)
+
+
+class _Chooser:
+    def __init__(self, tree: BlockTree, state: ChainState, sources: Sequence[HeadSource], now: float) -> None:
+        self._tree, self._state, self._sources, self._now = tree, state, sources, now
+        self._tip_block = state.blocks[-1].number
+        self._choice = ForkChoice()
+        self._heads = [head for source in sources for head in source.heads.values()]
+        self._traced = self._trace_heads([head for head in self._heads if not head.is_gone])
+        self._live = [item for item in self._traced if item.branch.ancestor is not None]
+        self._unlinked = [head for head, branch in self._traced if branch.missing and branch.ancestor is None]
+        self._history: list[Candidate] | None = None
+        self._sides: dict[tuple[ShownHead, int], _Side] = {}
+        self._conflict_time = math.inf
+        self._overtaking: list[Candidate] = []
+
+    def _trace_heads(self, heads: list[ShownHead]) -> list[Candidate]:
+        """Return them in descending order. Ancestors share the hashes of their descendant."""
+        candidates, last = [], None
+        for head in sorted(heads, key=lambda head: head.header.number, reverse=True):
+            block = get_block_id(head.header)
+            if last and block.number <= last.linked_block and last.hashes.get(block.number) == block.hash:
+                branch = Branch(block.number, last.ancestor, last.hashes, block.number, None, last.missing)
+            else:
+                branch = last = self._tree.trace_branch(block, self._state.header_chain)
+            candidates.append(Candidate(head, branch))
+        return candidates
+
+    def _build_side(self, leaf: Candidate, fork_block: int) -> _Side:
+        if self._history is None:
+            gone = self._trace_heads([head for head in self._heads if head.is_gone])
+            self._history = [item for item in (*self._traced, *gone) if item.branch.ancestor is not None]
+        if (key := (leaf.head, fork_block)) not in self._sides:
+            self._sides[key] = _Side(leaf, fork_block, self._history)
+        return self._sides[key]
+
+    def _build_sides(self, leaf: Candidate, other: Candidate) -> tuple[_Side, _Side]:
+        fork_block = leaf.branch.find_fork(other.branch)
+        return self._build_side(leaf, fork_block), self._build_side(other, fork_block)
+
+    def _list_leaves(self) -> list[Candidate]:
+        leaves: list[Candidate] = []
+        for item in self._live:
+            if not any(_is_ancestor(item, leaf) for leaf in leaves):
+                leaves.append(item)
+        return leaves
+
+    def _is_deep(self, item: Candidate) -> bool:
+        return not item.branch.is_stored and is_deep_reorg(self._state, item.branch.ancestor_block)
+
+    def _is_live(self, head: ShownHead) -> bool:
+        return not head.is_gone and head not in self._choice.gone_heads
+
+    def choose(self) -> ForkChoice:
+        choice = self._choice
+        for pair in permutations(leaves := self._list_leaves(), 2):
+            choice.gone_heads += self._list_gone_heads(*self._build_sides(*pair))
+        if choice.gone_heads:
+            self._live = [item for item in self._live if self._is_live(item.head)]
+            leaves = self._list_leaves()
+        if leaves := self._judge_deep_forks(leaves):
+            pairs = permutations(leaves, 2)
+            beaten = [leaf.head for leaf, other in pairs if self._is_beaten(leaf, other)]
+            leaves = [leaf for leaf in leaves if leaf.head not in beaten] or leaves
+            target = max(leaves, key=lambda leaf: (leaf.branch.ancestor_block, -leaf.head.first_time))
+            for item in self._live:
+                (choice.line if _is_ancestor(item, target) else choice.forks).append(item)
+            for rival in leaves:
+                if rival is not target:
+                    self._record_conflict(target, rival)
+        choice.barrier_time = self._find_barrier_time()
+        choice.unlinked = [
+            item
+            for item in self._traced
+            if (item.branch.missing or item.branch.ancestor is None) and self._is_live(item.head)
+        ]
+        if choice.line:
+            self._decide_actions(choice.line[0], choice.barrier_time)
+        return choice
+
+    def _has_vanished(self, source: HeadSource, since: float, is_doubtful: bool) -> bool:
+        """Tell whether the responses from `since` on would have shown a backend that is still there."""
+        if source.is_subscription:
+            return source.count_responses(since) > 0
+        factor = LONG_SAMPLE_FACTOR if is_doubtful or source.is_gateway(self._now) else 1
+        is_settled = not is_doubtful or self._now - since >= SETTLE_SECONDS
+        return is_settled and source.count_responses(since) >= factor * source.sample_count
+
+    def _list_gone_heads(self, side: _Side, other: _Side) -> list[ShownHead]:
+        abandoned = self._state.header_chain.abandoned_hashes
+        is_return = not other.leaf.branch.is_stored and not set(abandoned).isdisjoint(
+            other.leaf.branch.hashes.values()
+        )
+        gone = []
+        for source in self._sources:
+            heads = [head for head in side.heads if head.source is source and not head.is_gone]
+            if not heads or source.last_head in heads:
+                continue
+            last_time = max(head.last_time for head in heads)
+            # A head that reappears shows that samples miss a backend, unless that was still below it.
+            is_late = any(item.head.source is source for item in self._list_late_heads(side, other))
+            hold_time = -math.inf if is_late else max(head.return_time for head in heads)
+            hold_time = last_time if self._is_deep(side.leaf) else hold_time
+            # A head that is not linked yet may descend from these.
+            if any(head.source is source and head.last_time > last_time for head in self._unlinked):
+                continue
+            is_doubtful = is_return or other.get_first_time(source) < side.get_first_time(source)
+            if source.last_head is None and all(head.is_assumed for head in heads):
+                gone += heads if other.growth_time > -math.inf else []
+            elif self._now - hold_time >= CONTEST_SECONDS:
+                gone += heads * self._has_vanished(source, max(last_time, other.arrival_time), is_doubtful)
+        return gone
+
+    def _is_beaten(self, leaf: Candidate, other: Candidate) -> bool:
+        side, other_side = self._build_sides(leaf, other)
+        for rule in self._is_outgrown, self._is_left, self._is_overtaken:
+            if (result := rule(side, other_side)) != rule(other_side, side):
+                self._overtaking += [other] * (result and rule == self._is_overtaken)
+                return result
+        return False
+
+    def _is_outgrown(self, side: _Side, other: _Side) -> bool:
+        # A node that has gone back to a head, and has stayed there, may have seen a reorg first.
+        returns = [
+            head.return_time for head in side.tops if other.get_last_time(head.source) < head.return_time
+        ]
+        return other.growth_time > max([side.top_time, *returns]) + MAX_LAG_SECONDS
+
+    def _is_left(self, side: _Side, other: _Side) -> bool:
+        holders = {head.source for head in side.heads if self._is_live(head)}
+        witnesses = {head.source for head in side.tops if not head.is_assumed} - holders
+        return any(source.last_head in other.heads for source in witnesses) and not any(
+            head.source in holders for head in other.heads
+        )
+
+    def _is_overtaken(self, side: _Side, other: _Side) -> bool:
+        """A backend that is below a head of `side` cannot be the one that replays `other`."""
+        earlier = [head for head in side.heads if head.first_time < other.first_time and not head.is_assumed]
+        if other.number <= side.number or not earlier or other.top_time < side.top_time:
+            return False
+        highest_block = max(head.header.number for head in earlier)
+        late_sources = {
+            head.source
+            for head, branch in self._list_late_heads(side, other)
+            if branch.number < highest_block and head.last_time > other.first_time + ARRIVAL_SECONDS
+        }
+        holders = {head.source for head in side.heads if self._is_live(head)}
+        return all(item in late_sources and other.get_first_time(item) < math.inf for item in holders)
+
+    def _list_late_heads(self, side: _Side, other: _Side) -> list[Candidate]:
+        """Return the ancestors of `side` that were shown after `other` had appeared."""
+        items = (item for item in self._live if item.head.last_time > other.first_time)
+        return [item for item in items if item.branch.number < side.number and _is_ancestor(item, side.leaf)]
+
+    def _record_conflict(self, target: Candidate, rival: Candidate) -> None:
+        choice, (side, other) = self._choice, self._build_sides(target, rival)
+        fork_block = target.branch.find_fork(rival.branch)
+        choice.last_shared_block = min(choice.last_shared_block, fork_block)
+        if side.growth_time <= other.first_time + MAX_LAG_SECONDS:
+            choice.last_final_block = min(choice.last_final_block, fork_block)
+        choice.reason = _describe_fork(rival)
+        self._conflict_time = min(self._conflict_time, max(side.first_time, other.first_time))
+        self._request_samples(side, other)
+
+    def _request_samples(self, *sides: _Side) -> None:
+        for (side, other), source in product(permutations(sides, 2), self._sources):
+            times = [head.last_time for head in side.heads if head.source is source and self._is_live(head)]
+            if times and source.last_head and source.last_head not in side.heads:
+                self._choice.request_samples(source, max(*times, other.arrival_time))
+
+    def _judge_deep_forks(self, leaves: list[Candidate]) -> list[Candidate]:
+        """Dispute the blocks above the forks below finality. Return the leaves that may be followed."""
+        choice, opponents, winners = self._choice, [leaf for leaf in leaves if not self._is_deep(leaf)], []
+        for leaf in filter(self._is_deep, leaves):
+            fork = self._build_side(leaf, leaf.branch.ancestor_block)
+            sides = [self._build_side(item, leaf.branch.ancestor_block) for item in opponents]
+            times = (max(side.top_time, fork.first_time) for side in sides)
+            if not sides or fork.growth_time > max(times) + MAX_LAG_SECONDS:
+                # Another network must not take the place of an idle chain.
+                winners += [leaf] * (not sides or not self._needs_acceptance(leaf))
+            is_overruled = any(self._is_overruled(fork, side) for side in sides)
+            if not is_overruled:
+                self._request_samples(fork, *sides)
+            if not is_overruled and self._may_dispute(fork, sides):
+                first_block = max(1, leaf.branch.ancestor_block + 1)
+                choice.first_disputed_block = min(choice.first_disputed_block, first_block)
+                choice.reason = _describe_fork(leaf)
+        return winners or opponents
+
+    def _needs_acceptance(self, leaf: Candidate) -> bool:
+        return leaf.branch.ancestor_block < max(0, self._state.lowest_ancestor)
+
+    def _is_overruled(self, fork: _Side, side: _Side) -> bool:
+        """The stored branch has grown beside `fork` for long, and still does."""
+        first_times = {head.header.hash: head.first_time for head in reversed(fork.heads)}
+        first_time, last_time = sorted([-math.inf, *first_times.values()])[-2:]
+        is_polled = not last_time - SILENCE_SECONDS <= side.get_last_time() <= first_time
+        is_outpaced = is_polled and first_time > side.top_time + ARRIVAL_SECONDS
+        return side.growth_time > fork.first_time + MAX_LAG_SECONDS and not is_outpaced
+
+    def _may_dispute(self, fork: _Side, sides: list[_Side]) -> bool:
+        state, head, source = self._state, fork.leaf.head, fork.leaf.head.source
+        # A URL that serves another network must not outweigh finality, unless that is a guess or absent.
+        if self._needs_acceptance(fork.leaf) and has_declared_finality(state):
+            return False
+        if head.header.hash in state.header_chain.abandoned_hashes or not _is_identified(fork):
+            return False
+        if sides and (source.has_other_genesis or self._now - source.other_id_time < EVIDENCE_SECONDS):
+            return False
+        if (
+            fork.number > (state.finalized_block or 0)
+            or state.first_disputed_block <= fork.leaf.branch.ancestor_block + 1
+        ):
+            return True
+        # A lower head may be that of a node that has stopped on a fork long ago.
+        stored = [item for side in sides for item in side.heads if item.source is source]
+        has_moved = source.has_agreed and not any(map(self._is_live, stored))
+        is_settled = self._now - fork.first_time >= SETTLE_SECONDS and (has_moved or not sides)
+        return is_settled or is_newer_than_higher_block(state, self._heads, head.header)
+
+    def _find_barrier_time(self) -> float:
+        """Return since when an unlinked head is known, or a first response is due."""
+        choice, now, barrier_time = self._choice, self._now, math.inf
+        unlinked = self._unlinked
+        awaited = [source for source in self._sources if source.is_awaited]
+        growth_time = -math.inf
+        if choice.line and (awaited or any(now - head.first_time > ARRIVAL_SECONDS for head in unlinked)):
+            growth_time = _Side(choice.line[0], -1, choice.line).growth_time
+        # A node whose branch grows has not stopped, so a leader does not wait for the others beside it.
+        if awaited and growth_time == -math.inf:
+            barrier_time = min((head.first_time for head in self._heads), default=now)
+        forked = {item.head.source for item in choice.forks if self._is_deep(item)}
+        for head in unlinked:
+            source, number, last = head.source, head.header.number, head.source.last_head
+            is_highest = last is None or last.header.number < number
+            is_absent = last is not head and now - head.return_time >= CONTEST_SECONDS
+            if is_absent and self._has_vanished(source, head.last_time, is_highest):
+                choice.gone_heads.append(head)
+                continue
+            is_outgrown = growth_time > min(head.first_time, source.link_failure_time) + MAX_LAG_SECONDS
+            if is_outgrown or source in forked or number <= (self._state.finalized_block or 0):
+                continue
+            barrier_time = min(barrier_time, head.first_time)
+            # Behind a gateway, the reads of its ancestors often reach a backend that lags.
+            is_overdue = now - head.first_time > (
+                CONTEST_SECONDS if source.is_gateway(now) else ARRIVAL_SECONDS
+            )
+            if is_overdue and last is not None and last not in unlinked:
+                choice.request_samples(source, head.last_time)
+        return barrier_time
+
+    def _decide_actions(self, target: Candidate, barrier_time: float) -> None:
+        choice = self._choice
+        ready_time = max(source.ready_time for source in self._sources)
+        heads = [
+            item
+            for item in choice.line
+            if item.head.last_poll is not None
+            and max(item.head.last_time, ready_time) < barrier_time
+            and not item.head.source.is_sampling
+        ]
+        if target.branch.ancestor_block < self._tip_block:
+            choice.is_leaving = not target.branch.is_stored
+            choice.may_roll_back = choice.is_leaving and self._may_roll_back(target)
+            return
+        heads = [item for item in heads if item.branch.number >= self._tip_block]
+        # Appends wait a little for a conflict or an unlinked head, which may make them useless.
+        is_blocked = not (heads and heads[0].branch.number == target.branch.number)
+        is_blocked = is_blocked and barrier_time <= max(target.head.first_time, ready_time)
+        doubt_time = min(self._conflict_time, barrier_time if is_blocked else math.inf)
+        choice.may_append = not 0 <= self._now - doubt_time < LINK_SECONDS
+        # A higher head gives way to one that advances, if its endpoint is silent or fails to serve its logs.
+        newest_time = max((item.head.first_time for item in heads), default=-math.inf)
+        heads = [
+            item
+            for item in heads
+            if newest_time < item.head.last_time + SILENCE_SECONDS
+            and not any(
+                other.head.first_time > item.head.source.log_failure_time
+                and other.head.source.log_failure_time == math.inf
+                for other in heads
+            )
+        ]
+        if heads:
+            choice.lead = max(heads, key=lambda item: (item.branch.number, item.head.last_poll))
+            # A backend may repeat the head of an overtaking branch after the chain has returned.
+            head = choice.lead.head
+            choice.poll = head.first_poll if target in self._overtaking else head.last_poll
+
+    def _may_roll_back(self, target: Candidate) -> bool:
+        state, now, (head, branch) = self._state, self._now, target
+        side = self._build_side(target, branch.ancestor_block)
+        self._choice.reason = _describe_fork(target)
+        is_waiting = head.source.is_sampling or any(source.is_awaited for source in self._sources)
+        if not _is_identified(side) or (is_waiting and side.growth_time == -math.inf):
+            return False
+        if self._is_deep(target):
+            has_stored_hash = state.get_block_hash(min(branch.number, self._tip_block)) is not None
+            if branch.missing or not has_stored_hash or now - side.first_time < SETTLE_SECONDS:
+                return False
+            if self._needs_acceptance(target):
+                return True  # The precondition decides, and names the command.
+        if branch.number >= self._tip_block:
+            return True
+        # All requests may reach a backend that has stopped on a branch that the stored one has outgrown.
+        stored = [item for item in self._history or () if item.branch.ancestor_block > branch.ancestor_block]
+        leaf = max(stored, key=lambda item: item.branch.number, default=None)
+        other = leaf and _Side(leaf, branch.ancestor_block, stored)
+        if other and other.has_grown and other.top_time > side.top_time:
+            return False
+        if head.header.hash in state.header_chain.abandoned_hashes:
+            return any(item.return_time > -math.inf for item in side.tops)
+        return side.growth_time > -math.inf or not self._is_deep(target)
+
+
+def _is_ancestor(item: Candidate, leaf: Candidate) -> bool:
+    return item.branch.find_fork(leaf.branch) == item.branch.number
+
+
+def _is_identified(side: _Side) -> bool:
+    return any(head.first_time <= head.source.identified_time for head in side.heads)
+
+
+def _describe_fork(leaf: Candidate) -> str:
+    return f"{leaf.head.source.label} is on another branch at block {leaf.branch.number}"

@@ -1,0 +1,129 @@
+"""The heads that an endpoint's responses, or its subscription, have shown. No I/O and no clock."""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from chainfill.rpc.headers import BlockHeader
+
+MAX_HEAD_COUNT = 128
+MAX_SAMPLE_COUNT = 32
+LONG_SAMPLE_FACTOR = 4
+EVIDENCE_SECONDS = 60.0
+"""How long a sign of several backends, or of another chain id, is remembered."""
+MIN_LAG_BLOCKS = 32
+MIN_CALL_BUDGET = 4
+MAX_CALL_BUDGET = 512
+
+
+class Poll(NamedTuple):
+    start_time: float
+    after_sequence: int
+    """Of the last entry that was committed at `start_time`."""
+
+
+@dataclass(eq=False, slots=True)
+class ShownHead:
+    header: BlockHeader
+    source: "HeadSource"
+    first_time: float
+    last_time: float
+    first_poll: Poll | None = None
+    last_poll: Poll | None = None
+    is_assumed: bool = False
+    """It is the stored tip, which every endpoint is taken to have when a term starts."""
+    is_gone: bool = False
+    """Enough responses have lacked it, so no backend seems to have it any more."""
+    return_time: float = -math.inf
+    """When it was shown although it was gone."""
+
+    def record_poll(self, poll: Poll) -> None:
+        self.first_poll, self.last_poll = self.first_poll or poll, max(self.last_poll or poll, poll)
+
+
+@dataclass(eq=False)
+class HeadSource:
+    label: str
+    endpoint_index: int
+    is_subscription: bool = False
+    heads: dict[bytes, ShownHead] = field(default_factory=dict)
+    """By hash, the most recently shown one last."""
+    last_head: ShownHead | None = None
+    sample_count: int = MAX_SAMPLE_COUNT
+    """So many responses without a head show that it is gone. Fewer under a low rate limit."""
+    rate: float = math.inf
+    """In calls a second."""
+    request_times: deque[float] = field(
+        default_factory=lambda: deque(maxlen=LONG_SAMPLE_FACTOR * MAX_SAMPLE_COUNT)
+    )
+    """The start of each answered request."""
+    regression_times: deque[float] = field(default_factory=lambda: deque([-math.inf] * 2, maxlen=2))
+    """When it has last gone back to a lower or an earlier head."""
+    is_awaited: bool = True
+    """Its first poll of this term has neither failed nor ended."""
+    is_silent: bool = False
+    """Its last poll has failed, or hangs."""
+    is_sampling: bool = False
+    """After a time without responses, several requests look for the backends behind the URL."""
+    ready_time: float = -math.inf
+    """When that has last ended."""
+    checked_time: float = -math.inf
+    identified_time: float = -math.inf
+    """The start of the last check of its chain id that has ended, and of the last that has passed."""
+    other_id_time: float = -math.inf
+    has_other_genesis: bool = False
+    has_agreed: bool = False
+    """It has shown a head of the stored branch in this term."""
+    link_failure_time: float = math.inf
+    log_failure_time: float = math.inf
+    """Since when all its reads of ancestors, and of logs, have failed."""
+
+    @property
+    def call_budget(self) -> int:
+        """The calls that a stage may queue, since a poll waits for their permits."""
+        return int(min(max(MIN_CALL_BUDGET, self.rate / 2), MAX_CALL_BUDGET))
+
+    def record_head(self, header: BlockHeader, request_time: float, now: float) -> ShownHead:
+        last, is_known = self.last_head, header.hash in self.heads
+        head = self.last_head = self._add_head(header, now)
+        if head.is_gone:
+            head.is_gone, head.return_time = False, now
+        # Requests overlap, so only a head from before `request_time` is known to be the earlier one.
+        is_later = last is not None and last is not head and last.first_time <= request_time
+        if last is not None and is_later and (is_known or header.number < last.header.number):
+            self.regression_times.append(now)
+        head.header, head.is_assumed = header, False
+        self.request_times.append(request_time)
+        return head
+
+    def record_reported_head(self, header: BlockHeader, now: float) -> None:
+        """Record the response to a worker, which may be old, or from a backend that polls do not reach."""
+        if header.hash not in self.heads:
+            self._add_head(header, now).return_time = now
+
+    def _add_head(self, header: BlockHeader, now: float) -> ShownHead:
+        head = self.heads.pop(header.hash, None) or ShownHead(header, self, now, now)
+        self.heads[header.hash], head.last_time = head, now
+        if len(self.heads) > MAX_HEAD_COUNT:
+            del self.heads[next(iter(self.heads))]
+        return head
+
+    def clear_heads(self) -> None:
+        self.heads, self.last_head = {}, None
+
+    def is_gateway(self, now: float) -> bool:
+        return now - self.regression_times[0] < EVIDENCE_SECONDS
+
+    def count_responses(self, since: float) -> int:
+        return sum(request_time >= since for request_time in self.request_times)
+
+    def find_lagging_block(self, max_block: int, now: float) -> int:
+        """Return the highest recent head through `max_block` of a backend that is far behind, or -1."""
+        heads = [head for head in self.heads.values() if now - head.last_time < EVIDENCE_SECONDS]
+        for head in sorted(heads, key=lambda head: head.header.number, reverse=True):
+            number, last_time = head.header.number, max(head.last_time, self.ready_time)
+            earlier = (other.header.number for other in heads if other.first_time <= last_time)
+            if number <= max_block and not head.is_assumed and number + MIN_LAG_BLOCKS <= max(earlier):
+                return number
+        return -1
