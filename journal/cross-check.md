@@ -14,7 +14,7 @@ In the `second_endpoint_rare_*` and `second_endpoint_system_logs` rows, seeds 1 
 | More samples in admission | Not built. One hidden block among N takes N/2 headers, and a system log shows in no header |
 | Second votes on gaps from the other endpoint | Already so. The omitted log lies inside a span, where no vote is taken |
 | Repeat every range on another endpoint | That is `required_assurance = "rechecked"`, at twice the calls |
-| **Repeat the ranges of an endpoint on probation** | Chosen. All those cases are exact with seeds 1 to 5, except two versions of a log without a root, which stall |
+| **Repeat the ranges of an endpoint on probation** | Chosen. All those cases are exact with seeds 1 to 4, except two versions of a log without a root, which stall |
 
 An endpoint is on probation for its first 64 responses with logs, and while its omissions may exceed 3% of its responses. So two sound endpoints
 cost at most about 128 more calls for each leader, and one endpoint costs none. A block for which the second endpoint shows another log is read by
