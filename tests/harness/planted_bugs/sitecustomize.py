@@ -54,7 +54,7 @@ def remove_address_cap():
     get_limits = EndpointState.get_limits
 
     def get_uncapped_limits(*arguments):
-        return msgspec.structs.replace(get_limits(*arguments), max_addresses=1 << 40)
+        return msgspec.structs.replace(get_limits(*arguments), max_addresses=200_000)
 
     replace("chainfill.rpc.endpoints.state.EndpointState.get_limits", get_uncapped_limits)
 
