@@ -59,7 +59,13 @@ def test_receipts_are_suspended_only_after_all_have_been_late_for_long():
     assert pace.is_suspended(run_steps(pace, now, 1, receipt_seconds=3) + MIN_SUSPENSION_SECONDS)
 
 
-@pytest.mark.parametrize(("block_seconds", "is_suspended"), [(0.02, True), (2, False)])
-def test_long_steps_are_late_if_they_take_half_of_their_blocks_time(block_seconds, is_suspended):
+@pytest.mark.parametrize(
+    ("block_seconds", "head_block", "is_suspended"),
+    [(0.02, 9_000, True), (0.02, 0, False), (2, 9_000, False)],
+)
+def test_long_reads_of_a_backlog_are_late_if_they_take_as_long_as_their_blocks(
+    block_seconds, head_block, is_suspended
+):
     pace = ReceiptPace()
-    assert pace.is_suspended(run_steps(pace, 0, 50, 0.25, 20, block_seconds)) == is_suspended
+    pace.record_head(head_block, 0)
+    assert pace.is_suspended(run_steps(pace, 0, 25, 0.5, 20, block_seconds)) == is_suspended

@@ -12,12 +12,10 @@ from chainfill.rpc.headers import BlockHeader
 MIN_DELAY_SECONDS = 1.25
 BLOCK_TIME_SHARE = 0.25
 """Receipts are late if they delay their blocks by more than both of these."""
-MIN_FAST_STEP_BLOCKS = 4
-MIN_FAST_DELAY_SECONDS = 0.3
-"""Replaces `MIN_DELAY_SECONDS` in a step of that many blocks, where each delay lengthens the next step."""
 MIN_LONG_STEP_BLOCKS = 16
-STEP_TIME_SHARE = 0.5
-"""They are also late if the read of a step of that many blocks takes this share of the blocks' time."""
+MIN_BACKLOG_SECONDS = 3.0
+"""With newer blocks of that much time waiting, they are also late if a long read takes as long as its blocks.
+Two reads overlap, so the follower is then less than twice as fast as the chain."""
 OVERLOAD_SECONDS = 10.0
 """Receipts are suspended once all have been late for this long."""
 MIN_SUSPENSION_SECONDS = 30.0
@@ -31,6 +29,7 @@ class ReceiptPace:
         self._first_header: BlockHeader | None = None
         self._first_head: tuple[int, float] | None = None
         """Its number, and when it was seen."""
+        self._head_block = 0
         self._head_interval = math.inf
         """The mean seconds between blocks as observed. A chain's timestamps may run faster than the clock."""
         self._late_time = math.inf
@@ -42,6 +41,7 @@ class ReceiptPace:
         return now < self._resume_time
 
     def record_head(self, number: int, now: float) -> None:
+        self._head_block = number
         first_number, first_time = self._first_head = self._first_head or (number, now)
         if number >= first_number + MIN_LONG_STEP_BLOCKS:
             self._head_interval = (now - first_time) / (number - first_number)
@@ -50,11 +50,12 @@ class ReceiptPace:
         """The read of `headers` began at `start_time`, and without receipts would end at `ready_time`."""
         first = self._first_header = self._first_header or headers[0]
         block_seconds = (headers[-1].timestamp - first.timestamp) / (headers[-1].number - first.number or 1)
-        step_seconds = min(block_seconds, self._head_interval) * len(headers)
-        min_seconds = MIN_DELAY_SECONDS if len(headers) < MIN_FAST_STEP_BLOCKS else MIN_FAST_DELAY_SECONDS
-        deadline = ready_time + max(min_seconds, BLOCK_TIME_SHARE * step_seconds)
-        is_long = len(headers) >= MIN_LONG_STEP_BLOCKS and step_seconds > 0
-        return min(deadline, start_time + STEP_TIME_SHARE * step_seconds) if is_long else deadline
+        block_seconds = min(block_seconds, self._head_interval)
+        step_seconds = block_seconds * len(headers)
+        deadline = ready_time + max(MIN_DELAY_SECONDS, BLOCK_TIME_SHARE * step_seconds)
+        is_behind = block_seconds * (self._head_block - headers[-1].number) >= MIN_BACKLOG_SECONDS
+        is_long = len(headers) >= MIN_LONG_STEP_BLOCKS
+        return min(deadline, start_time + step_seconds) if is_long and is_behind else deadline
 
     def record_progress(self, deadline: float, is_finished: bool, now: float) -> None:
         """Call while the receipts of a step are pending, and once when they have arrived."""
