@@ -16,13 +16,16 @@ from tests.scenarios.faults import (
     NO_BLOCK_RECEIPTS,
     NO_RECEIPTS,
     Alter,
+    Cycle,
     EditHeaders,
     Error,
     HttpStatus,
+    Lag,
     Omit,
     OmitReceipts,
     Reply,
     Route,
+    When,
     match_all,
     refuse_below,
 )
@@ -98,6 +101,20 @@ async def test_failed_call_for_one_transaction_is_no_mismatch():
     async with open_network(CHAIN, faults) as network:
         [block] = await read_blocks(network, [12])
         assert block.verdict.is_partial and len(block.logs) == 2
+
+
+async def test_transactions_of_a_lagging_backend_are_retried_until_all_have_receipts():
+    chain = replace(CHAIN, own=[*CHAIN.own, *[12] * 200])
+    flags = [False, False, *[True, True, False] * 1_000]
+    async with open_network(
+        chain,
+        [
+            NO_BLOCK_RECEIPTS,
+            When(lambda call: call.block == 12, Cycle(flags, Lag(5), route=Route.TRANSACTION_RECEIPT)),
+        ],
+    ) as network:
+        [block] = await read_blocks(network, [12])
+        assert (block.verdict, len(block.logs)) == (Proven(), 203)
 
 
 async def test_probe_of_damaged_blocks_is_not_final_and_damage_never_downgrades():

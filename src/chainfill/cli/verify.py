@@ -33,13 +33,15 @@ def verify_events(
     from chainfill.ingest.verification import draw_sample
 
     url, api_key = resolve_api_access(url, api_key, data_directory)
-    reference = steps.load_reference_chain(config_path, chain, rpc_url)
-    stored = steps.StoredChain(url, api_key, reference.definition)
+    configured = steps.load_chain(config_path, chain)
+    stored = steps.StoredChain(url, api_key, configured.definition)
     first_block, last_block = stored.resolve_range(from_block, to_block)
     ranges = [(first_block, last_block)]
     if sample is not None:
         ranges = draw_sample(first_block, last_block, sample, sample_blocks, seed)
-    report = asyncio.run(steps.compare_ranges(reference, stored, ranges, receipts or rpc_url is None))
-    steps.print_report(reference.definition.name, report)
+    report = asyncio.run(
+        steps.compare_ranges(configured, rpc_url, stored, ranges, receipts or rpc_url is None)
+    )
+    steps.print_report(configured.definition.name, report)
     if report.difference_count:
         raise typer.Exit(1)

@@ -4,7 +4,7 @@ import asyncio
 import sys
 from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
 from urllib.parse import quote, urlencode
@@ -15,6 +15,7 @@ from rich.console import Console
 from rich.progress import Progress
 
 from chainfill.api_requests import ExactReader, open_response, request_json
+from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.ingest.verification import VerificationReport, Verifier, exclude_children
 from chainfill.model.abi.renderer import restore_logs
 from chainfill.model.config import load_config
@@ -32,6 +33,7 @@ from chainfill.runtime.errors import ChainfillError, get_first_error
 
 CHILDREN_PAGE_SIZE = 10_000
 POLL_INTERVAL_SECONDS = 0.5
+PROBE_TIMEOUT_SECONDS = 5.0
 STALL_TIMEOUT_SECONDS = 15.0
 
 
@@ -104,19 +106,41 @@ class StoredChain:
         return LogBatch.concatenate([restore_logs(batch) for batch in batches if len(batch)])
 
 
-def load_reference_chain(config_path: Path, chain_name: str | None, rpc_url: str | None) -> ChainConfig:
+def load_chain(config_path: Path, chain_name: str | None) -> ChainConfig:
     chains = load_config(config_path).chains
     if chain_name is None and len(chains) == 1:
         [chain_name] = chains
     if chain_name is None or chain_name not in chains:
         raise ChainfillError(f"--chain must be one of: {', '.join(chains)}.")
-    chain = chains[chain_name]
-    return chain if rpc_url is None else replace(chain, endpoints=build_endpoints(rpc_url, "--rpc-url"))
+    return chains[chain_name]
+
+
+async def _adopt_profile(reference: ChainClient, configured: ChainConfig, transport: RpcTransport) -> None:
+    """An endpoint that damages every response looks like one of a chain without roots. Another one tells."""
+    if (await get_profile(reference.get_head_client(0))).receipt_encoding is not None:
+        return
+    with closing(LocalPermitSource({configured.definition.name: configured})) as permits:
+        client = ChainClient(configured, transport, permits)
+        for index in range(len(configured.endpoints)):
+            with suppress(TimeoutError):
+                profile = await asyncio.wait_for(
+                    get_profile(client.get_head_client(index)), PROBE_TIMEOUT_SECONDS
+                )
+                reference.get_head_client(0).report(profile=profile)
 
 
 async def compare_ranges(
-    chain: ChainConfig, stored: StoredChain, ranges: Sequence[BlockRange], uses_receipts: bool
+    configured: ChainConfig,
+    rpc_url: str | None,
+    stored: StoredChain,
+    ranges: Sequence[BlockRange],
+    uses_receipts: bool,
 ) -> VerificationReport:
+    chain = (
+        configured
+        if rpc_url is None
+        else replace(configured, endpoints=build_endpoints(rpc_url, "--rpc-url"))
+    )
     name = chain.definition.name
     await check_endpoints(Config({name: chain}))
     children = stored.read_children(ranges[-1][1])
@@ -134,7 +158,10 @@ async def compare_ranges(
             Progress(console=console, transient=True, disable=not console.is_terminal) as progress,
         ):
             head_block = stored.status["head_block"] or ranges[-1][1]
-            verifier = Verifier(ChainClient(chain, transport, permits), matcher, head_block, read_stored_logs)
+            client = ChainClient(chain, transport, permits)
+            if uses_receipts and rpc_url is not None:
+                await _adopt_profile(client, configured, transport)
+            verifier = Verifier(client, matcher, head_block, read_stored_logs)
             bar = progress.add_task("Verifying", total=sum(last - first + 1 for first, last in ranges))
             compare = verifier.compare_with_receipts if uses_receipts else verifier.compare_with_logs
             with InvalidLogScope(chain.definition.sources, matcher.child_sets).activate():

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
 from msgspec import structs
@@ -43,6 +43,8 @@ BLOCK_ATTEMPTS = 3
 MAX_CONCURRENT_BATCHES = 16
 TRANSACTIONS_PER_BATCH = 100
 TRANSACTION_ATTEMPTS = 3
+FLAKY_TRANSACTION_ATTEMPTS = 12
+"""Both count consecutive rounds that add no receipt. The second applies once a retry has added one."""
 SAMPLE_DISTANCES = ((2, 3, 5, 8), (13, 21, 34, 55, 89, 144))
 """Below the head. The second group is read only if the first has too few blocks with transactions."""
 SAMPLE_SIZE = 2
@@ -299,9 +301,8 @@ class _Reader:
 
     async def _read_transactions(self, read: _BlockRead) -> None:
         header = read.block.header
-        if len(
-            read.receipts.table
-        ):  # Each retry of a defective block would take a call for each transaction.
+        # Each retry of a defective block would take a call for each transaction.
+        if len(read.receipts.table):
             read_times = self._state.transaction_read_times
             if time.monotonic() < read_times.get(header.hash, -math.inf) + MISMATCH_INTERVAL:
                 return
@@ -313,17 +314,23 @@ class _Reader:
         results: dict[int, CallResult] = {}
         # If neither the first nor the last transaction has a receipt, the others are not worth their calls.
         indexes = sorted({0, len(hashes) - 1})
-        for _ in range(1 + TRANSACTION_ATTEMPTS):
+        served: dict[int, Any] = {}
+        failed: set[int] = set()
+        idle_count, max_idle_count = 0, TRANSACTION_ATTEMPTS
+        while indexes and idle_count < max_idle_count:
             for start in range(0, len(indexes), TRANSACTIONS_PER_BATCH):
                 batch = indexes[start : start + TRANSACTIONS_PER_BATCH]
                 calls = [Call(_TRANSACTION_METHOD, (hashes[index],)) for index in batch]
                 results.update(zip(batch, await self._call_method(calls), strict=True))
-            served = {
-                index: result.value for index, result in results.items() if isinstance(result.value, dict)
+            added = {
+                index: results[index].value for index in indexes if isinstance(results[index].value, dict)
             }
-            if not served:
+            if not (served := served | added):
                 self._record_failure(read, _TRANSACTION_METHOD, results[0])
                 return
+            if failed & added.keys():
+                max_idle_count = FLAKY_TRANSACTION_ATTEMPTS
+            idle_count, failed = 0 if added else idle_count + 1, set(indexes) - added.keys()
             indexes = [index for index in range(len(hashes)) if index not in served]
         receipts = convert_receipts([served[index] for index in sorted(served)])
         if failure := check_invalid_logs(receipts.invalid_logs, self._client.sources, calls[0]):
