@@ -377,6 +377,14 @@ ROWS = [
         replace(FAST_CHAIN, chain_id=97, block_seconds=0.5, finality_depth=200, system=[310, 385, 399]),
         variants=WITH_ROOT,
     ),
+    Scenario(
+        "finalized_backlog_of_a_dense_chain_is_proven",
+        EXACT,
+        [Since(Stage.RESTART, Omit(lambda log, _: (log.block, log.index) == (321, 50), Route.RANGE))],
+        Chain(360, own=[20, *[*range(285, 361)] * 110], other=(), has_shared_transactions=True),
+        variants=WITH_ROOT,
+        restart_block=300,
+    ),
     follow(
         "system_logs_are_known_from_another_endpoint",
         EXACT,

@@ -39,6 +39,11 @@ MAX_LAG_LIMIT = 8_192
 until the follower has reached the head."""
 MAX_BACKFILL_LAG_BLOCKS = 512
 """The base rises in such steps during a backfill: each step costs tasks, and discovery has to reach it."""
+MIN_DENSE_BLOCK_ROWS = 100
+MAX_DENSE_BACKLOG_ROWS = 4_000_000
+DENSE_BACKLOG_SECONDS = 30.0
+"""Of the endpoint's rate, at `CALLS_PER_BLOCK`. See journal/dense-chains.md."""
+CALLS_PER_BLOCK = 2.5
 MIN_PROOF_BLOCKS = 64
 HOLD_SECONDS = 3.0
 """A conflict leaves the last confirmation alone until it has about expired. Most conflicts end sooner."""
@@ -397,8 +402,19 @@ class HeadFollower:
 
     def _get_handover_limit(self) -> int:
         if self.is_following:
-            return self._get_lag_limit()
+            return max(self._get_lag_limit(), 0 if self.is_stuck else self._count_dense_blocks())
         return 0 if self.is_base_disputed else MAX_BACKFILL_LAG_BLOCKS
+
+    def _count_dense_blocks(self) -> int:
+        """Return the backlog of a dense chain that the follower reads sooner than the workers would start."""
+        tip_block, rate = self._state.blocks[-1].number, max(source.rate for source in self.sources)
+        records = self._state.get_records(RecordKind.EVENTS, tip_block, tip_block)
+        density = max(
+            (item.row_count / (item.last_block + 1 - item.first_block) for item in records), default=0
+        )
+        if density < MIN_DENSE_BLOCK_ROWS:
+            return 0
+        return int(min(MAX_DENSE_BACKLOG_ROWS / density, DENSE_BACKLOG_SECONDS * rate / CALLS_PER_BLOCK))
 
     def _is_far_behind(self, finality: Finality, new_block_count: int = 0) -> bool:
         """Whether the blocks through `finality.backfill_end_block` go to the workers."""

@@ -11,7 +11,7 @@ INITIAL_READ_BLOCKS = 32
 MIN_READ_BLOCKS = 16
 """However slow a read is, it has this many, or a `call_budget`: each costs calls besides its blocks'."""
 MAX_READ_BLOCKS = 512
-MAX_READ_LOGS = 100_000
+MAX_READ_LOGS = 50_000
 MAX_READ_GROWTH = 8
 READ_SECONDS = 1.0
 """A read is committed whole or not at all, so it has to be short."""
