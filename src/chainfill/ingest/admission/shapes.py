@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from chainfill.ingest.admission.reader import WitnessReader
 from chainfill.ingest.admission.witnesses import (
+    LIST_GROWTH,
     MIN_WITNESS_BLOCK_COUNT,
     WIDTH_GROWTH,
     GapTracker,
@@ -90,7 +91,14 @@ class ShapeTest:
         limits = reader.client.limits
         self._is_dense = 2 * WIDTH_GROWTH * self._own_density * len(query.blocks) >= limits.max_results
         has_factories = any(source.factories for source in reader.client.sources)
-        self._shape = enlarge_shape(query.shape, 1 if self._is_dense else WIDTH_GROWTH, limits, has_factories)
+        address_growth = limits.max_addresses if has_factories else LIST_GROWTH
+        self._shape = enlarge_shape(
+            query.shape, 1 if self._is_dense else WIDTH_GROWTH, limits, address_growth
+        )
+        narrow = replace(query.shape, block_count=2)
+        lists = next((shape for shape in reversed(reader.admission.shapes) if shape.covers(narrow)), None)
+        self._has_new_lists = lists is None
+        self._shape = replace(lists or self._shape, block_count=self._shape.block_count)
         self._span = self._widen_blocks(self._shape.block_count)
         """The blocks that are searched for witnesses."""
         self._log_density = max(reader.admission.median_log_density, self._own_density)
@@ -102,10 +110,9 @@ class ShapeTest:
     async def read_witnesses(self) -> None:
         """Wide windows may share a fault of the query's width, and unfiltered ones a fault of scans."""
         reader = self._reader
-        has_new_lists = not reader.admission.covers(replace(self._query.shape, block_count=2))
         # The filter's own logs are the only ones that are sure to fit a response of its width.
         is_rich = len(list_log_blocks(self._witnesses.served_logs)) >= 2 * MIN_WITNESS_BLOCK_COUNT
-        if has_new_lists or reader.client.limits.has_omitted_logs:
+        if self._has_new_lists or reader.client.limits.has_omitted_logs:
             await asyncio.gather(self._read_wider_windows(), self._read_listed_window())
         else:
             await (self._read_own_windows() if is_rich else self._read_wider_windows())
@@ -120,10 +127,13 @@ class ShapeTest:
             lists_result, result = await asyncio.gather(
                 self._check_lists(shape), self._find_passing_width(limit_lists(shape), served_witnesses)
             )
-            if not (lists_result or isinstance(result, Finding)):  # The endpoint may refuse the longer lists.
-                shape = replace(self._query.shape, block_count=shape.block_count)
-                lists_result = await self._check_lists(shape)
-                result = result or await self._find_passing_width(limit_lists(shape), served_witnesses)
+            # The endpoint may refuse the longer lists.
+            shorter = enlarge_shape(self._query.shape, 1, self._reader.client.limits, address_growth=2)
+            for lists in dict.fromkeys([shorter, self._query.shape]):
+                if not (lists_result or isinstance(result, Finding)):
+                    shape = replace(lists, block_count=shape.block_count)
+                    lists_result = await self._check_lists(shape)
+                    result = result or await self._find_passing_width(limit_lists(shape), served_witnesses)
             if lists_result is not True and not isinstance(result, Finding):
                 result = lists_result
             if isinstance(result, Finding):
@@ -256,7 +266,7 @@ class ShapeTest:
             return True
         has_list = max(reader.log_filter.address_count, len(reader.log_filter.topics or ())) > 1
         is_longest = not any(
-            other.address_count >= query.shape.address_count and other.topic_count >= query.shape.topic_count
+            other.address_count >= shape.address_count and other.topic_count >= shape.topic_count
             for other in reader.admission.shapes
         )
         numbers = sorted(logs.block_number.tolist())[1 - MIN_HIDDEN_CAP :]

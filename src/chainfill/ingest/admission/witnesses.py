@@ -198,7 +198,7 @@ def build_witness_filter(shape: FilterShape, logs: LogBatch, is_last: bool = Tru
 
 
 def enlarge_shape(
-    shape: FilterShape, width_growth: float, limits: EndpointLimits, has_factories: bool
+    shape: FilterShape, width_growth: float, limits: EndpointLimits, address_growth: float
 ) -> FilterShape:
     """Return a larger shape that the endpoint accepts, so that one test admits a growing filter."""
 
@@ -207,9 +207,7 @@ def enlarge_shape(
 
     max_topics = min(limits.max_topics, max(LIST_GROWTH, 2 * shape.topic_count))
     return FilterShape(
-        enlarge_count(
-            shape.address_count, limits.max_addresses if has_factories else LIST_GROWTH, limits.max_addresses
-        ),
+        enlarge_count(shape.address_count, address_growth, limits.max_addresses),
         enlarge_count(shape.topic_count, LIST_GROWTH, max_topics),
         enlarge_count(shape.block_count, width_growth, limits.max_range),
     )

@@ -45,7 +45,7 @@ LARGE_LOG_COUNT = 5_000
 MAX_LARGE_FAILURE_COUNT = 3
 """Large responses take seconds, so a query that has only had this many failures is not sent again."""
 
-_SIZE_REFUSALS = Outcome.TOO_MANY_RESULTS, Outcome.RANGE_TOO_WIDE
+_SIZE_REFUSALS = Outcome.TOO_MANY_RESULTS, Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_ADDRESSES
 _Trial = Callable[[], Awaitable[bool | None]]
 
 
