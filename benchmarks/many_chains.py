@@ -12,6 +12,7 @@ import itertools
 import json
 import multiprocessing
 import os
+import re
 import secrets
 import signal
 import subprocess
@@ -260,6 +261,7 @@ def run_benchmark(
     fault: Literal["none", "kill", "kill-raft", "slow-cpu", "slow-etcd", "apply"] = "kill",
     fault_seconds: float = 15,
     profile: str = "small,realistic-latency",
+    websocket: bool = False,
     seed: int | None = None,
     executable: Path | None = None,
     node_options: str = "",
@@ -295,6 +297,9 @@ def run_benchmark(
         stack.callback(simulator.terminate)
         chains = [SimulatorClient(f"http://127.0.0.1:{ports.first_port}", name) for name in block_times]
         wait_until(lambda: config_path.exists() and chains[0].get_status(), "the simulator", 300)
+        if websocket:
+            endpoint = r'{ url = "http\1", websocket_url = "ws\1" }'
+            config_path.write_text(re.sub(r'"http([^"]+)"', endpoint, config_path.read_text()))
         start_time, command = time.time(), [executable] if executable else CHAINFILL_COMMAND
         cluster = Cluster(stack, directory, config_path, command, node_options.split())
         urls = uvloop.run(measure_cluster())

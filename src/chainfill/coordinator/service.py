@@ -184,6 +184,8 @@ class Coordinator:
 
     async def _update_roles(self, election: Election, group: asyncio.TaskGroup) -> None:
         self._update_chains(election)
+        assignments = (item for key, item in self._view.table.chains.items() if key in self._chains)
+        self._dispatcher.leader_count = len({item.name for item in assignments}) or 1
         roles = self._decide_roles()
         outdated = [key for key, (role, task) in self._roles.items() if roles.get(key) != role or task.done()]
         if tasks := [self._roles.pop(key)[1] for key in outdated]:

@@ -93,6 +93,8 @@ class _ServedChain:
 
 class Dispatcher:
     def __init__(self, permits: LocalPermitSource) -> None:
+        self.leader_count = 1
+        """The coordinators that lead an indexed chain, and so share the workers."""
         self._permits = permits
         self._chains: dict[str, _ServedChain] = {}
         """By chain key."""
@@ -170,6 +172,7 @@ class Dispatcher:
         if not is_adopting:
             if is_heartbeat_due:
                 served.assigner.rebalance_tasks()
+            served.verifier.leader_count = self.leader_count
             served.verifier.assign_tasks(now)
 
     async def serve_worker(self, channel: Channel[WorkerMessage]) -> None:

@@ -12,13 +12,15 @@ logger = logging.getLogger(__name__)
 SEARCH_INTERVAL_SECONDS = 0.5
 IDLE_SEARCH_INTERVAL_SECONDS = 5.0
 MAX_TASKS_PER_WORKER = 8
-"""Of all chains, which bounds its memory."""
+"""Of all chains and coordinators, which bounds its memory."""
 MAX_TASKS_PER_SEARCH = 16
 
 
 class VerificationAssigner:
     def __init__(self, chain: ChainLeader, sessions: Mapping[WorkerSession, dict[str, str]]) -> None:
         """`sessions` is a live view of the connected workers, with the chain keys of their tasks by id."""
+        self.leader_count = 1
+        """The coordinators that lead any chain."""
         self._chain = chain
         self._planner = chain.verification.planner
         self._sessions = sessions
@@ -58,7 +60,7 @@ class VerificationAssigner:
         sessions = (
             session
             for session in self._sessions
-            if len(self._sessions[session]) < MAX_TASKS_PER_WORKER
+            if len(self._sessions[session]) < max(1, MAX_TASKS_PER_WORKER // self.leader_count)
             and not (session.error or self._chain.key in session.unreachable_chains)
         )
         return min(sessions, key=lambda item: len(self._sessions[item]) + len(item.task_chains), default=None)

@@ -1,0 +1,37 @@
+# Leadership follows results
+
+## Problem
+
+At 311ec84 a leader behind a 10 Mbit/s link kept leading, and 95 to 98% of the reads of `latest` were refused on all chains. With 260 ms fsyncs on etcd's leader, 55 to 91% were.
+Both lasted as long as the fault. And a leader whose provider hung on `eth_getLogs` took itself for cut off, and resigned every minute.
+
+## Options
+
+| Option | Why not, or result |
+|---|---|
+| Resign when the head is stale, with a backoff | Moves every chain in each outage of a provider, and each move loses what the leader has seen of forks |
+| Compare with the workers' calls, as before | Their headers were answered while the leader's queries hung, which is the false resignation. It also says nothing about the other coordinators |
+| All coordinators time the same calls | Built. A header, the receipts of `latest` and a write to etcd. Only a peer that takes less than half as long gets the chain |
+| For etcd: move the leadership and see | Flaps when all disks are slow |
+| For etcd: compare the members' own fsync metrics and round trips | Built. They are read only after two slow commits |
+
+## Results
+
+Three nodes in network namespaces, on a shared machine with a load average of about 35. One run each, so the times are rough. No answer was wrong.
+
+| Fault | Moves | `latest` refused |
+|---|---|---|
+| The leader's link at 10 Mbit/s for 30 s, 2,000 events a second | One, after 6.2 s | 2 of 135 on that chain, with a gap of 3.5 s; none on the others |
+| All links at 10 Mbit/s for 30 s | Each of three chains once | 88% on the busy chain, which the link cannot carry |
+| 260 ms fsyncs on the Raft leader for 25 s, six chains | The Raft leadership, after 6.7 s | 0 of 512 |
+| The same on all members | None of the Raft leadership; one chain, just after the fault | 79%. Nothing can help there but fewer commits in series |
+
+When all links are slow, an idle peer still looks fast, because only the leader's link is full. So each chain moves once. It then stays for 10 minutes unless it has become fresh.
+
+## What failed
+
+- **Overloaded coordinators passed chains around.** With 50 chains on a starved machine there were 15 moves in 150 s, since some peer's probe was always lucky. A peer above 0.7 cores now gets none.
+- **The slow node took the others' chains.** After the Raft leadership had left it, the other coordinators' writes waited 2 s for a hedge delay that the slow phase had raised, and looked silent.
+  The takeover timeout now grows with the observer's recent write times, and a new Raft term resets the hedge delay. This was not measured again with slow disks.
+- **Peers probed during backfills.** A chain near the end of its backfill has no backlog, but no fresh head either. A chain with any work for the workers is now exempt, unless it was fresh within a minute,
+  and so is one that waits for its own rate limit.
