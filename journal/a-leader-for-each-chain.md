@@ -17,8 +17,6 @@ One coordinator led all chains. At 311ec84, 50 chains (half with 0.25 s blocks) 
 | Garbage collection, replication | They looked like jobs that span chains | They are functions of one chain's log and namespace, so the chain's leader owns them. A removed chain keeps a leader. Only the polling of the storage nodes is shared |
 | A config change | A new term for the chain, or a restart in the same one | A restart. The sequence number already orders the commits of two runs in one term, as after an exception |
 
-RESULTS
-
 ## The upgrade
 
 Three nodes of 311ec84 with six chains and reorgs were upgraded one at a time. Before the last, its coordinator was paused, so that the upgraded ones led. Then those were paused, and the

@@ -12,8 +12,8 @@ The test still failed: a caller's vaguer reason, such as `no response`, came fir
 **Wrong guesses.** That the pool forgets a reason sooner than a query times out. It does, but renewing the reason changed nothing: the task had reported none.
 And `has_backlog` is false for a short catch-up, as is `has_work` while the head follower still has the blocks.
 
-**Still open.** Until the workers took over, after 180 to 290 s, the state was `backfilling` for 21 s of each minute. The workers' headers are answered, so the leader takes itself for cut off and resigns, and the new term has seen no timeout.
-The expected failure is `test_head_stays_stalled_while_all_queries_hang`.
+**A second cause.** Until the workers took over, after 180 to 290 s, the state was `backfilling` for 21 s of each minute. The workers' headers are answered, so the leader took itself for cut off and resigned, and the new term had seen no timeout.
+A leader now hands over only to a peer that does better (leadership-follows-results.md). The test is `test_head_stays_stalled_while_all_queries_hang`.
 
 **Cost.** The reason also shows for about 3 s if only the queries without an address time out. The endpoint still counts as healthy, since it serves the headers.
 

@@ -32,6 +32,9 @@ When all links are slow, an idle peer still looks fast, because only the leader'
 
 - **Overloaded coordinators passed chains around.** With 50 chains on a starved machine there were 15 moves in 150 s, since some peer's probe was always lucky. A peer above 0.7 cores now gets none.
 - **The slow node took the others' chains.** After the Raft leadership had left it, the other coordinators' writes waited 2 s for a hedge delay that the slow phase had raised, and looked silent.
-  The takeover timeout now grows with the observer's recent write times, and a new Raft term resets the hedge delay. This was not measured again with slow disks.
+  The takeover timeout now grows with the observer's recent write times, and a new Raft term resets the hedge delay.
+- **A client stayed with the slow member.** In the next run one API server was refused until the fault ended (53 of 496 reads): the slow member's latency had raised its hedge delay again.
+  A client with a raised delay now hedges one read early every 2 s. In two more runs 1 of 499 and 7 of 531 reads were refused, none after the first 7 s. In one of these the writes still took 3 s to find the new Raft leader,
+  which restarted two coordinators' chains.
 - **Peers probed during backfills.** A chain near the end of its backfill has no backlog, but no fresh head either. A chain with any work for the workers is now exempt, unless it was fresh within a minute,
   and so is one that waits for its own rate limit.

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_head_delays import block_calls
 from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
@@ -24,7 +22,6 @@ def test_catch_up_is_stalled_while_all_queries_hang(testbed):
     assert indexer.api.get_status()["state"] == "stalled"
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bug-hanging-queries-have-no-stall-reason.md")
 def test_head_stays_stalled_while_all_queries_hang(testbed):
     chain = IrregularChain(head_block=100, log_interval=1)
     indexer = start_irregular_indexer(testbed, {"main": [chain]})

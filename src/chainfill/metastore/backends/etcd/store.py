@@ -51,6 +51,7 @@ MAX_COMPARED_VALUE_BYTES = 1 << 12
 """A larger condition is read and compared by revision, since it would count toward etcd's request limit."""
 MIN_HEDGE_DELAY_SECONDS = 0.2
 MAX_HEDGE_DELAY_SECONDS = 2.0
+TRIAL_INTERVAL_SECONDS = 2.0
 MIN_READ_TIMEOUT_SECONDS = 3.0
 CALL_TIMEOUT_SECONDS = 10.0
 LATENCY_SAMPLE_COUNT = 15
@@ -83,7 +84,7 @@ class EtcdStore(CheckedStore):
         self._calls: set[asyncio.Task[Any]] = set()
         self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         self._stall_checks: dict[str, asyncio.Task[None]] = {}
-        self._stall_end_time = 0.0
+        self._stall_end_time = self._trial_time = 0.0
         self._read_index_term = 0
         """The Raft term of the last read that did not go through the log."""
 
@@ -185,6 +186,13 @@ class EtcdStore(CheckedStore):
         latency = statistics.median_low(self._latencies) if self._latencies else 0.0
         return min(max(4 * latency, MIN_HEDGE_DELAY_SECONDS), MAX_HEDGE_DELAY_SECONDS)
 
+    def _choose_first_delay(self, hedge_delay: float) -> float:
+        """A slow member raises the hedge delay until no other is tried, so some reads hedge early."""
+        if hedge_delay <= MIN_HEDGE_DELAY_SECONDS or time.monotonic() < self._trial_time:
+            return hedge_delay
+        self._trial_time = time.monotonic() + TRIAL_INTERVAL_SECONDS
+        return hedge_delay / 8
+
     def _encode_key(self, key: str) -> bytes:
         return self._prefix + key.encode()
 
@@ -205,6 +213,7 @@ class EtcdStore(CheckedStore):
         pending: dict[asyncio.Task[Any], str] = {}
         errors: dict[str, EtcdCallError] = {}
         is_logged = time.monotonic() < self._stall_end_time
+        next_delay = self._choose_first_delay(hedge_delay)
         while (queue or pending) and time.monotonic() < deadline:
             if not is_logged and time.monotonic() < self._stall_end_time:
                 return await self._read_ranges(request)
@@ -214,7 +223,8 @@ class EtcdStore(CheckedStore):
                 pending[self._start_read(url, request, is_logged)] = url
             elif time.monotonic() >= check_time and hedge_delay <= MAX_STALL_CHECK_DELAY_SECONDS:
                 self._start_stall_checks(pending.values())
-            done, _ = await asyncio.wait(pending, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asyncio.wait(pending, timeout=next_delay, return_when=asyncio.FIRST_COMPLETED)
+            next_delay = hedge_delay
             for task in done:
                 url = pending.pop(task)
                 try:
