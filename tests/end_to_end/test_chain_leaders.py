@@ -19,9 +19,14 @@ def test_apply_and_failover_leave_the_other_chains_alone(testbed):
 
     def get_epochs():
         """Each start of a chain's leader changes it."""
-        return {
-            chain.chain: indexer.get_clients(chain.chain)[0].get_status()["branch_epoch"] for chain in chains
-        }
+        statuses = (indexer.wait_for_status(bool, "a status", chain=chain.chain) for chain in chains)
+        return {status["chain"]: status["branch_epoch"] for status in statuses}
+
+    def has_restarted_only_the_changed_chain():
+        """An overloaded machine may also move a chain, which gives it a new term."""
+        restarted = {name for name, epoch in get_epochs().items() if epoch != epochs[name]}
+        moved = {name for name, leader in get_leaders().items() if leader != leaders[name]}
+        return restarted - moved <= {chains[0].chain} <= restarted
 
     settings = {"chain.block_time": 1, "chain.reorg_interval": 0, "provider.shared_account": True}
     simulator = testbed.start_simulator("six-chains", settings, scale=0.002)
@@ -35,12 +40,7 @@ def test_apply_and_failover_leave_the_other_chains_alone(testbed):
     apply_config(
         testbed, indexer, config.replace("chain_id =", "finality_depth = 90\nchain_id =", 1), "--wait"
     )
-    changed = wait_until(
-        lambda: {name for name, epoch in get_epochs().items() if epoch != epochs[name]}, "apply"
-    )
-    # An overloaded machine may also move a chain, which gives it a new term.
-    moved = {name for name, leader in get_leaders().items() if leader != leaders[name]}
-    assert changed - moved <= {chains[0].chain} and len(moved) < 5
+    wait_until(has_restarted_only_the_changed_chain, "the restart of one chain", 60)
 
     indexer.signal_processes("coordinator", "node2", signal.SIGSTOP)
     wait_until(
