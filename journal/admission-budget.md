@@ -45,6 +45,6 @@ Each of these is the only defence in some row of the scenario table.
 ## The price
 
 At first a gap without credit was not tested at all, and `pruning/hole_after_bursts_that_have_spent_the_budget` became wrong. Such a gap now gets one unfiltered query,
-and 16 headers if that is empty, which finds a hole of all contracts on a chain with logs in a third of its blocks. On a bursty chain, a hole of only some contracts
+and 4 to 16 headers, by the median density, if that is empty, which finds a hole of all contracts on a chain with logs in a third of its blocks. On a bursty chain, a hole of only some contracts
 is left to the recheck and the block check, which with a root now refuses such a block anywhere, and not only below a source's first event.
 Without a root and without its receipts, it equals a run of failed transactions on Ethermint and stays wrong. Before, it was found if the filter had a log in at least 1 of 32 blocks.

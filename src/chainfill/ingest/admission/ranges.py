@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -27,6 +28,7 @@ from chainfill.ingest.admission.witnesses import (
     spread_windows,
 )
 from chainfill.ingest.admission.workarounds import check_shape, find_workaround, serves_known_log
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -39,7 +41,7 @@ from chainfill.rpc.validation import MIN_HIDDEN_CAP
 MIN_GAP_SHARE = 0.02
 LONG_GAP_BLOCK_COUNT = 10_000
 MAX_GAP_HEADER_COUNT = 192
-UNFUNDED_GAP_BLOCK_COUNT = 16
+UNFUNDED_GAP_BLOCK_COUNT, MIN_UNFUNDED_HEADER_COUNT = 16, 4
 EDGE_BLOCK_COUNT = 32
 CATCH_UP_HEADER_COUNTS = 64, 1_024
 """With and without unfiltered windows."""
@@ -61,6 +63,10 @@ class ServedRange(NamedTuple):
     """It is the first or one of the last ranges of its task, which may be too short for a random sample."""
 
 
+_gap_checks: WeakKeyDictionary[ChainClient, dict[int, tuple[int, int]]] = WeakKeyDictionary()
+"""By task and endpoint index, the first block of the last unfunded gap, and the checksum of its filter."""
+
+
 class RangeAdmission:
     """Belongs to the stream of one filter."""
 
@@ -71,6 +77,7 @@ class RangeAdmission:
         self._log_filter = log_filter
         self._gaps = GapTracker(first_block)
         self._failure_time: float | None = None
+        self._gap_checks = _gap_checks.setdefault(client, {})
         self._retested_endpoints: set[int] = set()
         """Their shape tests were inconclusive even for a range with logs."""
 
@@ -102,6 +109,8 @@ class RangeAdmission:
         with WitnessReader(client, self._log_filter) as reader:
             async with hold_claim(client, lambda limits: plan_test(limits).needs_claim):
                 plan = plan_test(client.limits)
+                if plan.unfunded_gap:
+                    self._gap_checks[endpoint_index] = plan.unfunded_gap.start, self._log_filter.checksum
                 may_wait = (
                     self._failure_time is None or time.monotonic() - self._failure_time < MAX_LAG_SECONDS
                 )
@@ -126,12 +135,17 @@ class RangeAdmission:
         gap, spacing = self._gaps.find_gap(served.logs, served.blocks, min_gap_length)
         header_count = GAP_SPACINGS * spacing
         gap = gap[: math.ceil(header_count)] if header_count <= MAX_GAP_HEADER_COUNT else range(0)
+        # All filters of a task stop at about the same block, and the check is the same for each.
+        checked_block, checksum = self._gap_checks.get(endpoint_index, (-MAX_BLOCK, 0))
+        is_checked = (
+            checksum != self._log_filter.checksum and abs(checked_block - gap.stop) < MAX_GAP_HEADER_COUNT
+        )
         first_new_block = max(served.blocks.start, limits.admission.admitted_through + 1)
         return _Plan(
             not all(limits.admission.covers(entry.query.shape, not is_due) for entry in served.queries),
             is_sampled and allowance.allows_samples,
             gap if allowance.allows_gap_tests else range(0),
-            range(0) if allowance.allows_gap_tests else gap[-UNFUNDED_GAP_BLOCK_COUNT:],
+            range(0) if allowance.allows_gap_tests or is_checked else gap[-UNFUNDED_GAP_BLOCK_COUNT:],
             range(first_new_block, served.blocks.stop) if served.is_at_edge else range(0),
             _list_omitted_logs(Query(self._log_filter, served.blocks), served.logs, limits),
         )
@@ -297,12 +311,13 @@ class _RangeTest:
         await self._add_blocks([header.number for header in suspects])
 
     async def _read_unfunded_gap(self, blocks: range) -> None:
-        reader = self._reader
-        width = reader.get_window_width(reader.admission.median_log_density, MAX_WINDOW_LOG_COUNT)
+        reader, density = self._reader, self._reader.admission.median_log_density
+        width = reader.get_window_width(density, MAX_WINDOW_LOG_COUNT)
         logs = (await reader.read_window(blocks[:width])).logs
         self._witnesses.add_logs(logs)
         if not logs:
-            suspects = await reader.find_suspects(blocks, LogBatch.empty(), reader.widest_filter)
+            count = max(MIN_UNFUNDED_HEADER_COUNT, math.ceil(GAP_SPACINGS / max(density, self._own_density)))
+            suspects = await reader.find_suspects(blocks[-count:], LogBatch.empty(), reader.widest_filter)
             await self._add_blocks([header.number for header in suspects])
 
     async def _read_new_blocks(self, blocks: range) -> None:
