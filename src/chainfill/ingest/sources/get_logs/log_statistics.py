@@ -37,6 +37,8 @@ class LogStatistics(Struct):
     errors: ForecastErrors = field(default_factory=ForecastErrors)
     range_count: int = 0
     sentinel_events: list[SentinelEvent] = field(default_factory=list)
+    busiest_address_share: float = 0.0
+    """Of the logs. No division into address lists makes the densest list any smaller."""
 
     @property
     def total_density(self) -> float:
@@ -66,6 +68,7 @@ class LogStatistics(Struct):
             msgspec.structs.replace(self.errors),
             self.range_count,
             list(self.sentinel_events),
+            self.busiest_address_share,
         )
 
 
@@ -168,6 +171,8 @@ class LogMeter:
         sample = logs.take(np.arange(0, len(logs), stride))
         self._addresses = sample.address.copy()
         if len(masks) >= SAMPLE_ROW_COUNT // 4:
+            _, counts = np.unique(_get_address_keys(self._addresses), return_counts=True)
+            statistics.busiest_address_share = int(counts.max()) / len(masks)
             for topic, count in _count_topics(sample, self._topics).items():
                 _update_average(statistics.topic_shares, topic, count / len(masks), weight / 2)
 

@@ -180,8 +180,11 @@ class Planner:
                 density = share * list_density
                 uncapped_count = min(MAX_RESULTS, density * limits.uncapped_range)
                 logs_per_call = min(max(limits.max_results / call_ratio, uncapped_count), response_limit)
-                result_calls = block_count * _estimate_block_calls(density, logs_per_call)
-                group_calls += group.list_count * max(result_calls, range_calls)
+                other_density = density * (1 - self.statistics.busiest_address_share)
+                busiest_density = density + (group.list_count - 1) * (density - other_density)
+                result_calls = _estimate_block_calls(busiest_density, logs_per_call)
+                result_calls += (group.list_count - 1) * _estimate_block_calls(other_density, logs_per_call)
+                group_calls += max(block_count * result_calls, group.list_count * range_calls)
             call_count += group_calls * (SCAN_PENALTY if group.is_scan else 1.0)
         return call_count
 
