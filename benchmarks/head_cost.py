@@ -2,7 +2,8 @@
 
     python -m benchmarks.head_cost slow fast fast-known fast-quiet window [--no-real-blooms]
 
-A block's delay runs from the first sample of the provider with it to the first such watermark.
+The calls a second include those of the background verification. A block's delay runs
+from the first sample of the provider with it to the first such watermark.
 """
 
 import secrets
@@ -27,6 +28,7 @@ SCENARIOS = {
     "slow-quiet": {"chain.block_time": 12},
     "medium": {"chain.block_time": 2},
     "fast": {"chain.block_time": 0.2},
+    "fast-known": {"chain.block_time": 0.2, "chain.chain_id": 1},
     "fast-quiet": {"chain.block_time": 0.2},
     "window": {"chain.block_time": 0.2, "chain.finality_depth": 6_000},
     "fast-known": {"chain.block_time": 0.2, "chain.chain_id": 56},
@@ -38,6 +40,7 @@ def sample_head(api: ApiClient, chain: SimulatorClient, seconds: float) -> str:
     start_time = time.monotonic()
     samples, reads = [], []
     chain.post("counters/reset")
+    first_count = api.get("activity")["calls_by_purpose"]["head"]
     with ThreadPoolExecutor(16) as executor:
         while time.monotonic() < start_time + seconds:
             head_block, head_time = chain.get_status()["head_block"], time.monotonic()
@@ -46,6 +49,7 @@ def sample_head(api: ApiClient, chain: SimulatorClient, seconds: float) -> str:
                 reads.append(executor.submit(time_read, api))
             time.sleep(SAMPLE_SECONDS)
         counters = chain.get("counters")
+    head_call_count = api.get("activity")["calls_by_purpose"]["head"] - first_count
     heads, head_times, watermarks, watermark_times = map(np.array, zip(*samples, strict=True))
     blocks = np.arange(heads[0] + 1, min(heads[-1], watermarks[-1]) + 1)
     delays = watermark_times[watermarks.searchsorted(blocks)] - head_times[heads.searchsorted(blocks)]
@@ -53,9 +57,9 @@ def sample_head(api: ApiClient, chain: SimulatorClient, seconds: float) -> str:
     rates = {
         method: round(count / seconds, 2) for method, count in counters["calls_by_method"].items() if count
     }
-    calls_per_block = counters["calls"] / max(1, heads[-1] - heads[0])
+    calls_per_block = head_call_count / max(1, heads[-1] - heads[0])
     return (
-        f"{counters['calls'] / seconds:.2f} calls/s {rates}, {calls_per_block:.2f} a block; "
+        f"{counters['calls'] / seconds:.2f} calls/s {rates}, {calls_per_block:.2f} a block for the head; "
         f"delay {median:.2f} s (median), {p99:.2f} s (p99); "
         f"{sum(read.result() is None for read in reads)} of {len(reads)} reads refused"
     )

@@ -17,3 +17,5 @@ must differ in theirs. A head that recurs after such probes gets the full wait. 
 
 **Tests.** `test_longer_branch_is_confirmed_once_probes_find_no_backend_with_the_abandoned_head`, `test_failed_probes_do_not_shorten_a_dispute`. The expected failures are
 `test_longer_branch_is_confirmed_within_10_seconds_if_timestamps_follow_from_block_numbers` and `test_tip_is_confirmed_after_an_endpoint_on_a_fork_has_stopped_answering`.
+
+**Later.** [The new fork choice](fork-choice.md) has replaced these rules. Only the refusal after an endpoint has gone down on an orphan remains.

@@ -90,8 +90,8 @@ This one is a stall. A new leader has a prompt endpoint at the stored tip, and o
 - The prompt one is honest, and the other hangs.
 - The other is honest but slow, and will show a reorg. The prompt one has stopped on the abandoned tip.
 
-They are equal until the call ends, so chainfill waits for its timeouts, 21 s. [A wait of 5 s served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md).
-If the endpoint already hung under the last leader, the new one could inherit that and be no less safe than its predecessor. That is not built: the saved endpoint state lacks it.
+They are equal until the call ends or the prompt one shows a new block. So on an idle chain chainfill waits for the timeouts, 21 s, unless the endpoint was already silent under the last leader.
+[A wait of 5 s served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md).
 **Remedy:** remove the endpoint.
 
 **Tests.** `test_deep_reorg_evidence.py`, `test_saved_fork_repair.py`. The pairs are expected failures in `test_stopped_backend_limits.py`, `test_follower.py`, `test_overruled_forks.py` and `test_head_delays.py`.

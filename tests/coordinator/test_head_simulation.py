@@ -271,3 +271,17 @@ def test_polls_take_over_from_a_subscription_that_falls_silent():
     simulation.delays.clear()
     simulation.run(30)
     assert simulation.get_readable_share() == 1 and max(simulation.delays) < 1
+
+
+def test_chain_that_has_reached_its_end_block_keeps_few_links():
+    simulation = Simulation(Scenario([[0]], 0, block_seconds=2), seed=1)
+    world = simulation.world
+    definition = replace(world.definition, version="ended", end_block=world.state.backfill_end_block)
+    world.commit([ProposeDefinition(definition), ActivateDefinition()])
+    link_counts = []
+    for _ in range(140):
+        simulation.change_chain(0, 1)
+        simulation.leader.run_for(2)
+        link_counts.append(len(simulation.leader.follower.tree._parents))
+    assert world.state.head_report.head_block >= len(simulation.history[-1]) - 3
+    assert link_counts[-1] <= link_counts[100]

@@ -107,7 +107,7 @@ class BlockAppender:
             discard_task(reads.pop().task)
 
     async def _read_logs(self, definition: ChainDefinition, read: Read) -> BlockLogs:
-        headers = await self._linker.fetch_block_headers(read.endpoint_index, read.blocks)
+        headers = await self._linker.fetch_block_headers(read)
         start_time = time.monotonic()
         try:
             logs = await self._indexer.fetch_logs(definition, headers, read.endpoint_index)

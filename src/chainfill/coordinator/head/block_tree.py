@@ -73,6 +73,11 @@ class BlockTree:
         """For a header that lacks the fields which verify its logs."""
         self._parents.setdefault(get_block_id(header), BlockId(header.number - 1, header.parent_hash))
 
+    def discard_link(self, header: BlockHeader) -> None:
+        if parent := self._parents.pop(get_block_id(header), None):
+            self._shortcuts.pop(parent, None)
+        self._shortcuts.pop(get_block_id(header), None)
+
     def replace_parent(self, block: BlockId, parent: BlockId) -> None:
         self._parents[block] = parent
 

@@ -45,7 +45,7 @@ from chainfill.storage.child_index import ChildIndex
 logger = logging.getLogger(__name__)
 
 IDLE_POLL_SECONDS = 2.0
-BACKLOG_CHECK_SECONDS = 0.05
+BACKLOG_CHECK_SECONDS = 0.1
 RATE_CHECK_SECONDS = 2.0
 NEAR_HEAD_BLOCKS = 1_024
 REPORT_DELAY_SECONDS = 0.5
@@ -215,17 +215,16 @@ class HeadDriver:
             self._start_work(now)
             # A backfill ends without an event, and only a poll is due before.
             while not self._has_update.is_set() and (now := time.monotonic()) < self._update_time:
-                is_following = self._follower.is_following
+                is_backfilling = not self._follower.is_following and not self._has_reached_end()
+                seconds = min(self._update_time - now, BACKLOG_CHECK_SECONDS if is_backfilling else math.inf)
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(
-                        min(
-                            self._update_time - now,
-                            IDLE_POLL_SECONDS if is_following else BACKLOG_CHECK_SECONDS,
-                        )
-                    ):
+                    async with asyncio.timeout(seconds):
                         await self._has_update.wait()
-                if not is_following:
+                if is_backfilling:
                     self._start_polls(time.monotonic())
+
+    def _has_reached_end(self) -> bool:
+        return get_end_block(*self._state.definitions) <= (self._state.backfill_end_block or -1)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, Any]) -> None:
         self._group.create_task(coroutine).add_done_callback(lambda _: self.request_update())

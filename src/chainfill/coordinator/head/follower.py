@@ -48,6 +48,7 @@ MIN_PROOF_BLOCKS = 64
 HOLD_SECONDS = 3.0
 """A conflict leaves the last confirmation alone until it has about expired. Most conflicts end sooner."""
 RETAINED_HEAD_COUNT = 3
+MAX_IDLE_HEAD_COUNT = 32
 CHOICE_SECONDS = 0.1
 
 
@@ -87,9 +88,15 @@ class HeadFollower:
     def record_head(
         self, source: HeadSource, header: BlockHeader, request_time: float, now: float
     ) -> ShownHead:
-        # The endpoint's own header lists the transactions, unlike an announced one.
-        if not (source.is_subscription and self.tree.get_header(get_block_id(header))):
-            self.tree.add_headers([header])
+        if not self.is_following:
+            self.tree.add_link(header)
+            # A chain that has reached its `end_block` appends nothing, which would discard old links.
+            if len(source.heads) >= MAX_IDLE_HEAD_COUNT and header.hash not in source.heads:
+                self.tree.discard_link(source.heads.pop(next(iter(source.heads))).header)
+        elif not (source.is_subscription and self.tree.get_header(get_block_id(header))):
+            self.tree.add_headers(
+                [header]
+            )  # A polled header lists the transactions, unlike an announced one.
         self.has_changed = True
         return source.record_head(header, request_time, now)
 
@@ -368,20 +375,15 @@ class HeadFollower:
         max_block = min(choice.last_final_block, self._state.first_disputed_block - 1, branch.number)
         if finality is None or finality.backfill_end_block > max_block:
             return None
-        if finality.backfill_end_block <= tip_block or (self._state.finalized_block or 0) >= tip_block:
-            return finality if self._is_linked_for_handover(item, finality) else None
-        # A check that has ended after the poll may show the finality of a branch that has replaced this one.
-        if finality.time > head.last_time and not self._is_far_behind(finality):
-            return None
-        return finality if self._is_linked(item, finality) else None
-
-    def _is_linked_for_handover(self, item: Candidate, finality: Finality) -> bool:
-        return not self._is_far_behind(finality) or self._is_linked(item, finality)
-
-    def _is_linked(self, item: Candidate, finality: Finality) -> bool:
-        return self.is_stuck or item.branch.linked_block >= self._get_proof_block(
-            item.branch.number, finality
+        is_tip_final = (
+            finality.backfill_end_block <= tip_block or (self._state.finalized_block or 0) >= tip_block
         )
+        if not (is_far_behind := self._is_far_behind(finality)) and is_tip_final:
+            return finality
+        # A check that has ended after the poll may show the finality of a branch that has replaced this one.
+        is_ordered = is_far_behind or finality.time <= head.last_time
+        is_linked = self.is_stuck or branch.linked_block >= self._get_proof_block(branch.number, finality)
+        return finality if is_ordered and is_linked else None
 
     def _get_proof_block(self, head_block: int, finality: Finality) -> int:
         """Return the block from which parent hashes must lead to the tip before that is finalized.

@@ -16,6 +16,7 @@ from chainfill.coordinator.head.endpoint_reader import EndpointReader
 from chainfill.coordinator.head.fork_choice import Candidate, is_newer_than_higher_block
 from chainfill.coordinator.head.link_planner import LinkRound
 from chainfill.coordinator.head.link_verifier import BrokenLinkError, LinkVerifier
+from chainfill.coordinator.head.read_planner import Read
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
@@ -213,12 +214,10 @@ class Linker:
         blocks = [block for block in list_sparse_blocks(state) if block.number <= header.number]
         return await reader.has_replaced_rows(blocks[-1] if blocks else None, header.number)
 
-    async def fetch_block_headers(self, endpoint_index: int, blocks: Sequence[BlockId]) -> list[BlockHeader]:
-        """Return the headers of `blocks`, although a backend may answer for another branch."""
-        reader, headers = (
-            self._readers[endpoint_index],
-            {block: self._tree.get_header(block) for block in blocks},
-        )
+    async def fetch_block_headers(self, read: Read) -> list[BlockHeader]:
+        """Return the headers of the blocks, although a backend may answer for another branch."""
+        reader = self._readers[read.endpoint_index]
+        headers = {block: None if read.is_takeover else self._tree.get_header(block) for block in read.blocks}
         for _ in range(MAX_RELINK_ROUNDS):
             if not (numbers := [block.number for block, header in headers.items() if header is None]):
                 return list(filter(None, headers.values()))

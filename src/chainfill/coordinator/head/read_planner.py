@@ -25,6 +25,8 @@ MAX_BACKOFF_SECONDS = 60.0
 class Read(NamedTuple):
     blocks: list[BlockId]
     endpoint_index: int
+    is_takeover: bool = False
+    """Another endpoint fails. The headers are requested again, since they may all have come from that one."""
 
 
 class ReadPlanner:
@@ -59,7 +61,13 @@ class ReadPlanner:
         numbers = range(first_block, min(last_block, -negated_head_block) + 1)[: self.block_count]
         if not numbers or unsaved_count + len(numbers) > WINDOW_READ_COUNT * self.block_count:
             return None
-        return Read([BlockId(number, follower.get_hash(number) or b"") for number in numbers], endpoint_index)
+        blocks = [BlockId(number, follower.get_hash(number) or b"") for number in numbers]
+        is_takeover = any(
+            now - item[1] < MAX_BACKOFF_SECONDS
+            for key, item in self._failures.items()
+            if key != endpoint_index
+        )
+        return Read(blocks, endpoint_index, is_takeover)
 
     def record_success(self, read: Read, log_count: int, seconds: float) -> None:
         """`seconds` is the part of the duration that fewer blocks would shorten."""

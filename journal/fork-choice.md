@@ -1,0 +1,64 @@
+# One function chooses the head
+
+**Problem.** Six classes could each veto a branch, and each had its own memory of the polled heads. Every new fault got a further rule in one of them. One lock covered a whole step,
+so each poll waited for the calls of every other. Four refusals hit honest providers: behind a load balancer with a late backend, beside a hanging endpoint, in a catch-up of unfinalized blocks,
+and behind a provider that is barely faster than the chain.
+
+**Design.** Shown heads are candidates in a `BlockTree`, and `choose_head` drops them by four rules ([architecture](../docs/architecture.md#choosing-the-branch)). Polls, links, reads and commits are separate tasks.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| When is a head gone? | After 10 s, as before | Each reorg behind a late backend refuses `latest` for its delay plus 10 s |
+| | After 32 or 128 responses without it, requested at once | Chosen. A reorg costs 32 calls and a round trip on one node, and about 200 behind a late backend. A backend with a tenth of the requests is missed by 128 with a calculated probability of 1 in 700,000 |
+| What is served in a conflict? | `latest` falls to the common ancestor | Rejected: `latest` means a head that a provider has reported |
+| | Nothing is committed for 3 s, so the last confirmation stands | Chosen. It was valid for 4 s anyway, and most conflicts end before |
+| A backend that is later than that | Trust the later timestamp | Rejected: many chains derive it from the number, and a chain can return to an older block |
+| | The backend was seen below the old head after a longer branch had appeared | Chosen. It cannot be the source of that branch |
+| A catch-up | Link down from the head first | Safe, but 600 headers take 24 s at 25 calls a second |
+| | Confirm below a block that a read beside the head names | Chosen, from 128 blocks on. See the limits |
+| A first poll that hangs | Wait 5 s | [Served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md) |
+| | Wait until the chain grows, and not at all if the endpoint was silent under the last leader | Chosen. A node that grows has not stopped, and a running leader would not wait either |
+| The chain id of each new head | Check it once a second | It would save 0.07 calls a block at 0.2 s blocks, and serve the blocks of [another chain](bug-fork-with-other-chain-id.md) for that second. Rejected |
+| | Poll a chain with blocks below 0.22 s once in 3.75 blocks | Chosen. At 0.2 s, the median delay is 0.49 s and the p99 0.85 s, where polls of 0.6 s had 0.45 and 0.74 s |
+
+## Results
+
+`tests/coordinator/test_head_simulation.py` runs the real driver in virtual time. These are 20 seeds of 60 s for each row (30 s with the subscription), with a reorg of up to 4 blocks every 15 s unless the row differs.
+A read waits up to 2 s. No run had a block readable that was abandoned over 5 s before. Behind a load balancer, the check adds the time of 8 polls for each prompt backend's turn, since until one is reached nothing shows the reorg.
+The old follower cannot run in this harness. An independent tester (a model) had seen it refuse up to 131 of 156 reads behind a backend that was 1 s late.
+
+| Provider | Reads of `latest` answered |
+|---|---|
+| One node, also with failovers, shorter reorgs or a subscription | 100% |
+| One node with 1 s of latency | 89% |
+| A second node that is 1.5 s, or 12 s late, with failovers | 100%, 98% |
+| One of four backends is 1.5 s late, with a reorg every 6 s | 100%. With reorgs at random times, which also fall within its delay, 96% |
+| One of two backends is 12 s late, and the new branch is longer | 99.9% |
+| One of two is 8 s late, batches are split, and half of the reorgs are shorter | 94% |
+| Nine of ten are 12 s late | 26% |
+| A node, or a backend, has stopped on an abandoned branch | 60%, 54%: the first block after 30 s ends it |
+
+With a subscription and a round trip of 150 ms, a block is committed 225 ms after it was mined, which is half a round trip and one for its logs, at 1.17 calls a block.
+
+## What went wrong
+
+- **A burst counted as clean if all its responses had one hash.** A late backend shows another head of the same branch, so the bursts backed off, and 40% of the reads were refused. They now go on while the contested head is absent.
+- **A head that reappeared always got 10 s.** A late backend that was still below it reaches it later, which is no sign that samples miss a backend.
+- **Responses counted as absence while their own head was not linked.** After an outage, a healthy endpoint's higher head made its stored tip vanish, and the chain was rolled back to another endpoint's fork.
+- **A rollback dropped all shortcuts.** The catch-up then appended a stopped backend's blocks again, and rolled them back once a second.
+- **A shortcut outlived a handover.** It led into blocks that were no longer stored, which looked like a fork below finality in one test and caused an endless search in another.
+- **An empty store started on the highest head that had a finalized block.** That was a forked endpoint, since the leading one lacked the tag.
+- **The follower became fast enough to read new blocks before the first admission**, and so with a filter under which the endpoint omits system logs. It now waits for that.
+- **A catch-up fetched its last 128 headers in one round.** At 14 calls a second the watermark stood still for 12 s. A round now queues half a second of calls.
+
+## Limits
+
+- **The package is not as small as planned:** about 4,050 lines instead of 2,500. It had 5,236, of which 717 were moved to `record_checks`. The choice itself takes 720. Skipped numbers, broken links, handovers, disputes below finality and polling kept their size.
+- A catch-up of over 128 blocks can confirm a stopped backend's fork, if the gateway splits batches, sends it the reads by number, and sends it none of the polls and 16 samples. That is [case 2](undecidable-branches.md#2-one-url-serves-an-old-fork-to-every-read).
+  It lasts until the links pass that backend's head, and those blocks are never finalized. Before, every such catch-up was refused.
+- If all 128 samples miss a backend, as behind a gateway that switches for seconds at a time, the other one is followed. The first head that reappears makes the leader wait 10 s.
+- Three backends with different delays can defeat the fourth rule, if no poll has seen an abandoned branch that is longer than its replacement.
+- An empty store waits 3 s for a slow endpoint, and then treats it as one that is down.
+- A reorg that needs `accept-reorg` names that command only once no endpoint has the stored blocks.
