@@ -28,7 +28,6 @@ SCENARIOS = {
     "slow-quiet": {"chain.block_time": 12},
     "medium": {"chain.block_time": 2},
     "fast": {"chain.block_time": 0.2},
-    "fast-known": {"chain.block_time": 0.2, "chain.chain_id": 1},
     "fast-quiet": {"chain.block_time": 0.2},
     "window": {"chain.block_time": 0.2, "chain.finality_depth": 6_000},
     "fast-known": {"chain.block_time": 0.2, "chain.chain_id": 56},

@@ -51,6 +51,7 @@ With a subscription and a round trip of 150 ms, a block is committed 225 ms afte
 - **A shortcut outlived a handover.** It led into blocks that were no longer stored, which looked like a fork below finality in one test and caused an endless search in another.
 - **An empty store started on the highest head that had a finalized block.** That was a forked endpoint, since the leading one lacked the tag.
 - **The follower became fast enough to read new blocks before the first admission**, and so with a filter under which the endpoint omits system logs. It now waits for that.
+- **Only growth dropped a stopped backend.** A store that had started on its fork stayed refused on an idle chain, although the `finalized` tag was 980 blocks above it.
 - **A catch-up fetched its last 128 headers in one round.** At 14 calls a second the watermark stood still for 12 s. A round now queues half a second of calls.
 
 ## Limits
@@ -60,5 +61,7 @@ With a subscription and a round trip of 150 ms, a block is committed 225 ms afte
   It lasts until the links pass that backend's head, and those blocks are never finalized. Before, every such catch-up was refused.
 - If all 128 samples miss a backend, as behind a gateway that switches for seconds at a time, the other one is followed. The first head that reappears makes the leader wait 10 s.
 - Three backends with different delays can defeat the fourth rule, if no poll has seen an abandoned branch that is longer than its replacement.
+- The campaigns pause their chain seconds after a node has stopped on a fork, so no block ever comes 30 s later. A branch that has grown 32 blocks above the other now wins if it is still shown by then.
+  That is wrong if a reorg has shortened an idle chain by as much, and a lagging node replays the old blocks and then stops.
 - An empty store waits 3 s for a slow endpoint, and then treats it as one that is down.
 - A reorg that needs `accept-reorg` names that command only once no endpoint has the stored blocks.

@@ -27,19 +27,22 @@ def build_header(branch, number):
 
 
 def choose_after(responses, endpoint_count):
-    """Each response is "SECONDS:ENDPOINT:BLOCK", and "*COUNT" repeats it."""
+    """Each response is "SECONDS:ENDPOINT:BLOCK", and "*COUNT" repeats it. Block "f25" is a tag."""
     state = ChainState()
     hashes = tuple(get_hash("a", number) for number in range(1, 21))
     base = SetBase(BlockId(0, get_hash("a", 0)))
     state.apply(1, [ProposeDefinition(DEFINITION), base, AppendBlocks(hashes), SetFinalized(10)])
     follower = HeadFollower(state, list("xyz"[:endpoint_count]), 0)
     follower.tree.add_headers(
-        build_header(branch, number) for branch in FORK_BLOCKS for number in range(1, 50)
+        build_header(branch, number) for branch in FORK_BLOCKS for number in range(1, 56)
     )
     for response in responses.split():
         response, _, count = response.partition("*")
         seconds, index, name = response.split(":")
         now, source = float(seconds), follower.sources[int(index)]
+        if name[0] == "f":
+            source.finalized_block, count = int(name[1:]), "0"
+            follower.has_changed = True
         for _ in range(int(count or 1)):
             head = follower.record_head(source, build_header(name[0], int(name[1:])), now, now)
             head.record_poll(Poll(now, 0))
@@ -80,6 +83,8 @@ ONE_URL = {
         "1:0:b19 2:0:a20 3:0:a21*128 5:0:a21 6:0:b19*128 19:0:b19*128",
         "wait",
     ),
+    "stopped below the finalized tag": ("1:0:a20 2:0:b45 2.1:0:a20 3:0:f21", "roll back to 18"),
+    "stopped above the finalized tag": ("1:0:a20 2:0:b45 2.1:0:a20 3:0:f20", "confirm a18, sample"),
     "two new branches": ("1:0:a20 2:0:b21*16 2.1:0:c21*16", "roll back to 18, sample"),
     "unlinked head": (f"1:0:a20 2:0:a{UNLINKED_BLOCK} 2.5:0:a20", "wait"),
     "unlinked head is later": (f"1:0:a21 2:0:a{UNLINKED_BLOCK}", "confirm a21"),
@@ -101,6 +106,9 @@ TWO_URLS = {
     ),
     "nobody was seen to move": ("1:0:b21*32 1:1:a20 20:0:b22", "confirm a18"),
     "the other is outgrown": ("1:0:b21*32 1:1:a20 32:0:b22", "roll back to 18"),
+    "idle far ahead": ("1:0:b40*32 1:1:a20 3:0:b52 32:0:b52", "roll back to 18"),
+    "idle a little ahead": ("1:0:b40*32 1:1:a20 3:0:b51 32:0:b51", "confirm a18"),
+    "far ahead without growth": ("1:0:b52*32 1:1:a20 32:0:b52", "confirm a18"),
     "the other has never answered": ("1:0:b21*32 9:0:b21", "wait"),
     "deep fork beside the tip": ("1:0:a20 1:1:a20 2:0:d21*32 9:0:d22", "confirm a20, dispute 6"),
     "deep fork is overruled": ("1:0:d21*32 1:1:a20 9:1:a21 32:1:a22", "confirm a22"),

@@ -4,7 +4,8 @@ Any URL may be a load balancer, and any node may lag or have stopped on an aband
 nor growth alone shows which branch is right. So every shown head is a candidate until
 
 1. it is *gone*: enough later responses of its endpoint have lacked it,
-2. it is *outgrown*: another branch has grown `MAX_LAG_SECONDS` after it, when a lagging node is past it,
+2. it is *outgrown*: another branch has grown `MAX_LAG_SECONDS` after it, when a lagging node is past it, or
+   has a finalized block above it,
 3. it is *left*: a node has gone from it to another branch, on which its holders have never been, or
 4. it is *overtaken*: a longer, later branch has appeared while a backend was still on its way to it.
 
@@ -23,6 +24,7 @@ from chainfill.coordinator.head.block_tree import BlockTree, Branch, get_block_i
 from chainfill.coordinator.head.shown_heads import (
     EVIDENCE_SECONDS,
     LONG_SAMPLE_FACTOR,
+    MIN_LAG_BLOCKS,
     HeadSource,
     Poll,
     ShownHead,
@@ -245,11 +247,16 @@ class _Chooser:
         return False
 
     def _is_outgrown(self, side: _Side, other: _Side) -> bool:
+        if any(side.number < head.source.finalized_block <= other.number for head in other.heads):
+            return True
         # A node that has gone back to a head, and has stayed there, may have seen a reorg first.
         returns = [
             head.return_time for head in side.tops if other.get_last_time(head.source) < head.return_time
         ]
-        return other.growth_time > max([side.top_time, *returns]) + MAX_LAG_SECONDS
+        start_time = max([side.top_time, *returns])
+        # On a chain that has become idle, it is enough that a far longer branch is still shown by then.
+        is_far_ahead = other.growth_time > start_time and other.number >= side.number + MIN_LAG_BLOCKS
+        return (other.get_last_time() if is_far_ahead else other.growth_time) > start_time + MAX_LAG_SECONDS
 
     def _is_left(self, side: _Side, other: _Side) -> bool:
         holders = {head.source for head in side.heads if self._is_live(head)}

@@ -199,6 +199,7 @@ class EndpointPoller:
             check = FinalityCheck(None, isinstance(error, UnsupportedTagError))
         if check.header is None or not self._state.is_abandoned(epoch, check.header.number):
             self._follower.finality.record_check(self._index, check, time.monotonic())
+            self.source.finalized_block = check.header.number if check.header else -1
         self.schedule.finality_time = start_time
         self._listener.request_update()
 

@@ -72,6 +72,8 @@ class HeadSource:
     identified_time: float = -math.inf
     """The start of the last check of its chain id that has ended, and of the last that has passed."""
     other_id_time: float = -math.inf
+    finalized_block: int = -1
+    """Of its last `finalized` tag."""
     has_other_genesis: bool = False
     has_agreed: bool = False
     """It has shown a head of the stored branch in this term."""
