@@ -13,7 +13,7 @@ One coordinator led all chains. At 311ec84, 50 chains (half with 0.25 s blocks) 
 | The fence | (a) The table's value. (b) A key with each chain's term | (b), since (a) would fence all chains at each move |
 | Fencing a leader of 311ec84 | It compares only `election/leader`. If that named the placer, each failover would end all terms | That key now changes only with the release, and every write compares it too. The heartbeats lie under `election/`, where an old standby looks for signs of life |
 | Workers | (a) A connection for each chain. (b) One for each coordinator, restarted when its chains change. (c) One for each coordinator, with a join for each chain | (c). (b) releases the other chains' tasks at each `apply`. Workers need no table to route: the leader offers, and the highest term wins. The idle connections to standbys are gone |
-| An account's rate | (a) One leader for all its chains. (b) Shares | (b) from a configured 100 calls a second, else (a). A learned limit needs one learner: beside a backfill in another process, the head would get the refusals. This is a limit for users with 50 chains on one account and no stated rate |
+| An account's rate | (a) One leader for all its chains. (b) Shares | (b) above a configured 500 calls a second, or from 100 with more than 12 chains. Else (a). A learned limit needs one learner: beside a backfill in another process, the head would get the refusals. This is a limit for users with 50 chains on one account and no stated rate |
 | Garbage collection, replication | They looked like jobs that span chains | They are functions of one chain's log and namespace, so the chain's leader owns them. A removed chain keeps a leader. Only the polling of the storage nodes is shared |
 | A config change | A new term for the chain, or a restart in the same one | A restart. The sequence number already orders the commits of two runs in one term, as after an exception |
 
@@ -25,6 +25,8 @@ old one was elected again. Each side's next write was refused once the other had
 ## Wrong guesses
 
 - That commits were the API's cost. Of an API process's 140 calls to etcd a second (18 chains), about 100 were the supervisor's progress display: three reads for each chain, twice a second.
+- That shares would cost a backfill nothing. Six chains on one account of 120 calls a second were live after 78 s and 7,212 calls on three leaders, and after 43 s and 4,801 calls on one (`run`; one run each, no call refused for its rate).
+  The probable cause is that each live process keeps half again of what it uses. Such accounts are no longer divided.
 - That the saved endpoint state would have to be batched. It rarely changes at the head.
 - That fewer Go threads would save much. With `GOMAXPROCS` 1, 2 and 4, etcd took 0.67, 0.81 and 0.90 cores at 50 chains. It stays at 4, for the handshakes of large clusters.
 - Each new term listed all logs, with a read for each: 2,500 reads at the start of 50 chains. It now lists only those of its own name.

@@ -130,7 +130,7 @@ def test_only_a_high_configured_rate_is_divided(tmp_path):
         "learned1": '{ url = "http://a/1", account = "learned" }',
         "learned2": '{ url = "http://a/2", account = "learned" }, { url = "http://b/2", account = "low" }',
         "low": '{ url = "http://b/3", account = "low", max_requests_per_second = 25 }',
-        "high1": '{ url = "http://c/4", account = "high", max_requests_per_second = 500 }',
+        "high1": '{ url = "http://c/4", account = "high", max_requests_per_second = 600 }',
         "high2": '{ url = "http://c/5", account = "high" }',
     }
     text = "".join(
@@ -142,13 +142,25 @@ def test_only_a_high_configured_rate_is_divided(tmp_path):
     )
     chains = apply_account_rates(parse_config(text, tmp_path).chains.values())
 
-    assert chains["high2-5"].endpoints[0].max_requests_per_second == 500
+    assert chains["high2-5"].endpoints[0].max_requests_per_second == 600
     assert set(group_chains(chains, ["low-3", "removed-9"])) == {
         ChainGroup(("learned1-1", "learned2-2", "low-3")),
         ChainGroup(("high1-4",)),
         ChainGroup(("high2-5",)),
         ChainGroup(("removed-9",), is_indexed=False),
     }
+
+
+@pytest.mark.parametrize(("chain_count", "expected_group_count"), [(12, 1), (13, 13)])
+def test_moderate_rate_is_divided_only_among_many_chains(tmp_path, chain_count, expected_group_count):
+    endpoint = '{ url = "http://a", account = "a", max_requests_per_second = 200 }'
+    text = "".join(
+        f"[chains.c{index}]\nchain_id = 1\nrpc_urls = [{endpoint}]\n" for index in range(chain_count)
+    )
+    text += '[sources.Any]\nevents = ["Ping()"]\n'
+    text += "".join(f'chains.c{index} = {{ addresses = "*" }}\n' for index in range(chain_count))
+    chains = apply_account_rates(parse_config(text, tmp_path).chains.values())
+    assert len(group_chains(chains, [])) == expected_group_count
 
 
 @pytest.mark.parametrize("seed", range(5))

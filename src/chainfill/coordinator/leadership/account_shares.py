@@ -7,7 +7,7 @@ a higher one. So the shares in use never add up to more than 1.
 """
 
 import dataclasses
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 
 import msgspec
@@ -21,6 +21,9 @@ from chainfill.model.config.model import ChainConfig
 SHARES_KEY = ELECTION_PREFIX + "shares"
 MIN_DIVIDED_RATE = 100.0
 """Calls per second. Below it, one process has the time for all calls of the account."""
+MAX_UNDIVIDED_CHAIN_COUNT = 12
+MAX_UNDIVIDED_RATE = 500.0
+"""Up to both, the chains stay together, since the reserves of the shares would slow a backfill."""
 MIN_SHARE_CHANGE = 0.02
 
 Shares = dict[str, dict[str, float]]
@@ -62,9 +65,14 @@ def list_divided_accounts(chain: ChainConfig) -> set[str]:
 def group_chains(chains: Mapping[str, ChainConfig], log_names: Iterable[str]) -> list[ChainGroup]:
     """`chains` is a result of `apply_account_rates`. The other logs are those of removed chains."""
     groups: list[tuple[set[str], set[str]]] = []
+    rates = find_account_rates(chains.values())
+    counts = Counter(account for chain in chains.values() for account in list_divided_accounts(chain))
+    spread = {
+        key for key in counts if counts[key] > MAX_UNDIVIDED_CHAIN_COUNT or rates[key] > MAX_UNDIVIDED_RATE
+    }
     for key, chain in chains.items():
         keys = {key}
-        accounts = {item.account for item in chain.endpoints if item.account} - list_divided_accounts(chain)
+        accounts = {item.account for item in chain.endpoints if item.account} - spread
         for group in [group for group in groups if not accounts.isdisjoint(group[1])]:
             groups.remove(group)
             keys, accounts = keys | group[0], accounts | group[1]

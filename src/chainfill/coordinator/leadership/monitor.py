@@ -32,7 +32,7 @@ WORKER_CALLS_PER_COMMIT = 20
 MAX_SUCCESSOR_LOAD = 0.7
 """A busier peer would only hand the chain on. If all are overloaded, each move makes that worse."""
 DEMAND_HEADROOM = 1.5
-MIN_DEMAND = 0.03
+MIN_DEMAND = 0.02
 MIN_LENT_RATE = 1.0
 
 
@@ -75,20 +75,23 @@ class LeaderMonitor:
 
     def set_view(self, view: ClusterView) -> None:
         previous, self._view = self._view, view
-        if view.account_shares != previous.account_shares:
+        if (view.account_shares, len(view.members)) != (previous.account_shares, len(previous.members)):
             self.apply_account_shares()
 
     def start_term(self, term: Term, is_handover: bool) -> None:
         self._policy.start_term(term.chain_key, is_handover, time.monotonic())
 
+    def _get_share(self, account: str) -> float:
+        return 1.0 if len(self._view.members) == 1 else self._view.account_shares.get(account, 0.0)
+
     async def wait_for_shares(self, accounts: Collection[str]) -> None:
-        while not all(self._view.account_shares.get(account) for account in accounts):
+        while not all(map(self._get_share, accounts)):
             await asyncio.sleep(INTERVAL_SECONDS / 5)
 
     def apply_account_shares(self) -> None:
         for account, (rate, limiter) in self._find_limiters().items():
             if limiter is not None:
-                limiter.set_lent_rate(max(MIN_LENT_RATE, rate * self._view.account_shares.get(account, 0.0)))
+                limiter.set_lent_rate(max(MIN_LENT_RATE, rate * self._get_share(account)))
 
     def _find_limiters(self) -> dict[str, tuple[float, RateLimiter | None]]:
         """Return the configured rate of each divided account of the own chains, and its limiter."""
