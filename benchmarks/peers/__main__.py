@@ -76,7 +76,10 @@ def print_row(values):
 
 
 def run_indexer(name, workload, cores, timeout):
-    """Return the result of one run on a fresh simulator, which inherits this process's cores."""
+    """Return the result of one run on a fresh simulator, which inherits this process's cores.
+
+    After the timeout, print its progress and return None.
+    """
     with (
         tempfile.TemporaryDirectory(prefix="chainfill-peers-") as directory,
         Simulator(
@@ -88,7 +91,17 @@ def run_indexer(name, workload, cores, timeout):
             arguments=[f"--set={setting}" for setting in workload.settings],
         ) as simulator,
     ):
-        return RUNNERS[name](Run(workload, simulator, Path(directory), cores, timeout))
+        try:
+            return RUNNERS[name](Run(workload, simulator, Path(directory), cores, timeout))
+        except (WaitTimeoutError, subprocess.TimeoutExpired):
+            counters, served = simulator.chain.get("counters"), simulator.chain.get("served")
+            share = (served["events_served"] - served["events_served_again"]) / workload.event_count
+            print(
+                f"{name:>9} has received {share:.0%} of the events after {timeout:g} s,"
+                f" with {counters['calls_by_method']}, {counters['refused_calls']} refused",
+                flush=True,
+            )
+            return None
 
 
 def print_result(name, event_count, result):
@@ -127,10 +140,7 @@ def compare_indexers(options):
     for seed in range(options.seed, options.seed + options.runs):
         workloads = {fraction: Workload(options.chain, seed, fraction) for _, fraction in options.entries}
         for name, fraction in options.entries:
-            try:
-                result = run_indexer(name, workloads[fraction], cores, options.timeout)
-            except (WaitTimeoutError, subprocess.TimeoutExpired):
-                print(f"{name:>9} has not finished within {options.timeout:g} s", flush=True)
+            if (result := run_indexer(name, workloads[fraction], cores, options.timeout)) is None:
                 continue
             print_result(name, workloads[fraction].event_count, result)
             verdicts.add(result.verdict)

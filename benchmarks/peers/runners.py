@@ -28,6 +28,7 @@ from chainfill.testbed.verification import verify_blocks
 from chainfill.testbed.waiting import wait_until
 
 PONDER_PORT = 42069
+ENVIO_DEFAULT_RANGE = 10_000
 
 
 @dataclass
@@ -107,6 +108,7 @@ def run_envio(run):
     environment |= {
         "ENVIO_HASURA": "false",
         "ENVIO_TUI": "false",
+        "MAX_BLOCK_RANGE": str(run.workload.provider.max_block_range or ENVIO_DEFAULT_RANGE),
         "ENVIO_PG_HOST": "127.0.0.1",
         "ENVIO_PG_PORT": "5432",
         "ENVIO_PG_DATABASE": "postgres",

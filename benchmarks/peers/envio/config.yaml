@@ -10,6 +10,8 @@ chains:
       - url: ${RPC_URL}
         for: sync
         backoff_millis: 10
+        initial_block_interval: ${MAX_BLOCK_RANGE}
+        interval_ceiling: ${MAX_BLOCK_RANGE}
     contracts:
       - name: Factory
         address: "${FACTORY_ADDRESS}"
