@@ -80,6 +80,7 @@ Made by a model that had not written the code. [admission-budget.md](admission-b
 | Seeds 474894844 and 143989451: in an outage of 2 s every other query fails too, so single blocks were read for good | The search waits for a known log and runs again. A last resort whose query always failed expires once a quarter of its trials pass |
 | Seeds 373170469 and 373170479: beside a cap of inner logs no failure was allowed, so responses that were empty by chance ruled out every workaround | An empty response is repeated if the query has other logs: 12,507 calls instead of 371,157 |
 | Seed 373170440: all requests with an unknown error waited for a limit search, whose trials hung for up to 10 s | Those trials are hedged, and admission runs four of its own at once |
+| Seed 1013493829: a later log was sought only below the head of the slowest backend, where a sparse history has none | The highest known log is requested too |
 | An index that trailed far got the last resort at once: over 60,000 calls | It waits 60 s like any other: 8,084 calls |
 | Seed 474894769 skips numbers and has no parent links, which passed for pruned headers | If recent headers show both, a header within three times their longest run counts |
 

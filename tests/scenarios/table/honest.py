@@ -14,6 +14,7 @@ from tests.scenarios.faults import (
     NO_RECEIPTS,
     UNSUPPORTED,
     ZERO_BLOOMS,
+    After,
     Alter,
     Backend,
     Delay,
@@ -451,6 +452,16 @@ ROWS = [
         chain_options={"recheck": False},
         is_recheck_possible=False,
         timeout_seconds=40,
+    ),
+    Scenario(
+        "sparse_chain_skips_numbers_without_parent_links_and_a_backend_lags",
+        EXACT,
+        [
+            UNLINKED_PARENTS,
+            cap_range(200),
+            After(lambda call: len(call.blocks) > 100, Backend(0.2, Lag(2_000))),
+        ],
+        replace(SKIPPING_CHAIN, own=[5, 700, *[*range(2_950, 3_001)] * 8], other=()),
     ),
     Scenario(
         "numbers_below_the_first_block_have_its_header",

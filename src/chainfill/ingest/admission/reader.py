@@ -224,8 +224,12 @@ class WitnessReader:
         min_width = self.get_window_width(self.admission.log_density or 1)
         width = max(LATER_BLOCK_COUNT, min_width)
         keeps_ends = {blocks[-width:]: True, blocks[:width]: False, blocks[:min_width]: False}
-        for window in reversed(keeps_ends) if blocks else ():
-            if logs := await self.read_any_logs(window, keeps_ends[window]):
+        windows = [*reversed(keeps_ends)] if blocks else []
+        # The head of the slowest backend may lie in a part of the history that has no logs.
+        if (known := self.client.limits.highest_reference_log) is not None and known.block_number > number:
+            windows.append(range(known.block_number, known.block_number + 1))
+        for window in windows:
+            if logs := await self.read_any_logs(window, keeps_ends.get(window, False)):
                 return build_reference_log(logs, 0)
         return None
 
