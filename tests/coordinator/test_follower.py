@@ -916,8 +916,12 @@ def test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_
     add_backends(poller, stopped, new)
     route_headers_at_random(poller, stopped, new)
     for _ in range(30):
-        poller.poll(0, new)
+        poller.poll(0, new, seconds=1)
         assert not poller.poll(0, stopped)
+    new = poller.fork(new, 0, 1)
+    route_headers_at_random(poller, stopped, new)
+    for _ in range(6):
+        poller.poll(0, new, seconds=1)
     assert poller.is_on(new)
 
 

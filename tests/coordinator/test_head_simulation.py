@@ -183,7 +183,7 @@ SHORTER = {"added_counts": (-8, -1, 0, 1)}
 SCENARIOS = {
     "one_node": Scenario([[0]], 1, reorg_seconds=6, failover_seconds=20),
     "one_node_with_shorter_reorgs": Scenario([[0]], 1, **SHORTER),
-    "slow_node": Scenario([[0]], 0.8, options={"latency": 1.0}),
+    "slow_node": Scenario([[0]], 0.95, options={"latency": 1.0}),
     "subscription": Scenario([[0]], 1, block_seconds=0.25, options={"announces": True}, seconds=30),
     "two_nodes": Scenario([[0], [1.5]], 0.95, failover_seconds=20),
     "late_node": Scenario([[0], [12]], 0.5, failover_seconds=40, **SHORTER),

@@ -1,5 +1,6 @@
 """Polls follow the block time, without delaying a block or letting a confirmation expire."""
 
+import math
 import random
 from bisect import bisect_left, bisect_right
 from itertools import accumulate, pairwise
@@ -42,3 +43,18 @@ def test_poll_that_confirms_nothing_is_repeated_at_once_although_no_block_is_due
     assert schedule.get_live_interval(1) > 2
     schedule.has_confirmed = False
     assert schedule.get_live_interval(1) == 0.3
+
+
+@pytest.mark.parametrize(
+    ("changes", "calls_per_second", "expected_time"),
+    [
+        ({}, 100, 0.3),
+        ({}, 2, 1 / 0.6),
+        ({"latency": 0.03}, 100, math.inf),
+        ({"has_failed": True}, 100, math.inf),
+        ({"pending_count": 14}, 100, math.inf),
+    ],
+)
+def test_polls_overlap_only_on_a_slow_endpoint_that_answers(changes, calls_per_second, expected_time):
+    schedule = PollSchedule(**{"pending_count": 1, "start_time": 0, "latency": 1} | changes)
+    assert schedule.get_next_time(0.3, True, calls_per_second) == pytest.approx(expected_time)

@@ -59,6 +59,7 @@ class Branch(NamedTuple):
 
 class BlockTree:
     def __init__(self) -> None:
+        self.has_broken_links = False
         self._parents: dict[BlockId, BlockId] = {}
         self._headers: dict[int, dict[bytes, BlockHeader]] = {}
         self._shortcuts: dict[BlockId, BlockId] = {}
@@ -79,7 +80,7 @@ class BlockTree:
         self._shortcuts.pop(get_block_id(header), None)
 
     def replace_parent(self, block: BlockId, parent: BlockId) -> None:
-        self._parents[block] = parent
+        self._parents[block], self.has_broken_links = parent, True
 
     def add_shortcut(self, block: BlockId, ancestor: BlockId) -> None:
         self._shortcuts[block] = ancestor

@@ -201,7 +201,8 @@ class HeadFollower:
     def needs_chain_id(self, item: Candidate) -> bool:
         """A fork with another chain id may continue the stored branch, so no earlier check counts."""
         (head, branch), tip_block = item, self._state.blocks[-1].number
-        if branch.ancestor and branch.ancestor_block < tip_block:
+        is_conflict = branch.missing is not None and branch.missing.number <= tip_block
+        if is_conflict or (branch.ancestor and branch.ancestor_block < tip_block):
             return not branch.is_stored and head.source.identified_time < head.first_time
         if branch.number <= tip_block or _is_checked(item):
             return False

@@ -379,7 +379,19 @@ class _Chooser:
             )
             if is_overdue and last is not None and last not in unlinked:
                 choice.request_samples(source, head.last_time)
+            # The samples that a reorg needs overlap with the reads of its headers.
+            is_early = source.count_responses(head.first_time) < source.sample_count
+            if is_early and self._has_conflict(head):
+                choice.request_samples(source, head.first_time)
         return barrier_time
+
+    def _has_conflict(self, head: ShownHead) -> bool:
+        """Tell whether the links of an unlinked `head` end beside a block of the followed branch."""
+        missing = next(branch.missing for item, branch in self._traced if item is head)
+        hashes = self._choice.line[0].branch.hashes if self._choice.line else {}
+        if missing is None or self._tree.has_broken_links:
+            return False
+        return missing.number <= self._tip_block or hashes.get(missing.number, missing.hash) != missing.hash
 
     def _decide_actions(self, target: Candidate, barrier_time: float) -> None:
         choice = self._choice

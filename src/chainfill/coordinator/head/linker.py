@@ -70,7 +70,9 @@ class Linker:
             )
             max_count = head.source.call_budget if branch.gap else MAX_LINKED_BLOCKS
             if is_needed and block.number - floor <= max_count and not link_round.is_unavailable:
-                await self._fetch_parents(reader, link_round, block, floor + 1)
+                # Another known block at that height shows a reorg, whose ancestor may be below the tip.
+                is_reorg = self._tree.has_number(block.number) and not self._tree.has_broken_links
+                await self._fetch_parents(reader, link_round, block, floor + 1 - SHALLOW_DEPTH * is_reorg)
             else:
                 await self._add_shortcut(reader, link_round, block)
 
@@ -168,7 +170,7 @@ class Linker:
         ):
             await self._search_fork(reader, link_round.item, block.number - 1)
         elif branch.ancestor is None:
-            count = 1 if self.links.accepted_count else SHALLOW_DEPTH
+            count = 1 if self._tree.has_broken_links else SHALLOW_DEPTH
             await self._fetch_parents(reader, link_round, block, block.number + 1 - count)
         elif link_round.failure_count < MAX_FORK_FAILURES:
             await self._fetch_parents(reader, link_round, block, branch.ancestor.number + 1)

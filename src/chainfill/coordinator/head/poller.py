@@ -174,6 +174,8 @@ class EndpointPoller:
     def start_burst(self, now: float) -> Coroutine[Any, Any, None]:
         count = self.source.sample_count
         count = count if self._is_clean or not self._burst_count else max(MIN_SAMPLE_COUNT, count // 4)
+        if self._is_clean:  # The rest of the long sample, if the rate allows it within a second.
+            count = int(max(count, min((LONG_SAMPLE_FACTOR - 1) * count, self.source.rate)))
         self._clean_count = (self._clean_count + 1) * self._is_clean
         self._burst_count = min(self._burst_count + (not self._is_clean or not self._burst_count), 32)
         self._burst_start_time, self._burst_end_time = now, math.inf

@@ -81,20 +81,26 @@ class HeadSource:
     log_failure_time: float = math.inf
     """Since when all its reads of ancestors, and of logs, have failed."""
 
+    _ordered_head: ShownHead | None = None
+    """Like `last_head`, but without the responses that may have been overtaken."""
+
     @property
     def call_budget(self) -> int:
         """The calls that a stage may queue, since a poll waits for their permits."""
         return int(min(max(MIN_CALL_BUDGET, self.rate / 2), MAX_CALL_BUDGET))
 
     def record_head(self, header: BlockHeader, request_time: float, now: float) -> ShownHead:
-        last, is_known = self.last_head, header.hash in self.heads
+        last, known = self._ordered_head, self.heads.get(header.hash)
+        is_known = known is not None and known.first_time <= request_time
         head = self.last_head = self._add_head(header, now)
         if head.is_gone:
             head.is_gone, head.return_time = False, now
         # Requests overlap, so only a head from before `request_time` is known to be the earlier one.
-        is_later = last is not None and last is not head and last.first_time <= request_time
-        if last is not None and is_later and (is_known or header.number < last.header.number):
+        is_later = last is None or last.first_time <= request_time
+        is_higher = last is None or header.number > last.header.number
+        if last and last is not head and is_later and (is_known or header.number < last.header.number):
             self.regression_times.append(now)
+        self._ordered_head = head if is_later or is_higher else last
         head.header, head.is_assumed = header, False
         self.request_times.append(request_time)
         return head
@@ -112,7 +118,7 @@ class HeadSource:
         return head
 
     def clear_heads(self) -> None:
-        self.heads, self.last_head = {}, None
+        self.heads, self.last_head, self._ordered_head = {}, None, None
 
     def is_gateway(self, now: float) -> bool:
         return now - self.regression_times[0] < EVIDENCE_SECONDS
