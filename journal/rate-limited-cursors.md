@@ -91,3 +91,27 @@ Full rows in virtual time, at 100 calls a second and seed 2, single runs.
 - A sixth of `blocks-2000` has about one log in a range, and no other contract's logs to serve as sentinels. Those ranges are read twice, so 1.2 is below what the proof allows there.
 - Under a 10-block cap, the repeated log and the block before it take at least two blocks of each query.
 - With 400 ms of latency, about 12 s pass before the first tasks run, and a task's last 22 checks take 9 s. Both are fixed costs.
+
+## End to end
+
+**Every target is missed.** These are real processes with exact digests, four runs at a time on a shared machine at a load average of 40 to 100 on 32 cores:
+
+```
+python benchmarks/provider_floor.py --floor-seconds 80 --runs 2 --jobs 4 --executable NEW OLD
+```
+
+The seeds are 9001, 522297501 and 522297502. For the first, the two versions ran 40 minutes apart, and the new one lacked the last changes. `results-10000` ran once,
+with seed 694334896 and a floor of 170 s.
+
+| Row | Floor, calls | Target | Time over the floor | At 311ec84 | Calls over the floor | At 311ec84 |
+|---|---|---|---|---|---|---|
+| `blocks-2000` | 8,200 | 1.2 | 1.61, 1.43, 1.57 | 1.75, 1.53, 1.62 | 1.54, 1.39, 1.52 | 1.65, 1.50, 1.57 |
+| `results-1000` | 8,400 | 1.3 | 1.46, 1.44, 1.51 | 1.71, 1.62, 1.61 | 1.39, 1.43, 1.44 | 1.64, 1.56, 1.56 |
+| `results-10000` | 8,100 | 1.2 in calls | 1.36 | 1.48 | 1.34 | 1.46 |
+| `children-180000` | 8,100 | 1.5 | 1.75, 1.70, 1.83 | 2.52, 2.45, 2.46 | 1.68, 1.67, 1.81 | 2.44, 2.37, 2.42 |
+| `blocks-10-quiet` | 8,200 | 1.85 | 2.06, 1.96, 2.08 | 2.15, 2.07, 2.09 | 1.96, 1.92, 2.01 | 2.10, 2.05, 2.07 |
+
+- The start of the processes and the unused rate add 0.01 to 0.10 to the calls.
+- In the last two seeds, admission tested each empty epoch once for each tier. That was 0.05 on `results-1000` in virtual time, and has been changed since.
+- The gain under a range cap is small, since most of the excess there is the proof itself: second confirmations, their checks, and a header for each isolated log.
+- 311ec84 is nearer to the floor on these rows than on the separately written chains from which the targets come (1.95 to 3.2). Those were not available for these runs.
