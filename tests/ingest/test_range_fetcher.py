@@ -338,6 +338,8 @@ async def test_a_task_gives_its_memory_to_a_lower_one_although_it_advances(provi
         async for fetched in higher:
             digest += digest_logs(fetched.logs)
             if lower is None and budget.free_bytes == 0:
+                # Otherwise a slow response would make the lower task give its memory back.
+                monkeypatch.setattr("chainfill.ingest.sources.get_logs.range_fetcher.STALL_TIMEOUT", 60.0)
                 lower_fetcher = driver.create_fetcher(8_000, 13_999)
                 lower = asyncio.create_task(driver.digest_task(lower_fetcher, 8_000))
                 while not budget.has_waiters:
