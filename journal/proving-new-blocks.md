@@ -51,7 +51,7 @@ The new row showed a second fault: with receipts suspended as too slow, the rech
 ## Leaving out the query
 
 On a known chain id the query has three purposes. A stale bloom needs it only where the bloom rules out the receipts, so it replaces their call. The numbering is compared once.
-That leaves a chain that borrows a known id and has logs outside its root. It gets the query for 32 reads, and then a sample every 15 s.
+That leaves a chain that borrows a known id and has logs outside its root. It gets the query for 32 new blocks, and then a sample every 15 s.
 If its first such log comes later, the block is served as proven without it until the sample repairs it; a run with three such logs ended exact after wrong reads.
 That is the price of the third call. Agreement so far is no evidence on an unknown chain, since a filter may match a state sync once a week, so there the query stays.
 

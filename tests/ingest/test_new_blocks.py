@@ -9,7 +9,7 @@ import pytest
 
 from chainfill.ingest.blocks.block_query import fetch_transaction_logs
 from chainfill.ingest.head import block_reader
-from chainfill.ingest.head.block_queries import PROBATION_QUERY_COUNT
+from chainfill.ingest.head.block_queries import PROBATION_BLOCK_COUNT
 from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.assurance import AssuranceLevel
@@ -78,7 +78,7 @@ async def test_block_costs_one_query_and_its_receipts_if_its_bloom_matches():
 
 async def test_block_of_a_known_chain_costs_its_receipts_or_else_a_query():
     async with open_chain(ETHEREUM) as (provider, read_blocks):
-        for number in range(300, 300 + PROBATION_QUERY_COUNT):
+        for number in range(300, 300 + PROBATION_BLOCK_COUNT):
             await read_blocks(number)
         provider.call_counts.clear()
         reads = [await read_blocks(number) for number in range(380, 390)]

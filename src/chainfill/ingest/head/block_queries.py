@@ -33,8 +33,10 @@ from chainfill.verification.blocks import is_empty_block
 from chainfill.verification.profiles import is_known_chain
 from chainfill.verification.verdicts import Proven
 
-PROBATION_QUERY_COUNT = 32
+PROBATION_BLOCK_COUNT = 32
 """A development network may have the id of a known chain, and logs outside its root."""
+MAX_PROBATION_BLOCKS_PER_READ = 4
+"""A longer read counts as one block, so that a catch-up does not end the probation."""
 OPTIONAL_QUERY_SECONDS = 1.5
 """For how long, beyond two round trips, proven blocks wait for `eth_getLogs`."""
 
@@ -49,7 +51,7 @@ class BlockQueries:
         self._checked = CheckedQueries(client)
         self._empty_responses = EmptyResponses()
         self._has_compared_numbering = False
-        self._query_count = 0
+        self._queried_block_count = 0
         self._has_read_logs = False
         self._has_other_numbering = False
         """The receipts and `eth_getLogs` have numbered a block differently."""
@@ -64,7 +66,7 @@ class BlockQueries:
             and read.profile.receipt_encoding is not None
             and self.has_receipts
             and is_numbered
-            and self._query_count >= PROBATION_QUERY_COUNT
+            and self._queried_block_count >= PROBATION_BLOCK_COUNT
             and not (self._has_other_numbering or client.has_system_logs or request.waits_for_receipts)
             and all(item.number in read.blocks or is_empty_block(item) for item in request.headers)
         )
@@ -94,7 +96,8 @@ class BlockQueries:
             await self.query_with_checks(read)
         else:
             read.queried = QueriedLogs(logs, is_checked=False)
-            self._query_count += 1
+            block_count = len(request.headers)
+            self._queried_block_count += block_count if block_count <= MAX_PROBATION_BLOCKS_PER_READ else 1
         return None
 
     async def repeat_short_query(self, read: BlockRead) -> None:
