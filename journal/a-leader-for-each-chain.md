@@ -17,6 +17,24 @@ One coordinator led all chains. At 311ec84, 50 chains (half with 0.25 s blocks) 
 | Garbage collection, replication | They looked like jobs that span chains | They are functions of one chain's log and namespace, so the chain's leader owns them. A removed chain keeps a leader. Only the polling of the storage nodes is shared |
 | A config change | A new term for the chain, or a restart in the same one | A restart. The sequence number already orders the commits of two runs in one term, as after an exception |
 
+## Results
+
+`python -m benchmarks.many_chains` on a quiet 32-core EPYC machine, with 12 cores for three nodes, the simulator and the clients (20 for 100 chains). Providers take 30 ms, and 1% of the
+requests 1 s more. Every digest was exact. The figures of 311ec84 are the tester's, on 8 cores.
+
+| | Live after | Delay p50, p99 | Cores | Longest gap of `latest` after a kill |
+|---|---|---|---|---|
+| 311ec84, 50 chains | 89 s | p99 3.7 s | About 6 | 13 s |
+| 148ba873, 50 chains, three runs | 12.7 to 14.1 s | 0.48 to 0.51 s, 0.80 to 0.86 s | 3.8 to 4.3 | 1.0 and 1.3 s on its chains, with the last refusal at 4.6 s. None on the others, though it led etcd |
+| 148ba873, 100 chains, one run beside another cluster | 30 s | 0.90 s, 1.7 s; no read refused | 6.3 | Not recovered within 10 s: two processes cannot lead 100 chains |
+
+`apply` on one of 50 chains caused no election and no refusal. Shared transactions and shared polls were measured only together.
+
+**The p99 of 0.6 s is missed with polls.** They are 0.6 s apart, and a block then takes three round trips, a commit and a read, so 0.75 s is the floor. The target needs polls 0.35 s apart, which costs calls, or `websocket_url`.
+
+**The 3 cores are missed.** At 148ba873 the coordinators took 1.7, etcd 0.9, the API processes 0.9 and the index processes 0.2. The coordinator's profile is flat: 15 ms a block, of which the provider's calls,
+etcd's client, the election thread and the follower each take 6 to 12%. In an API process etcd's client is the largest part, at about a fifth. Both are pure Python over HTTP/2.
+
 ## The upgrade
 
 Three nodes of 311ec84 with six chains and reorgs were upgraded one at a time. Before the last, its coordinator was paused, so that the upgraded ones led. Then those were paused, and the
