@@ -32,13 +32,16 @@ The old follower cannot run in this harness. An independent tester (a model) had
 | Provider | Reads of `latest` answered |
 |---|---|
 | One node, also with failovers, shorter reorgs or a subscription | 100% |
-| One node with 1 s of latency | 89% |
-| A second node that is 1.5 s, or 12 s late, with failovers | 100%, 98% |
-| One of four backends is 1.5 s late, with a reorg every 6 s | 100%. With reorgs at random times, which also fall within its delay, 96% |
+| One node with 1 s of latency | 96% |
+| A second node that is 1.5 s, or 12 s late, with failovers | 100%, 99% |
+| One of four backends is 1.5 s late, with a reorg every 6 s | 100%. With reorgs at random times, which also fall within its delay, 93% |
 | One of two backends is 12 s late, and the new branch is longer | 99.9% |
 | One of two is 8 s late, batches are split, and half of the reorgs are shorter | 94% |
 | Nine of ten are 12 s late | 26% |
-| A node, or a backend, has stopped on an abandoned branch | 60%, 54%: the first block after 30 s ends it |
+| A node, or a backend, has stopped on an abandoned branch | 55%, 54%: the first block after 30 s ends it |
+
+With real processes behind 1 s of latency and a reorg every 15 s (`python -m benchmarks.head_freshness --latency-ms 1000 --block-time 2 --reorg-interval 15 --seed 1036044415`, one run each on a busy machine),
+311ec84 refused 18% of the reads, the old follower with today's reads of logs 13%, and this one none.
 
 With a subscription and a round trip of 150 ms, a block is committed 225 ms after it was mined, which is half a round trip and one for its logs, at 1.17 calls a block.
 
@@ -51,17 +54,14 @@ With a subscription and a round trip of 150 ms, a block is committed 225 ms afte
 - **A shortcut outlived a handover.** It led into blocks that were no longer stored, which looked like a fork below finality in one test and caused an endless search in another.
 - **An empty store started on the highest head that had a finalized block.** That was a forked endpoint, since the leading one lacked the tag.
 - **The follower became fast enough to read new blocks before the first admission**, and so with a filter under which the endpoint omits system logs. It now waits for that.
+- **Responses that overtook each other looked like a load balancer.** At 1 s of latency, each reorg then waited for 128 samples, and 15% of the reads were refused. Starting the samples a round trip earlier did not help by itself.
+- **A head was dropped only in a conflict.** A URL showed block 5,000 of another network, and was then corrected. That head passed for a descendant of the tip, and the follower waited for its blocks.
 - **Only growth dropped a stopped backend.** A store that had started on its fork stayed refused on an idle chain, although the `finalized` tag was 980 blocks above it.
 - **A catch-up fetched its last 128 headers in one round.** At 14 calls a second the watermark stood still for 12 s. A round now queues half a second of calls.
 
 ## Limits
 
-- **The package is not as small as planned:** about 4,050 lines instead of 2,500. It had 5,236, of which 717 were moved to `record_checks`. The choice itself takes 720. Skipped numbers, broken links, handovers, disputes below finality and polling kept their size.
-- A catch-up of over 128 blocks can confirm a stopped backend's fork, if the gateway splits batches, sends it the reads by number, and sends it none of the polls and 16 samples. That is [case 2](undecidable-branches.md#2-one-url-serves-an-old-fork-to-every-read).
-  It lasts until the links pass that backend's head, and those blocks are never finalized. Before, every such catch-up was refused.
-- If all 128 samples miss a backend, as behind a gateway that switches for seconds at a time, the other one is followed. The first head that reappears makes the leader wait 10 s.
-- Three backends with different delays can defeat the fourth rule, if no poll has seen an abandoned branch that is longer than its replacement.
-- The campaigns pause their chain seconds after a node has stopped on a fork, so no block ever comes 30 s later. A branch that has grown 32 blocks above the other now wins if it is still shown by then.
-  That is wrong if a reorg has shortened an idle chain by as much, and a lagging node replays the old blocks and then stops.
-- An empty store waits 3 s for a slow endpoint, and then treats it as one that is down.
+- **The package is not as small as planned:** about 4,100 lines instead of 2,500. It had 5,236, of which 717 were moved to `record_checks`. The choice itself takes 720. Skipped numbers, broken links, handovers, disputes below finality and polling kept their size.
+- Four faults that were refused now look like an honest provider that has to be served: [cases 6 to 9](undecidable-branches.md#6-all-samples-miss-a-backend).
+- An empty store still waits for the timeouts of an endpoint that hangs. A wait of 3 s was built and removed: beside a slow endpoint, the store could start on another history for good.
 - A reorg that needs `accept-reorg` names that command only once no endpoint has the stored blocks.

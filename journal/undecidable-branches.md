@@ -83,6 +83,43 @@ If the ancestor is h itself, the responses are equal for all calls. Otherwise on
 or after the next comparison once it has passed a row or has a matching log in the last 1,024 blocks above r. Comparisons are at most 3 s apart, or 60 s while another endpoint has the stored blocks. Behind a URL with several backends, the lower head also needs a later timestamp, as in case 3.
 **Remedy:** none is needed once the chain grows.
 
+## 6. All samples miss a backend
+
+A gateway has shown head x, and a backend that is late. From time t on, 128 requests in a row and all polls show branch Y.
+
+- Honest: the chain has reorganized to Y, and every backend has followed within the first round trip, or the late one has just done so.
+- Faulty: the chain is idle at x. Y is abandoned, the late backend replays it, and gets every request from t on.
+
+This is case 1 from t on. Waiting 10 s for x was right if x returned within that time, and refused `latest` for that long after each reorg of the honest gateway, which is the refusal that had to go.
+**chainfill** follows Y after 128 responses. If requests reach the prompt backend at random with probability 0.1, they all miss it once in 700,000 conflicts. If x does return, Y is refused again, and x stays a candidate for 10 s.
+
+## 7. A catch-up behind a gateway that splits batches
+
+The head is over 128 blocks above the tip, and all polls and 16 samples show it.
+
+- Honest: one node.
+- Faulty: a backend has stopped at s on a fork, and gets the reads by number through s, but no poll.
+
+This is case 2 above the tip: only the parent hash of block s + 1 differs, and any block can be s. So either the honest node's blocks are refused until all are linked, as they were for 34 s with 600 blocks at 25 calls a second, or the fork is served meanwhile.
+**chainfill** serves the blocks as it links them, as unfinalized. The fork is rolled back once the links pass s, and never finalized.
+
+## 8. A longer branch appears while a backend is still below the old head
+
+- Honest: two backends. The prompt one has reorganized from X to the longer Y, and the other is late.
+- Faulty: three. The prompt one is idle at X, which has replaced the longer Y before any poll saw Y. The second replays Y, and the third is later still.
+
+The responses are the same until a backend leaves Y or X. Waiting for that refuses `latest` for the whole delay of the honest gateway's backend.
+**chainfill** follows Y, and confirms it only with the first response that shows each new head.
+
+## 9. An idle chain beside a stopped node
+
+X stays at x. Y grows to at least 32 blocks above x, and then stays there too. Both are still shown 30 s after x.
+
+- Y is honest: X has stopped, and the chain is idle. The fault campaign does this when it pauses its chain.
+- X is honest: a reorg has shortened the chain by at least 32 blocks, and it has been idle since. Y has replayed the old blocks, and then stopped.
+
+No later response differs, so a refusal is for good. **chainfill** follows Y, which takes one fault instead of two and a rare reorg. It also does so at once if Y's `finalized` tag is above x.
+
 ## A first poll that hangs
 
 This one is a stall. A new leader has a prompt endpoint at the stored tip, and one that has not answered yet.
@@ -91,7 +128,7 @@ This one is a stall. A new leader has a prompt endpoint at the stored tip, and o
 - The other is honest but slow, and will show a reorg. The prompt one has stopped on the abandoned tip.
 
 They are equal until the call ends or the prompt one shows a new block. So on an idle chain chainfill waits for the timeouts, 21 s, unless the endpoint was already silent under the last leader.
-[A wait of 5 s served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md).
+[A wait of 5 s served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md). An empty store always waits, since it has no stored hash by which to notice another history.
 **Remedy:** remove the endpoint.
 
 **Tests.** `test_deep_reorg_evidence.py`, `test_saved_fork_repair.py`. The pairs are expected failures in `test_stopped_backend_limits.py`, `test_follower.py`, `test_overruled_forks.py` and `test_head_delays.py`.

@@ -24,7 +24,7 @@ The last batch of 311ec84's source had 1 wrong digest and 4 stalls in 500 runs, 
 | 487084788, 474894918, 474895171; `--rare` 837440918, 837440924 | No progress for 40 s | Open |
 | 511405384, 511405401, 511405449, 511405463 | Stalled, or still backfilling after 200 s | Open |
 | 474895047 | The API reset a connection | Not traced |
-| 181625192, 181625240, 181625249 | `stale_head` for an export below the watermark, beside a stuck node | Open |
+| 181625192, 181625240, 181625249 | `stale_head` for an export below the watermark, beside a stuck node | Fixed by [the new fork choice](fork-choice.md): one run each is right, as is 181625268 |
 
 Found by reading: a shape test without enough witnesses still admits the shape, and a range is tested on only one of the endpoints that served it.
 

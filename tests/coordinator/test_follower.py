@@ -805,14 +805,20 @@ def test_node_that_unwinds_during_each_reorg_is_confirmed_at_once(poller, endpoi
         assert poller.poll(0, blocks) and poller.is_on(blocks)
 
 
+MISSED_BY_ALL_SAMPLES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It looks like a reorg that every backend has followed"
+)
+
+
+@pytest.mark.parametrize("prompt_count", [1, pytest.param(0, marks=MISSED_BY_ALL_SAMPLES)])
 @pytest.mark.parametrize("evidence", ["probe", "recurrence", "growth"])
-def test_lagging_backend_is_not_taken_for_a_node_that_unwinds(poller, evidence):
+def test_lagging_backend_is_not_taken_for_a_node_that_unwinds(poller, evidence, prompt_count):
     shared = poller.world.chain.blocks
     current, abandoned = poller.fork(shared, 0, 2), poller.fork(shared, 0, 5)
     polls = {"probe": [current, shared], "recurrence": [current, shared, current]}
     for blocks in polls.get(evidence, [current[:-1], shared, current]):
         poller.poll(0, blocks)
-    add_backends(poller, current, *[abandoned] * 99)
+    add_backends(poller, *[current] * prompt_count, *[abandoned] * 99)
     for _ in range(8):
         assert not poller.poll(0, abandoned, seconds=1)
 
@@ -832,15 +838,19 @@ def test_growth_ends_a_dispute_of_finalized_blocks_beside_a_backend_on_a_fork(po
         assert poller.state.first_disputed_block == MAX_BLOCK
 
 
-@pytest.mark.parametrize("late_index", [0, 1], ids=["backend", "endpoint"])
+@pytest.mark.parametrize(
+    ("late_index", "prompt_count"), [(0, 1), pytest.param(0, 0, marks=MISSED_BY_ALL_SAMPLES), (1, 0)]
+)
 @pytest.mark.parametrize("stored_count", [0, 2], ids=["never_stored", "rolled_back"])
-def test_lagging_node_confirms_nothing_above_an_idle_shorter_branch(poller, late_index, stored_count):
+def test_lagging_node_confirms_nothing_above_an_idle_shorter_branch(
+    poller, late_index, prompt_count, stored_count
+):
     shared = poller.world.chain.blocks
     old, new = poller.fork(shared, 0, stored_count), poller.fork(shared, 0, 1)
     for blocks in (old, new, new):
         poller.poll(0, blocks, seconds=3)
     for _ in range(5):
-        poller.backends = None if late_index else itertools.cycle([*[old] * 99, new])
+        poller.backends = None if late_index else itertools.cycle([*[old] * 99, *[new] * prompt_count])
         for _ in range(2):
             assert not poller.poll(late_index, old, seconds=1.5)
         poller.poll(0, new)

@@ -67,6 +67,8 @@ def describe_choice(choice):
 ONE_URL = {
     "growth": ("1:0:a20 2:0:a22", "confirm a22"),
     "lower head": ("1:0:a17", "wait"),
+    "head has fallen": ("1:0:a30 2:0:a22 5:0:a22", "confirm a30, sample"),
+    "higher head is gone": ("1:0:a30 2:0:a22 5:0:a22*128", "confirm a22"),
     "reorg before its samples": ("1:0:a20 2:0:b21", "confirm a18, sample"),
     "reorg": ("1:0:a20 2:0:b21*32", "roll back to 18"),
     "shorter reorg": ("1:0:a20 2:0:b19*32", "roll back to 18"),

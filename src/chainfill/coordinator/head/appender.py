@@ -36,8 +36,6 @@ from chainfill.rpc.errors import RpcError
 from chainfill.runtime.tasks import discard_task
 from chainfill.storage import BlobStore
 
-FIRST_POLL_SECONDS = 3.0
-"""How long an empty store waits for further endpoints, once one has answered."""
 PENDING_WAIT_SECONDS = 0.5
 """A pending definition becomes active only at the watermark of the active one, which waits for its read."""
 
@@ -248,12 +246,8 @@ class BlockAppender:
     async def _start_chain(self) -> bool:
         follower, error = self._follower, None
         heads = [head for source in follower.sources if (head := source.last_head) and head.last_poll]
-        first_time = min((head.source.ready_time for head in heads), default=0)
-        if (
-            any(item.is_awaited for item in follower.sources)
-            and time.monotonic() < first_time + FIRST_POLL_SECONDS
-        ):
-            return False
+        if any(source.is_awaited for source in follower.sources):
+            return False  # The others may serve another history, which an empty store could never leave.
         for head in sorted(heads, key=lambda head: (head.source.is_silent, -head.header.number)):
             if head.first_time > head.source.checked_time:
                 return False

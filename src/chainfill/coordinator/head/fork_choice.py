@@ -180,6 +180,7 @@ class _Chooser:
 
     def choose(self) -> ForkChoice:
         choice = self._choice
+        choice.gone_heads += [head for head, branch in self._live if self._has_fallen(head, branch)]
         for pair in permutations(leaves := self._list_leaves(), 2):
             choice.gone_heads += self._list_gone_heads(*self._build_sides(*pair))
         if choice.gone_heads:
@@ -204,6 +205,17 @@ class _Chooser:
         if choice.line:
             self._decide_actions(choice.line[0], choice.barrier_time)
         return choice
+
+    def _has_fallen(self, head: ShownHead, branch: Branch) -> bool:
+        """Tell whether the endpoint has withdrawn a head above the tip, whose blocks nobody would serve."""
+        last = head.source.last_head
+        is_above = branch.ancestor_block == self._tip_block < branch.number
+        if not (is_above and last and last.header.number < branch.number):
+            return False
+        if self._now - head.last_time < SILENCE_SECONDS:
+            return False
+        self._choice.request_samples(head.source, head.last_time)
+        return self._has_vanished(head.source, head.last_time, is_doubtful=True)
 
     def _has_vanished(self, source: HeadSource, since: float, is_doubtful: bool) -> bool:
         """Tell whether the responses from `since` on would have shown a backend that is still there."""

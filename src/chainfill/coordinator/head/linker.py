@@ -140,7 +140,9 @@ class Linker:
         cached_block = tip_block = state.blocks[-1].number
         while cached_block < block.number - 1 and tree.has_number(cached_block + 1):
             cached_block += 1
-        count = max(1, head.source.call_budget >> 3 * link_round.failure_count)
+        count = head.source.call_budget
+        count = count if link_round.is_appending else max(count, MAX_LINKED_BLOCKS // 2)
+        count = max(1, count >> 3 * link_round.failure_count)
         if branch.gap is None and link_round.last_block > tip_block + 1:
             count = 0  # The tip is confirmed while the next round fetches headers.
         number = max(tip_block, min(link_round.last_block, block.number - 1, cached_block + count))
@@ -154,7 +156,9 @@ class Linker:
             for item in await self._load_headers(reader, numbers, link_round.start_time)
         }
         if absent := numbers - hashes.keys():
-            raise UnavailableBlockError(min(absent))
+            number = min(absent) - 1
+            if branch.gap and number <= branch.linked_block:
+                raise UnavailableBlockError(number + 1)
         if number > tip_block + 1 or link_round.is_appending or not is_deep_reorg(state, tip_block - 1):
             hashes |= await reader.fetch_branch_hashes([number], head.header)
         tree.add_shortcut(
