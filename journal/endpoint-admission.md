@@ -81,6 +81,7 @@ Made by a model that had not written the code. [admission-budget.md](admission-b
 | Seeds 373170469 and 373170479: beside a cap of inner logs no failure was allowed, so responses that were empty by chance ruled out every workaround | An empty response is repeated if the query has other logs: 12,507 calls instead of 371,157 |
 | Seed 373170440: all requests with an unknown error waited for a limit search, whose trials hung for up to 10 s | Those trials are hedged, and admission runs four of its own at once |
 | Seed 1013493829: a later log was sought only below the head of the slowest backend, where a sparse history has none | The highest known log is requested too |
+| Seed 118393563 lost 30% of its events, a regression of the budget: scans omitted logs, and only a scan's first test compared it with a list of addresses | Every test of a scan does, and the first also lists the addresses of an unfiltered window |
 | An index that trailed far got the last resort at once: over 60,000 calls | It waits 60 s like any other: 8,084 calls |
 | Seed 474894769 skips numbers and has no parent links, which passed for pruned headers | If recent headers show both, a header within three times their longest run counts |
 
@@ -88,3 +89,15 @@ Retrying each block of a window of single blocks gained nothing where half of th
 
 **Undecidable.** At the head of that last chain, a skipped number and a block that the node lacks answer alike: no header, and a next block whose parent nobody has.
 The head waits there until the number is finalized.
+
+## Campaigns during the review
+
+Four jobs on a shared machine at a load of 30 to 60.
+
+| First seed | Runs | Wrong digests | Wrongly stalled |
+|---|---|---|---|
+| 373170388 | 100 | 0 | 5: three are fixed, and two read a receipt for each transaction at the head |
+| 1013493746 | 100 | 0 | 3: 1013493829 has a fix; 1013493788 (75% empty responses) and 1013493807 (a stuck `finalized` tag) are open |
+| 118393504 | Over 60, then stopped | 1, fixed | 1: 118393511, where malformed logs make two honest endpoints differ |
+
+Seed 143989466 still gets the last resort after an outage, and then stalls at a backend that is pruned. Seed 474895022 stalls in the range proof.

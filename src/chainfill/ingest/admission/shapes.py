@@ -30,7 +30,6 @@ from chainfill.rpc.endpoints.findings import AdmissionReport, FilterShape, Findi
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.reference_logs import build_reference_filter
 from chainfill.rpc.request_context import wait_before_retry
-from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 TRUSTED_WIDTH = 64
 """Ranges of this many blocks are the reference for wider ones."""
@@ -45,6 +44,7 @@ DENSE_WIDTH_GROWTH = 1.5
 LISTED_ADDRESS_COUNT = 100
 LIST_RESPONSE_COUNT = 19
 """All of them miss a backend that gets 30% of the calls in 1 of 1,000 tests."""
+LIST_LOG_COUNT = 4
 GAP_RESPONSE_COUNT = 5
 """At any share of a faulty backend, 5 confirmations reach it and 5 tests miss it in 1 of 1,000."""
 MAX_SHORT_GAP_LENGTH = 128
@@ -112,10 +112,11 @@ class ShapeTest:
         reader = self._reader
         # The filter's own logs are the only ones that are sure to fit a response of its width.
         is_rich = len(list_log_blocks(self._witnesses.served_logs)) >= 2 * MIN_WITNESS_BLOCK_COUNT
-        if self._has_new_lists or reader.client.limits.has_omitted_logs:
-            await asyncio.gather(self._read_wider_windows(), self._read_listed_window())
-        else:
-            await (self._read_own_windows() if is_rich else self._read_wider_windows())
+        needs_others = self._has_new_lists or reader.client.limits.has_omitted_logs or not is_rich
+        await asyncio.gather(
+            self._read_wider_windows() if needs_others else self._read_own_windows(),
+            self._read_listed_window(),
+        )
 
     async def run(self, served_witnesses: LogBatch) -> AdmissionReport:
         """The query itself has returned `served_witnesses`."""
@@ -179,10 +180,13 @@ class ShapeTest:
     async def _read_listed_window(self) -> None:
         reader, log_filter, logs = self._reader, self._query.log_filter, self._witnesses.served_logs
         if logs and log_filter.addresses is None:
-            addresses = pack_addresses(set(map(bytes, logs.address[:LISTED_ADDRESS_COUNT])))
-            listed = LogFilter(log_filter.topics, addresses).partition(reader.client.limits)[0]
+            listed = self._list_addresses(log_filter, logs)
             width = reader.get_window_width(self._own_density, MAX_WINDOW_LOG_COUNT)
             await self._witnesses.read_windows([draw_window(self._blocks, width)], listed)
+
+    def _list_addresses(self, log_filter: LogFilter, logs: LogBatch) -> LogFilter:
+        addresses = pack_addresses(set(map(bytes, logs.address[:LISTED_ADDRESS_COUNT])))
+        return LogFilter(log_filter.topics, addresses).partition(self._reader.client.limits)[0]
 
     @property
     def _trusted_width(self) -> int:
@@ -269,7 +273,7 @@ class ShapeTest:
             other.address_count >= shape.address_count and other.topic_count >= shape.topic_count
             for other in reader.admission.shapes
         )
-        numbers = sorted(logs.block_number.tolist())[1 - MIN_HIDDEN_CAP :]
+        numbers = sorted(logs.block_number.tolist())[-LIST_LOG_COUNT:]
         blocks = range(numbers[0], numbers[-1] + 1)[-min(TRUSTED_WIDTH, len(query.blocks)) :]
         query = query._replace(blocks=reader.admission.workaround.clip_range(blocks, blocks[-1]))
         checks = [self._check_frequent_events(shape)]
@@ -289,4 +293,7 @@ class ShapeTest:
         [blocks, *_] = place_ranges([random.choice(list_log_blocks(logs))], width, reader.client.limits)
         blocks, window_logs = await reader.read_window(blocks, keeps_end=True)
         query, witnesses = self._query._replace(blocks=blocks), unite_logs(window_logs, logs)
+        if window_logs and not shape.address_count:  # An unfiltered window shares the faults of a scan.
+            listed = self._list_addresses(UNFILTERED, window_logs)
+            witnesses = unite_logs(witnesses, (await reader.read_window(blocks, listed)).logs)
         return await check_shape(reader, query, shape, witnesses, 1, self._may_wait, rank_frequent_events)

@@ -41,6 +41,8 @@ EXPECTED_FAILURE_COUNT = 12
 RECENT_BLOCK_COUNT = 2_048
 """A log index may trail the finalized headers by this much without being faulty."""
 MAX_REPEATED_LOG_COUNT = 500
+MAX_REPEATED_FOREIGN_LOG_COUNT = 100
+"""Of other sources, whose own tasks have tested them."""
 LARGE_LOG_COUNT = 5_000
 MAX_LARGE_FAILURE_COUNT = 3
 """Large responses take seconds, so a query that has only had this many failures is not sent again."""
@@ -93,7 +95,9 @@ async def check_shape(
         else:
             reader.client.report(reference_log_count=1)
             has_passed = True
-            if len(logs) > MAX_REPEATED_LOG_COUNT and not reader.client.limits.has_omitted_logs:
+            foreign_count = (reader.source_filter.match(logs) & ~reader.log_filter.match(logs)).sum()
+            is_large = len(logs) > MAX_REPEATED_LOG_COUNT or foreign_count > MAX_REPEATED_FOREIGN_LOG_COUNT
+            if is_large and not reader.client.limits.has_omitted_logs:
                 repeat_count = 0
         # A batch would go to one backend.
         responses += await asyncio.gather(*(reader.send_query(query) for _ in range(repeat_count)))
