@@ -31,7 +31,7 @@ ROWS = {
     "range-cap": define_portal_row(30_000_000, 10_000_000, 3_000, {"max_block_range": 2_000}),
     "free-tier": define_portal_row(151_000, 5_000_000, 3_000, {"max_block_range": 10}),
     "result-cap": define_portal_row(8_000_000, 15_500_000, 3_000, {"max_results": 1_000}),
-    "many-children": define_portal_row(8_000_000, 14_000_000, 180_000, {"max_results": 1_000}),
+    "many-children": define_portal_row(8_000_000, 15_500_000, 180_000, {"max_results": 1_000}),
 }
 
 

@@ -38,7 +38,7 @@ CHAINS = {
     ),
 }
 """Profiles, scale and settings: about 20 million events on 404,000 blocks, 9 million on 180,000, and two
-chains whose floor is about 8,000 calls."""
+chains whose floors are about 6,500 and 8,000 calls."""
 SETTINGS = [
     'chain.factories=["v2"]',
     "chain.block_time=0",
