@@ -45,6 +45,8 @@ old one was elected again. Each side's next write was refused once the other had
 - That commits were the API's cost. Of an API process's 140 calls to etcd a second (18 chains), about 100 were the supervisor's progress display: three reads for each chain, twice a second.
 - That shares would cost a backfill nothing. Six chains on one account of 120 calls a second were live after 78 s and 7,212 calls on three leaders, and after 43 s and 4,801 calls on one (`run`; one run each, no call refused for its rate).
   The probable cause is that each live process keeps half again of what it uses. Such accounts are no longer divided.
+- That small changes of a share could always be skipped. Two busy holders each skipped the 0.015 that they owed a returning node, whose chains then never started. An independent tester (a model) found it.
+  Changes are now skipped only while every member has three quarters of its fair share.
 - That the saved endpoint state would have to be batched. It rarely changes at the head.
 - That fewer Go threads would save much. With `GOMAXPROCS` 1, 2 and 4, etcd took 0.67, 0.81 and 0.90 cores at 50 chains. It stays at 4, for the handshakes of large clusters.
 - Each new term listed all logs, with a read for each: 2,500 reads at the start of 50 chains. It now lists only those of its own name.

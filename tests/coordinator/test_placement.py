@@ -163,6 +163,20 @@ def test_moderate_rate_is_divided_only_among_many_chains(tmp_path, chain_count, 
     assert len(group_chains(chains, [])) == expected_group_count
 
 
+@pytest.mark.parametrize("holder_count", [1, 2, 10])
+@pytest.mark.parametrize("held_share", [0.0, 0.001])
+def test_member_with_a_small_demand_gets_a_share_from_busy_holders(holder_count, held_share):
+    demands = {f"busy{index}": 1.5 for index in range(holder_count)} | {"new": 0.02}
+    members = [
+        Member(name, name, "url", 1, status=MemberStatus(account_demands={"x": demand}))
+        for name, demand in demands.items()
+    ]
+    shares = {"x": dict.fromkeys(demands, (1 - held_share) / holder_count) | {"new": held_share}}
+    for name in demands:
+        shares = decide_shares(shares, members, name)
+    assert shares["x"].get("new", 0) >= 0.015
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_shares_never_exceed_the_rate_and_become_fair(seed):
     def build_members(demands):

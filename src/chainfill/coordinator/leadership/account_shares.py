@@ -25,6 +25,8 @@ MAX_UNDIVIDED_CHAIN_COUNT = 12
 MAX_UNDIVIDED_RATE = 500.0
 """Up to both, the chains stay together, since the reserves of the shares would slow a backfill."""
 MIN_SHARE_CHANGE = 0.02
+MIN_FAIR_FRACTION = 0.75
+"""A smaller change than `MIN_SHARE_CHANGE` is skipped only while each member has this much of its due."""
 
 Shares = dict[str, dict[str, float]]
 """By account and member name."""
@@ -99,9 +101,11 @@ def decide_shares(stored: Shares, members: Collection[Member], own_name: str) ->
             demands[account][member.name] = demand
     for account in stored.keys() | demands.keys():
         shares = {name: share for name, share in stored.get(account, {}).items() if name in names}
+        fair = divide_rate(demands[account])
+        is_satisfied = all(shares.get(name, 0.0) >= MIN_FAIR_FRACTION * share for name, share in fair.items())
         held = shares.pop(own_name, 0.0)
-        share = min(divide_rate(demands[account]).get(own_name, 0.0), 1 - sum(shares.values()))
-        if held and share > 0 and abs(share - held) < MIN_SHARE_CHANGE:
+        share = min(fair.get(own_name, 0.0), 1 - sum(shares.values()))
+        if is_satisfied and share > 0 and abs(share - held) < MIN_SHARE_CHANGE:
             share = held
         if shares := shares | ({own_name: share} if share > 1e-9 else {}):
             result[account] = shares
