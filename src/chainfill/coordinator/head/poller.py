@@ -13,6 +13,7 @@ from chainfill.coordinator.head.fork_choice import CONTEST_SECONDS, SETTLE_SECON
 from chainfill.coordinator.head.linker import MAX_LINKED_BLOCKS
 from chainfill.coordinator.head.poll_schedule import PollSchedule
 from chainfill.coordinator.head.shown_heads import LONG_SAMPLE_FACTOR, MAX_SAMPLE_COUNT, HeadSource, Poll
+from chainfill.coordinator.head.subscription_monitor import SubscriptionMonitor
 from chainfill.coordinator.record_checks.network_guard import NetworkGuard
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
@@ -59,6 +60,7 @@ class EndpointPoller:
         self._state, self._follower, self._client = state, follower, client
         self._guard, self._listener, self._index = guard, listener, endpoint_index
         self._subscription: HeadSource | None = None
+        self._monitor = SubscriptionMonitor()
         self._last_poll: Poll | None = None
         self._id_check_times: list[float] = []
         """The start of each running check."""
@@ -69,7 +71,8 @@ class EndpointPoller:
 
     @property
     def has_announcements(self) -> bool:
-        return self._subscription is not None and self._subscription.last_head is not None
+        is_active = self._subscription is not None and self._subscription.last_head is not None
+        return is_active and self._monitor.is_in_step(time.monotonic())
 
     def record_head(self, head: BlockHeader, request_time: float) -> None:
         """Called with any response to `latest`, not only with those of polls."""
@@ -83,6 +86,7 @@ class EndpointPoller:
             self._follower.finality.request_check()
         shown = self._follower.record_head(self.source, head, request_time, now)
         self.source.is_silent = False
+        self._monitor.record_poll(head.number, request_time, now)
         # The polls take over once they show a new head that a silent subscription has not announced.
         last = subscription.last_head if subscription and head.hash not in subscription.heads else None
         if last and now - last.last_time > SILENCE_SECONDS and shown.first_time > last.last_time:
@@ -90,22 +94,30 @@ class EndpointPoller:
         self._listener.request_update()
 
     async def receive_announcements(self) -> None:
-        """An announced head is dated by the last poll: if a reorg has removed it, that was later."""
+        """A new, timely head is dated by the last poll: if a reorg has removed it, that was later."""
         endpoint = self._client.chain.endpoints[self._index]
         async for header in subscribe_to_headers(endpoint, self._client.chain.definition.chain_id):
             if self._subscription is None:
                 self._subscription = HeadSource(endpoint.label, self._index, True, is_awaited=False)
                 self._subscription.checked_time = self._subscription.identified_time = math.inf
                 self._follower.sources.append(self._subscription)
-            if self._follower.is_following and self.is_identified and self._last_poll is not None:
-                now = time.monotonic()
+            now = time.monotonic()
+            self._monitor.record_announcement(header.number, self._is_known(header), now)
+            is_usable = self._follower.is_following and self.is_identified and not self._monitor.is_late(now)
+            if is_usable and self._last_poll is not None:
                 head = self._follower.record_head(self._subscription, header, now, now)
-                with contextlib.suppress(RpcError):
-                    await self._listener.check_head(self._index, header)
-                    head.record_poll(self._last_poll)
-                self._listener.request_update()
+                if head.first_time == now and self._monitor.is_in_step(now):
+                    with contextlib.suppress(RpcError):
+                        await self._listener.check_head(self._index, header)
+                        head.record_poll(self._last_poll)
             else:
                 self._subscription.clear_heads()
+            self._listener.request_update()
+
+    def _is_known(self, header: BlockHeader) -> bool:
+        stored = self._state.header_chain
+        is_stored = header.hash == stored.get_hash(header.number) or header.hash in stored.abandoned_hashes
+        return is_stored or header.hash in self.source.heads
 
     def needs_samples(self, now: float) -> bool:
         """After a time without responses, the first one may come from a backend that has stopped."""
