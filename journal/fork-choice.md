@@ -56,6 +56,7 @@ With a subscription and a round trip of 150 ms, a block is committed 225 ms afte
 - **The follower became fast enough to read new blocks before the first admission**, and so with a filter under which the endpoint omits system logs. It now waits for that.
 - **Responses that overtook each other looked like a load balancer.** At 1 s of latency, each reorg then waited for 128 samples, and 15% of the reads were refused. Starting the samples a round trip earlier did not help by itself.
 - **A head was dropped only in a conflict.** A URL showed block 5,000 of another network, and was then corrected. That head passed for a descendant of the tip, and the follower waited for its blocks.
+- **Any head that a worker had seen first, or that had once returned, got 10 s in every later conflict.** An independent tester (a model) had one honest node refused for 10 to 15 s at a time, and its workers stopped too.
 - **Only growth dropped a stopped backend.** A store that had started on its fork stayed refused on an idle chain, although the `finalized` tag was 980 blocks above it.
 - **A catch-up fetched its last 128 headers in one round.** At 14 calls a second the watermark stood still for 12 s. A round now queues half a second of calls.
 

@@ -778,6 +778,22 @@ def test_head_that_only_a_search_has_shown_disputes_the_branch_of_a_stopped_back
         assert not poller.poll(0, stopped, seconds=5)
 
 
+@pytest.mark.parametrize("is_polled", [False, True])
+def test_reorg_of_a_head_that_a_worker_has_seen_first_is_followed_at_once(poller, is_polled):
+    old = poller.fork(poller.world.chain.blocks, 0, 1)
+    poller.leader.report_head(0, old[-1].header)
+    poller.poll(0, old if is_polled else old[:-1])
+    assert poller.poll(0, poller.fork(old, 2, 3))
+
+
+def test_late_response_from_before_a_reorg_does_not_contest_it_for_long(poller):
+    old, request_time = poller.world.chain.blocks, poller.loop.seconds
+    new = poller.fork(old, 1, 2)
+    assert poller.poll(0, new)
+    poller.leader.driver._pollers[0].record_head(old[-1].header, request_time)
+    assert poller.poll(0, new)
+
+
 def test_reported_head_disputes_the_tip_only_while_a_backend_has_it(poller):
     shared = poller.world.chain.blocks
     stopped, new = poller.fork(shared, 0, 6), poller.fork(shared, 0, 4)

@@ -79,6 +79,7 @@ ONE_URL = {
     "new branch shown once": ("1:0:a20 2:0:b19 2.1:0:a20*200", "confirm a18"),
     "new branch is gone": ("1:0:a20 2:0:b19 4:0:a20*128", "confirm a20"),
     "samples have missed it": ("1:0:a20 2:0:b19 4:0:a20*128 5:0:b19 9:0:a20*128", "confirm a18"),
+    "new branch after a return": ("1:0:a20 2:0:b21*32 3:0:a20 5:0:a20*128 6:0:c21*128", "roll back to 18"),
     "stopped backend": ("1:0:a20 2:0:b25 3:0:a21 31:0:b25 31.5:0:a22", "confirm a18, sample"),
     "stopped backend is outgrown": ("1:0:a20 2:0:b25 3:0:a21 32:0:b25 33:0:a22", "confirm a22"),
     "only an outgrown backend answers": (

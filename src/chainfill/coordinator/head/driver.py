@@ -31,7 +31,7 @@ from chainfill.coordinator.record_checks.record_verifier import RecordVerifier
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import DiscardFetches, RecordKind
 from chainfill.metastore.operations import Operation
-from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
+from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE, is_deep_reorg
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import MAX_BLOCK, ChainConfig, ChainDefinition
 from chainfill.model.logs import LogBatch
@@ -315,7 +315,13 @@ class HeadDriver:
         """The workers get no calls from an endpoint whose head is on another branch."""
         choice = self._follower.choice
         for head, branch in (*choice.forks, *choice.line * choice.is_leaving):
-            if head is source.last_head:
+            # A fork above the base leaves the workers' blocks alone, unless it lasts beside another endpoint.
+            is_outvoted = not choice.is_leaving and any(
+                item.head.source.endpoint_index != source.endpoint_index for item in choice.line[:1]
+            )
+            if head is source.last_head and (
+                is_outvoted or is_deep_reorg(self._state, branch.ancestor_block)
+            ):
                 is_too_deep = branch.ancestor_block < max(0, self._state.lowest_ancestor)
                 if is_too_deep and choice.may_roll_back and self._error:
                     return self._error.rpartition(f"{source.label}: ")[2]

@@ -109,7 +109,7 @@ class HeadFollower:
         self._now, self._sequence, self.has_changed = now, state.sequence, False
         choice = self.choice = choose_head(self.tree, state, self.sources, now)
         for head in choice.gone_heads:
-            head.is_gone = True
+            head.is_gone, head.gone_time = True, now
         for head, branch in choice.forks:
             if branch.ancestor is not None and branch.ancestor.number < max(0, state.lowest_ancestor):
                 self.tree.mark_fork(get_block_id(head.header), branch.ancestor, is_final=True)

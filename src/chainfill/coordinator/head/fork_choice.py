@@ -238,8 +238,10 @@ class _Chooser:
             last_time = max(head.last_time for head in heads)
             # A head that reappears shows that samples miss a backend, unless that was still below it.
             is_late = any(item.head.source is source for item in self._list_late_heads(side, other))
-            hold_time = -math.inf if is_late else max(head.return_time for head in heads)
-            hold_time = last_time if self._is_deep(side.leaf) else hold_time
+            return_time = max(head.return_time for head in heads)
+            hold_time = -math.inf if is_late or return_time < other.first_time else return_time
+            is_unpolled = side.first_time > other.first_time and all(head.is_reported for head in heads)
+            hold_time = last_time if is_unpolled or self._is_deep(side.leaf) else hold_time
             # A head that is not linked yet may descend from these.
             if any(head.source is source and head.last_time > last_time for head in self._unlinked):
                 continue

@@ -35,6 +35,9 @@ class ShownHead:
     """It is the stored tip, which every endpoint is taken to have when a term starts."""
     is_gone: bool = False
     """Enough responses have lacked it, so no backend seems to have it any more."""
+    gone_time: float = -math.inf
+    is_reported: bool = False
+    """Only a worker has seen it, which may reach a backend that polls do not."""
     return_time: float = -math.inf
     """When it was shown although it was gone."""
 
@@ -94,21 +97,25 @@ class HeadSource:
         is_known = known is not None and known.first_time <= request_time
         head = self.last_head = self._add_head(header, now)
         if head.is_gone:
-            head.is_gone, head.return_time = False, now
+            # An older request may have reached the node before it left this head.
+            head.is_gone, head.return_time = (
+                False,
+                now if request_time >= head.gone_time else head.return_time,
+            )
         # Requests overlap, so only a head from before `request_time` is known to be the earlier one.
         is_later = last is None or last.first_time <= request_time
         is_higher = last is None or header.number > last.header.number
         if last and last is not head and is_later and (is_known or header.number < last.header.number):
             self.regression_times.append(now)
         self._ordered_head = head if is_later or is_higher else last
-        head.header, head.is_assumed = header, False
+        head.header, head.is_assumed, head.is_reported = header, False, False
         self.request_times.append(request_time)
         return head
 
     def record_reported_head(self, header: BlockHeader, now: float) -> None:
-        """Record the response to a worker, which may be old, or from a backend that polls do not reach."""
+        """Record the response to a worker. It may be old, so it revives no head."""
         if header.hash not in self.heads:
-            self._add_head(header, now).return_time = now
+            self._add_head(header, now).is_reported = True
 
     def _add_head(self, header: BlockHeader, now: float) -> ShownHead:
         head = self.heads.pop(header.hash, None) or ShownHead(header, self, now, now)
