@@ -91,7 +91,7 @@ A gateway has shown head x, and a backend that is late. From time t on, 128 requ
 - Faulty: the chain is idle at x. Y is abandoned, the late backend replays it, and gets every request from t on.
 
 This is case 1 from t on. Waiting 10 s for x was right if x returned within that time, and refused `latest` for that long after each reorg of the honest gateway, which is the refusal that had to go.
-**chainfill** follows Y after 128 responses. If requests reach the prompt backend at random with probability 0.1, they all miss it once in 700,000 conflicts. If x does return, Y is refused again, and x stays a candidate for 10 s.
+**chainfill** follows Y after 128 responses, unless a rollback has removed blocks of Y: then it waits 10 s for x, since an independent tester (a model) got such blocks served by a gateway that switched every 2 to 8 s. If requests reach the prompt backend at random with probability 0.1, they all miss it once in 700,000 conflicts. If x does return, Y is refused again, and x stays a candidate for 10 s.
 
 ## 7. A catch-up behind a gateway that splits batches
 

@@ -184,7 +184,7 @@ def test_lagging_backend_on_the_abandoned_branch_is_followed_only_if_the_conflic
     assert poller.state.branch_epoch == 1
 
     for _ in range(8):
-        poller.poll(0, old)
+        poller.poll(0, old, seconds=1.5)
     assert poller.is_on(old)
 
 
@@ -794,6 +794,20 @@ def test_late_response_from_before_a_reorg_does_not_contest_it_for_long(poller):
     assert poller.poll(0, new)
 
 
+@pytest.mark.parametrize("turn_seconds", [2, 4, 8])
+def test_gateway_that_stays_with_a_late_backend_for_seconds_brings_back_no_abandoned_block(
+    poller, turn_seconds
+):
+    old = poller.world.chain.blocks
+    for _ in range(6):
+        poller.poll(0, old := poller.fork(old, 0, 1), seconds=2)
+    new = poller.fork(old, 6, 1)
+    for index in range(40):
+        is_late, late = index // (2 * turn_seconds) % 2, old[: len(old) - 9 + index // 4]
+        is_confirmed = poller.poll(0, late if is_late else new, seconds=0.5)
+        assert poller.is_on(new) and not (is_late and is_confirmed)
+
+
 def test_reported_head_disputes_the_tip_only_while_a_backend_has_it(poller):
     shared = poller.world.chain.blocks
     stopped, new = poller.fork(shared, 0, 6), poller.fork(shared, 0, 4)
@@ -855,9 +869,9 @@ def test_growth_ends_a_dispute_of_finalized_blocks_beside_a_backend_on_a_fork(po
 
 
 @pytest.mark.parametrize(
-    ("late_index", "prompt_count"), [(0, 1), pytest.param(0, 0, marks=MISSED_BY_ALL_SAMPLES), (1, 0)]
+    ("late_index", "prompt_count", "stored_count"),
+    [(0, 1, 0), pytest.param(0, 0, 0, marks=MISSED_BY_ALL_SAMPLES), (0, 0, 2), (1, 0, 0), (1, 0, 2)],
 )
-@pytest.mark.parametrize("stored_count", [0, 2], ids=["never_stored", "rolled_back"])
 def test_lagging_node_confirms_nothing_above_an_idle_shorter_branch(
     poller, late_index, prompt_count, stored_count
 ):

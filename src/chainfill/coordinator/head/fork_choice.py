@@ -241,7 +241,11 @@ class _Chooser:
             return_time = max(head.return_time for head in heads)
             hold_time = -math.inf if is_late or return_time < other.first_time else return_time
             is_unpolled = side.first_time > other.first_time and all(head.is_reported for head in heads)
-            hold_time = last_time if is_unpolled or self._is_deep(side.leaf) else hold_time
+            # A gateway may stay with a late backend for seconds, which replays the abandoned blocks.
+            is_replay = is_return and (
+                source.is_gateway(self._now) or any(head.header.number > other.number for head in other.tops)
+            )
+            hold_time = last_time if is_unpolled or is_replay or self._is_deep(side.leaf) else hold_time
             # A head that is not linked yet may descend from these.
             if any(head.source is source and head.last_time > last_time for head in self._unlinked):
                 continue
@@ -380,6 +384,8 @@ class _Chooser:
             source, number, last = head.source, head.header.number, head.source.last_head
             is_highest = last is None or last.header.number < number
             is_absent = last is not head and now - head.return_time >= CONTEST_SECONDS
+            # An announcement that does not link either may descend from `head`.
+            is_absent = is_absent and not (source.is_subscription and last in unlinked)
             if is_absent and self._has_vanished(source, head.last_time, is_highest):
                 choice.gone_heads.append(head)
                 continue
