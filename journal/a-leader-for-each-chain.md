@@ -30,6 +30,17 @@ requests 1 s more. Every digest was exact. The figures of 311ec84 are the tester
 
 `apply` on one of 50 chains caused no election and no refusal. Shared transactions and shared polls were measured only together.
 
+At 626d3024, with the head's block tree, 50 chains ran once in each of three ways. These runs had 10 cores of a shared machine with a load average of 50 to 60.
+
+| | Live after | Delay p50, p99 | Cores | After a kill |
+|---|---|---|---|---|
+| Leaders on all nodes | 19.4 s | 0.50 s, 0.92 s | 3.35 | 18 chains move, with a gap of up to 0.5 s. The other 32 refuse nothing |
+| The same with `--websocket` | 14.5 s | 0.19 s, 0.58 s | 3.49 | Not run |
+| Three processes on one node | 28.8 s | 0.53 s, 0.95 s | 3.27 | All 50 move, with a gap of up to 2.0 s. That node also led etcd |
+
+The last row stands for more processes under one term. That design was not built: the run used `--coordinators 3`, with the placement patched to use one node at a time. It costs the same CPU time and delay.
+But each failover moves every chain, one machine's link carries all heads, and a real single term would restart all chains at each `apply`. So each chain has its own term.
+
 **The p99 of 0.6 s is missed with polls.** They are 0.6 s apart, and a block then takes three round trips, a commit and a read, so 0.75 s is the floor. The target needs polls 0.35 s apart, which costs calls, or `websocket_url`.
 
 **The 3 cores are missed.** At 148ba873 the coordinators took 1.7, etcd 0.9, the API processes 0.9 and the index processes 0.2. The coordinator's profile is flat: 15 ms a block, of which the provider's calls,
