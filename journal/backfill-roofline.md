@@ -6,6 +6,20 @@
 The machines were 32-core AMD EPYC virtual machines, a new one for each series. Their speed differs by up to 20%, so a worker's CPU time is compared only
 within a series, relative to the simulator's. Runs for diagnosis did not check digests.
 
+## Result
+
+Three alternating runs on one machine, with fresh seeds and exact digests. The later commit, e2460d97, also has other changes, among them those of admission and of the leaders.
+
+| | 311ec84 | e2460d97 |
+|---|---|---|
+| Wall s | 27.3, 28.9, 30.6 | 20.5, 25.5, 25.1 |
+| Thousand events per CPU-second | 370, 412, 413 | 448, 483, 492 |
+| First commit, s | 5.1, 5.9, 6.4 | 5.4, 4.0, 3.6 |
+| A worker's peak, MiB | 428, 430, 411 | 417, 402, 414, and its memory files |
+| CPU s of the workers; of the storage nodes | 151, 139, 136; 28, 25, 24 | 137, 127, 126; 12, 11, 11 |
+
+These runs had no timeline. In those that had one, the disk's standstills of up to 10 s explained the spread of the wall time. The best run for diagnosis took 18.8 s.
+
 ## Why the cores idled
 
 `--timeline` prints each role's busy cores. One run each, before any change:
@@ -55,13 +69,13 @@ of 4 s, 10 s would need 90.
 | Change | Before | After | How measured |
 |---|---|---|---|
 | Objects go to a machine's storage nodes in a memory file | 22.9, 27.7 | 11.8 to 13.7 | Storage nodes' CPU s; two series. A worker's copy into the file takes 2 |
-| The fork server imports the etcd client | 0.07 to 0.11 | 0 | CPU s in each of 36 processes, by profile |
+| The fork server imports the etcd client | 0.07 to 0.11 | 0 | CPU s in each of about 30 processes, by profile |
 | Accepted calls earn more than 16 tasks; three discovery tasks at once; admission's own changes | 4.3 s | 2.25 s | From the election to 1,200 calls a second, in virtual time. Not separated |
 | Those, on the machine | 9 s | 6 to 7 s | Until the steady rate |
 | Three discovery tasks under a limit of 25 calls a second | 2.19, 2.12 | 2.13, 2.08 | Time over a floor of 820 calls, in virtual time, two seeds |
 | One pass for the forecast's topic classes, one for the hash links | 0.8 ms a response | Not timed | Too small for these machines to resolve |
 | The display's imports follow the start requests | 0.1 s | Not timed | From a trace |
-| A hedge after five times the mean latency, once 1,000 queries have met no rate limit | | Not resolved | Its one series ran on a host that withheld a fifth of the cores |
+| A hedge after five times the mean latency, once 1,000 queries have met no rate limit | | Not resolved | Its one series ran on a host for which the cores waited 130 s a run |
 
 Reading a memory file, in CPU s per GB on a busy machine: `preadv` into the aligned buffer 0.43, writing from its mapping 0.45 at half the disk's speed, copying from
 the mapping 0.57. A new file for each object costs the writer 0.93, and a reused one 0.24.
