@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import sys
+from functools import partial
 
 import pytest
 from aiohttp import web
@@ -58,6 +60,8 @@ async def serve_subscription(request, fault=None, target_url=None):
             break
         if fault == "text":
             await socket.send_str("<html>")
+        elif fault == "nesting":
+            await socket.send_str('{"result":' + "[" * 100_000 + "]" * 100_000 + "}")
         elif fault != "silence":
             await socket.send_json({"params": {"subscription": "0xb", "result": header | {"number": "0x8"}}})
             result = {None: header, "null": None}.get(fault, header | {"number": "0x9"})
@@ -70,6 +74,7 @@ async def serve_subscription(request, fault=None, target_url=None):
     [
         ("close", "was closed"),
         ("error", "key *** is over its quota"),
+        ("nesting", "recursion depth"),
         ("null", "is invalid"),
         ("other_chain", "serves chain id 2"),
         ("redirect", "HTTP 307"),
@@ -77,7 +82,9 @@ async def serve_subscription(request, fault=None, target_url=None):
         ("text", "malformed"),
     ],
 )
-async def test_subscription_reconnects_after_a_failure(fault, cause, caplog, monkeypatch):
+async def test_subscription_reconnects_after_a_failure(fault, cause, caplog, monkeypatch, request):
+    request.addfinalizer(partial(sys.setrecursionlimit, sys.getrecursionlimit()))
+    sys.setrecursionlimit(1_000)  # A dependency of web3 raises it above the size of the stack.
     if fault == "silence":
         monkeypatch.setattr(new_heads, "SILENCE_TIMEOUT", 0.2)
     requests = []

@@ -27,6 +27,7 @@ SILENCE_TIMEOUT = 60.0
 """A gateway can answer pings for a subscription that its node has lost."""
 MIN_RECONNECT_DELAY = 0.25
 MAX_RECONNECT_DELAY = 30.0
+_DECODE_ERRORS = ValueError, msgspec.DecodeError, RecursionError
 
 
 class _Notification(msgspec.Struct):
@@ -60,7 +61,7 @@ async def subscribe_to_headers(endpoint: Endpoint, chain_id: int) -> AsyncIterat
                         header = await _receive_header(socket, subscription)
                     delay = MIN_RECONNECT_DELAY
                     yield header
-        except (aiohttp.ClientError, OSError, ValueError, msgspec.DecodeError, InvalidResponseError) as error:
+        except (aiohttp.ClientError, OSError, *_DECODE_ERRORS, InvalidResponseError) as error:
             cause = redact_secrets(_describe_error(error), endpoint)[:MAX_MESSAGE_LENGTH]
         if cause != logged_cause:
             logger.warning(
