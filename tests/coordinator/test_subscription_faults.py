@@ -55,7 +55,6 @@ def test_late_subscription_confirms_no_block_that_a_rewind_has_removed():
     simulation.check_convergence()
 
 
-@pytest.mark.xfail(strict=False, reason="Each announcement drops the unlinked head before it")
 def test_announced_reorg_ends_the_confirmations_of_a_polled_node_that_has_stopped():
     simulation = SubscribedSimulation()
     simulation.run_idle(3)

@@ -36,6 +36,8 @@ class Branch(NamedTuple):
     """The block from which a shortcut leads down."""
     missing: BlockId | None = None
     """The block at which the links end, unless that is `ancestor` or nothing more needs to be fetched."""
+    is_searched: bool = False
+    """`ancestor` is the final result of a search by number, and no parent hashes lead to it."""
 
     @property
     def ancestor_block(self) -> int:
@@ -128,7 +130,8 @@ class BlockTree:
             if (mark := self._fork_marks.get(block)) is not None:
                 marked, is_low = mark[0], False
                 if mark[1]:
-                    return Branch(head.number, marked, hashes | {block.number: block.hash}, linked_block, gap)
+                    hashes[block.number] = block.hash
+                    return Branch(head.number, marked, hashes, linked_block, gap, is_searched=True)
             elif not is_low and stored.get_hash(block.number) == block.hash:
                 break
             hashes[block.number] = block.hash

@@ -147,7 +147,7 @@ class _Chooser:
         for head in sorted(heads, key=lambda head: head.header.number, reverse=True):
             block = get_block_id(head.header)
             if last and block.number <= last.linked_block and last.hashes.get(block.number) == block.hash:
-                branch = Branch(block.number, last.ancestor, last.hashes, block.number, None, last.missing)
+                branch = last._replace(number=block.number, linked_block=block.number, gap=None)
             else:
                 branch = last = self._tree.trace_branch(block, self._state.header_chain)
             candidates.append(Candidate(head, branch))
@@ -305,6 +305,9 @@ class _Chooser:
     def _record_conflict(self, target: Candidate, rival: Candidate) -> None:
         choice, (side, other) = self._choice, self._build_sides(target, rival)
         fork_block = target.branch.find_fork(rival.branch)
+        if any(branch.missing or branch.is_searched for branch in (target.branch, rival.branch)):
+            # The search for the ancestor reads by number, which a lagging backend may have answered.
+            fork_block = min(fork_block, self._state.finalized_block or 0)
         choice.last_shared_block = min(choice.last_shared_block, fork_block)
         if side.growth_time <= other.first_time + MAX_LAG_SECONDS:
             choice.last_final_block = min(choice.last_final_block, fork_block)
@@ -384,8 +387,12 @@ class _Chooser:
             source, number, last = head.source, head.header.number, head.source.last_head
             is_highest = last is None or last.header.number < number
             is_absent = last is not head and now - head.return_time >= CONTEST_SECONDS
-            # An announcement that does not link either may descend from `head`.
-            is_absent = is_absent and not (source.is_subscription and last in unlinked)
+            # A later head that does not link either may descend from `head`.
+            is_absent = is_absent and not any(
+                other.source is source and (source.is_subscription or other.header.number > number)
+                for other in unlinked
+                if other.first_time > head.first_time
+            )
             if is_absent and self._has_vanished(source, head.last_time, is_highest):
                 choice.gone_heads.append(head)
                 continue
