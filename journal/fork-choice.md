@@ -27,6 +27,7 @@ and behind a provider that is barely faster than the chain.
 
 `tests/coordinator/test_head_simulation.py` runs the real driver in virtual time. These are 20 seeds of 60 s for each row (30 s with the subscription), with a reorg of up to 4 blocks every 15 s unless the row differs.
 A read waits up to 2 s. No run had a block readable that was abandoned over 5 s before. Behind a load balancer, the check adds the time of 8 polls for each prompt backend's turn, since until one is reached nothing shows the reorg.
+That allowance hid a fault, which an independent tester (a model) found: an ancestor that only a search had found was confirmed. `test_shown_reorgs.py` counts from the first response that shows a reorg.
 The old follower cannot run in this harness. An independent tester (a model) had seen it refuse up to 131 of 156 reads behind a backend that was 1 s late.
 
 | Provider | Reads of `latest` answered |
@@ -62,7 +63,7 @@ With a subscription and a round trip of 150 ms, a block is committed 225 ms afte
 
 ## Limits
 
-- **The package is not as small as planned:** about 4,100 lines instead of 2,500. It had 5,236, of which 717 were moved to `record_checks`. The choice itself takes 720. Skipped numbers, broken links, handovers, disputes below finality and polling kept their size.
+- **The package is not as small as planned:** about 4,200 lines instead of 2,500. It had 5,236, of which 717 were moved to `record_checks`. The choice itself takes 720. Skipped numbers, broken links, handovers, disputes below finality and polling kept their size.
 - Four faults that were refused now look like an honest provider that has to be served: [cases 6 to 9](undecidable-branches.md#6-all-samples-miss-a-backend).
 - An empty store still waits for the timeouts of an endpoint that hangs. A wait of 3 s was built and removed: beside a slow endpoint, the store could start on another history for good.
 - A reorg that needs `accept-reorg` names that command only once no endpoint has the stored blocks.

@@ -239,7 +239,8 @@ class _Chooser:
             # A head that reappears shows that samples miss a backend, unless that was still below it.
             is_late = any(item.head.source is source for item in self._list_late_heads(side, other))
             return_time = max(head.return_time for head in heads)
-            hold_time = -math.inf if is_late or return_time < other.first_time else return_time
+            hold_time = last_time if source.is_gateway(self._now) else return_time
+            hold_time = -math.inf if is_late or return_time < other.first_time else hold_time
             is_unpolled = side.first_time > other.first_time and all(head.is_reported for head in heads)
             # A gateway may stay with a late backend for seconds, which replays the abandoned blocks.
             is_replay = is_return and (
