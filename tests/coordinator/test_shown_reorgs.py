@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tests.coordinator.test_head_simulation import SCENARIOS, Scenario, Simulation
+from tests.coordinator.test_head_simulation import SCENARIOS, TICK_SECONDS, Scenario, Simulation
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
 
@@ -46,15 +46,9 @@ class ShownReorgSimulation(Simulation):
 BALANCED_SCENARIOS = {
     name: item for name, item in SCENARIOS.items() if "backend" in name and not item.min_reorg_seconds
 }
-REPEATED_REORGS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A head that no longer links ends the conflict"
-)
 
 
-@pytest.mark.parametrize(
-    "name",
-    [pytest.param(name, marks=[REPEATED_REORGS] * name.startswith("mostly")) for name in BALANCED_SCENARIOS],
-)
+@pytest.mark.parametrize("name", BALANCED_SCENARIOS)
 def test_no_abandoned_block_is_readable_5_seconds_after_a_poll_has_shown_the_reorg(name):
     for seed in range(SEED_COUNT):
         ShownReorgSimulation(BALANCED_SCENARIOS[name], seed).run(60)
@@ -81,3 +75,22 @@ def test_single_reorg_beside_backends_that_are_12_seconds_late(late_count, remov
 )
 def test_rare_interleaving_confirms_no_abandoned_block(arguments):
     run_single_reorg(*arguments)
+
+
+@pytest.mark.parametrize("seed", [2, 5, 8])
+def test_reorg_within_the_delay_of_the_late_backends_ends_no_conflict(seed):
+    ShownReorgSimulation(SCENARIOS["mostly_late_backends"], seed).run(75)
+
+
+def test_new_leader_waits_for_a_slow_endpoint_although_a_late_one_grows():
+    """The first poll of the slow endpoint takes a round trip each for its chain id, head and samples."""
+    simulation = Simulation(Scenario([[0], [20]], 0), seed=1)
+    simulation.loop.cancel_tasks()
+    simulation.run_tick = lambda: simulation.loop.run_for(TICK_SECONDS)
+    simulation.run(25, has_faults=False)
+    simulation.change_chain(22, 23)
+    del simulation.run_tick
+    simulation.endpoints[0].latency = 4
+    simulation.get_blind_seconds = lambda: 4
+    simulation.fail_over()
+    simulation.run(20, has_faults=False)

@@ -212,10 +212,16 @@ class _Chooser:
         is_above = branch.ancestor_block == self._tip_block < branch.number
         if not (is_above and last and last.header.number < branch.number):
             return False
-        if self._now - head.last_time < SILENCE_SECONDS:
+        if self._now - head.last_time < SILENCE_SECONDS or self._may_have_descendant(head):
             return False
         self._choice.request_samples(head.source, head.last_time)
         return self._has_vanished(head.source, head.last_time, is_doubtful=True)
+
+    def _may_have_descendant(self, head: ShownHead) -> bool:
+        """Tell whether a later head of its source is not linked yet, and so may descend from `head`."""
+        later = (other for other in self._unlinked if other.first_time > head.first_time)
+        numbers = (other.header.number for other in later if other.source is head.source)
+        return any(head.source.is_subscription or number > head.header.number for number in numbers)
 
     def _has_vanished(self, source: HeadSource, since: float, is_doubtful: bool) -> bool:
         """Tell whether the responses from `since` on would have shown a backend that is still there."""
@@ -372,6 +378,10 @@ class _Chooser:
         is_settled = self._now - fork.first_time >= SETTLE_SECONDS and (has_moved or not sides)
         return is_settled or is_newer_than_higher_block(state, self._heads, head.header)
 
+    def _has_slow_source(self) -> bool:
+        """Tell whether a first poll is due from an endpoint that has answered, and so does not hang."""
+        return any(source.is_awaited and source.identified_time > -math.inf for source in self._sources)
+
     def _find_barrier_time(self) -> float:
         """Return since when an unlinked head is known, or a first response is due."""
         choice, now, barrier_time = self._choice, self._now, math.inf
@@ -381,19 +391,14 @@ class _Chooser:
         if choice.line and (awaited or any(now - head.first_time > ARRIVAL_SECONDS for head in unlinked)):
             growth_time = _Side(choice.line[0], -1, choice.line).growth_time
         # A node whose branch grows has not stopped, so a leader does not wait for the others beside it.
-        if awaited and growth_time == -math.inf:
+        if self._has_slow_source() or (awaited and growth_time == -math.inf):
             barrier_time = min((head.first_time for head in self._heads), default=now)
         forked = {item.head.source for item in choice.forks if self._is_deep(item)}
         for head in unlinked:
             source, number, last = head.source, head.header.number, head.source.last_head
             is_highest = last is None or last.header.number < number
             is_absent = last is not head and now - head.return_time >= CONTEST_SECONDS
-            # A later head that does not link either may descend from `head`.
-            is_absent = is_absent and not any(
-                other.source is source and (source.is_subscription or other.header.number > number)
-                for other in unlinked
-                if other.first_time > head.first_time
-            )
+            is_absent = is_absent and not self._may_have_descendant(head)
             if is_absent and self._has_vanished(source, head.last_time, is_highest):
                 choice.gone_heads.append(head)
                 continue
@@ -401,6 +406,9 @@ class _Chooser:
             if is_outgrown or source in forked or number <= (self._state.finalized_block or 0):
                 continue
             barrier_time = min(barrier_time, head.first_time)
+            # An earlier head of its branch may have shown the reorg, so no earlier poll counts either.
+            if source.is_gateway(now) and self._has_conflict(head):
+                choice.last_shared_block = min(choice.last_shared_block, self._state.finalized_block or 0)
             # Behind a gateway, the reads of its ancestors often reach a backend that lags.
             is_overdue = now - head.first_time > (
                 CONTEST_SECONDS if source.is_gateway(now) else ARRIVAL_SECONDS
@@ -464,7 +472,8 @@ class _Chooser:
         side = self._build_side(target, branch.ancestor_block)
         self._choice.reason = _describe_fork(target)
         is_waiting = head.source.is_sampling or any(source.is_awaited for source in self._sources)
-        if not _is_identified(side) or (is_waiting and side.growth_time == -math.inf):
+        is_waiting = self._has_slow_source() or (is_waiting and side.growth_time == -math.inf)
+        if is_waiting or not _is_identified(side):
             return False
         if self._is_deep(target):
             has_stored_hash = state.get_block_hash(min(branch.number, self._tip_block)) is not None
