@@ -30,3 +30,10 @@ Found by reading: a shape test without enough witnesses still admits the shape, 
 
 The redesign did not shrink the source. `ingest/audit` and six modules of the head are gone, but admission kept sampling and statistics for chains without a root or receipts.
 With the new features, `src` grew from 84,300 to about 94,000 lines.
+
+## After the budget and the block tree
+
+311ec84 serves both holes of [admission-budget.md](admission-budget.md#the-price) wrong for the rows' 300 s (three seeds), so the loss is against the unreleased 8fc33a01 only. Testing every gap cost 0.22 to 0.56 of the floor on honest bursty chains.
+
+Seed 522245383 lost two thirds of its events in 7 of 65 runs. Scans omitted half of the blocks, and a scan's first proven range was block 0 alone. So its listed window was that block, and the other comparison covered 8 dense blocks.
+A scan with few served blocks is now compared with a list of addresses over 64 blocks: 56 of 56 runs are right. The first fix still drew that window from the served blocks, and changed nothing.

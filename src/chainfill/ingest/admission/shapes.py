@@ -115,8 +115,13 @@ class ShapeTest:
         needs_others = self._has_new_lists or reader.client.limits.has_omitted_logs or not is_rich
         await asyncio.gather(
             self._read_wider_windows() if needs_others else self._read_own_windows(),
-            self._read_listed_window(),
+            self._read_listed_window(self._witnesses.served_logs, self._blocks, self._own_density),
         )
+        if not is_rich:
+            # Few served blocks and a dense window cannot show that a scan omits some blocks.
+            logs = self._witnesses.logs
+            logs = logs.take(self._query.log_filter.match(logs)) or logs
+            await self._read_listed_window(logs, self._span, MAX_WINDOW_LOG_COUNT / TRUSTED_WIDTH)
 
     async def run(self, served_witnesses: LogBatch) -> AdmissionReport:
         """The query itself has returned `served_witnesses`."""
@@ -177,12 +182,13 @@ class ShapeTest:
         start = min(blocks.start, max(stop - width, limits.lowest_block))
         return limits.admission.workaround.clip_range(range(start, stop), blocks.start)
 
-    async def _read_listed_window(self) -> None:
-        reader, log_filter, logs = self._reader, self._query.log_filter, self._witnesses.served_logs
+    async def _read_listed_window(self, logs: LogBatch, blocks: range, log_density: float) -> None:
+        """Read by the addresses of `logs`, if the query is a scan."""
+        reader, log_filter = self._reader, self._query.log_filter
         if logs and log_filter.addresses is None:
-            listed = self._list_addresses(log_filter, logs)
-            width = reader.get_window_width(self._own_density, MAX_WINDOW_LOG_COUNT)
-            await self._witnesses.read_windows([draw_window(self._blocks, width)], listed)
+            listed = self._list_addresses(log_filter if log_filter.match(logs).any() else UNFILTERED, logs)
+            width = reader.get_window_width(log_density, MAX_WINDOW_LOG_COUNT)
+            await self._witnesses.read_windows([draw_window(blocks, width)], listed)
 
     def _list_addresses(self, log_filter: LogFilter, logs: LogBatch) -> LogFilter:
         addresses = pack_addresses(set(map(bytes, logs.address[:LISTED_ADDRESS_COUNT])))
