@@ -14,9 +14,9 @@ Their baseline is the release 311ec84, since that was installed. Each figure is 
 |---|---|---|---|---|
 | One reorg, and requests that reach backends 12 s late at random | `test_lagging_backend_simulation.py` was deleted | Passed at 8fc33a01 | 23 of 120 seeded runs wrong | 0 of 120* |
 | A gateway alternates every 2 to 8 s between a prompt backend and one that replays rolled-back blocks | A row of `test_lagging_node_confirms_nothing_above_an_idle_shorter_branch` became an expected failure | 0 of 312 reads wrong | 86 of 458 | 0 of 417 |
-| The same every 2 s, with blocks that no poll has seen | Its other row, and three of `test_lagging_backend_is_not_taken_for_a_node_that_unwinds` | 0 of 107. Every 4 s, 42 of 131 | Not run | **Open:** 18 of 117, and 23 of 116. None in a later run, under a load that may have hidden it. [Case 6](undecidable-branches.md#6-all-samples-miss-a-backend) |
+| The same every 2 s, with blocks that no poll has seen | Its other row, and three of `test_lagging_backend_is_not_taken_for_a_node_that_unwinds` | 0 of 107. Every 4 s, 42 of 131 | Not run | **Open:** 18 of 117, and 23 of 116.. [Case 6](undecidable-branches.md#6-all-samples-miss-a-backend) |
 | A new leader has a right endpoint with 4 s of latency, and one that is 14 s late and grows on the abandoned branch | Only a stopped endpoint was tested beside a slow one | 0 of 91 | 40 of 135 | **Open:** 27 of 120*, until the slow endpoint has answered its first call |
-| A catch-up of 900 blocks, with split batches and a backend on a fork of 300 | `test_catch_up_confirms_no_block_of_a_stopped_backend` has 100 blocks, below the 128 of a shortcut | 0 of 53 | 7 of 55 | **Open:** wrong in two of four runs. [Case 7](undecidable-branches.md#7-a-catch-up-behind-a-gateway-that-splits-batches) |
+| A catch-up of 900 blocks, with split batches and a backend on a fork of 300 | `test_catch_up_confirms_no_block_of_a_stopped_backend` has 100 blocks, below the 128 of a shortcut | 0 of 53 | 7 of 55 | **Open:** wrong in three of five runs. [Case 7](undecidable-branches.md#7-a-catch-up-behind-a-gateway-that-splits-batches) |
 
 The first had two causes. The ancestor that a search by number had found was confirmed as common to both branches, although a late backend had answered that search. And an unlinked head was dropped beside its own unlinked descendant.
 With repeated reorgs, a fork whose searched ancestor had been refuted also ended the conflict.* One of 25 such runs is still wrong, after a failover whose samples reach only the nine late backends of ten.
