@@ -40,6 +40,8 @@ def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbe
     path.write_text(remove_tables(full_config, "sources.LendingProvider", "sources.LendingPool"))
     indexer = testbed.start_cluster(path)
     finalized_block = indexer.wait_for_head()["finalized_block"]
+    for node_index in range(len(indexer.api_urls)):  # One that compiles a kernel listens seconds later.
+        indexer.wait_for_status(bool, f"the first status of node {node_index}", node_index=node_index)
     block_range = {"from_block": finalized_block - 200, "to_block": finalized_block}
     expected_events = chain.list_events(source=OLD_SOURCES, **block_range)
     is_finished = threading.Event()
@@ -80,6 +82,8 @@ def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbe
         assert all(reader.result() > 0 for reader in readers)
 
     assert_matches_ground_truth(indexer, chain)
+    # The counts below take thousands of requests, during which the recheck would start and read every source.
+    assert indexer.stop() == 0
     # The crash repeats part of the new source. Either old pool source would exceed the bound by itself.
     counts = chain.get("truth", to_block=finalized_block)["source_counts"]
     served_count = chain.get("served", to_block=finalized_block)["events_served"]
