@@ -21,12 +21,13 @@ OMITTED_BLOCKS = FAULTY_BLOCKS | {"unit": "block", "share": 0.001, "routes": ["l
 RARE_LOGS = FAULTY_BLOCKS | {"unit": "log", "share": 0.0002, "routes": ["logs", "receipts"]}
 
 
-def format_config(simulator, endpoint_indexes=None, **options):
+def format_config(simulator, endpoint_indexes=None, endpoint_options=None, **options):
     """The block check is off, so that only the recheck can find a fault."""
     config = tomlkit.parse(simulator.config_path.read_text())
     chain = config["chains"]["sim"]
     urls = [url for index, url in enumerate(chain["rpc_urls"]) if index in (endpoint_indexes or [index])]
-    chain.update(options, rpc_urls=[{"url": url, "block_check_calls_per_second": 0} for url in urls])
+    endpoint_options = {"block_check_calls_per_second": 0, **(endpoint_options or {})}
+    chain.update(options, rpc_urls=[{"url": url, **endpoint_options} for url in urls])
     return tomlkit.dumps(config)
 
 
@@ -57,7 +58,9 @@ def test_honest_second_endpoint_makes_the_store_exact_within_two_minutes(testbed
     simulator = testbed.start_simulator("small", SETTINGS, arguments=TWO_ENDPOINTS)
     chain, truth = simulator.chain, simulator.chain.get("truth")
     request_json(f"{chain.url}/control/sim/provider", {"endpoint": 0}, {"log_faults": faults})
-    indexer = testbed.start_indexer(write_config(testbed, simulator, [0]))
+    # Otherwise admission refuses the endpoint whenever one of its random samples is a faulty block.
+    config_path = write_config(testbed, simulator, [0], endpoint_options={"history_start_block": 0})
+    indexer = testbed.start_indexer(config_path)
     assert indexer.wait_for_paused_head(chain)["event_count"] < truth["event_count"]
     indexer.stop()
     write_config(testbed, simulator)
