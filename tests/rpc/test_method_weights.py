@@ -33,7 +33,8 @@ def test_weights_come_from_the_setting_or_the_host(entry, expected_weights):
 
 
 @pytest.mark.parametrize(
-    "value", ["alchemi", {}, {LOGS: 0}, {LOGS: float("nan")}, {"getLogs": 2}, {LOGS: 1e6}, 3]
+    "value",
+    ["alchemi", {}, {LOGS: 0}, {LOGS: float("nan")}, {"getLogs": 2}, {"eth_getlogs": 2}, {LOGS: 1e6}, 3],
 )
 def test_invalid_weights_are_refused(value):
     with pytest.raises(ConfigError, match=r"rpc_urls\[0\].method_weights"):

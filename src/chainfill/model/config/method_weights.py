@@ -25,6 +25,10 @@ PRESETS: dict[str, dict[str, float]] = {
     # Credits, from the price table in src/lib/data.js of the repository MetaMask/metamask-docs
     "infura": {DEFAULT_KEY: 80, LOGS_METHOD: 255, "eth_getBlockReceipts": 1000, "eth_chainId": 5},
 }
+KNOWN_METHODS = {
+    method.lower(): method for method in (*PRESETS["alchemy"], *PRESETS["infura"], "eth_getBlockByNumber")
+}
+"""By their lower-case names. A weight under a misspelled name would silently have no effect."""
 PRESETS_BY_DOMAIN = {"alchemy.com": "alchemy", "alchemyapi.io": "alchemy", "infura.io": "infura"}
 
 
@@ -35,6 +39,9 @@ def build_weight_setting(value: str | Mapping[str, float], key: str) -> WeightSe
         return value
     if any(name != DEFAULT_KEY and not name.startswith(("eth_", "net_", "web3_")) for name in value):
         raise ConfigError(f"{key}: expected {DEFAULT_KEY} or methods such as {LOGS_METHOD} as its keys")
+    for name in value:
+        if name != (method := KNOWN_METHODS.get(name.lower(), name)):
+            raise ConfigError(f"{key}: unknown method {name!r}; did you mean {method!r}?")
     costs = [*value.values(), value.get(DEFAULT_KEY, 1)]
     if max(costs) > MAX_WEIGHT_RATIO * min(costs):
         raise ConfigError(f"{key}: the weights differ more than {MAX_WEIGHT_RATIO:,}-fold")
