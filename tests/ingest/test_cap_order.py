@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from chainfill.ingest.head.receipt_pace import ReceiptPace
-from chainfill.ingest.sources.get_logs.cap_check import CapCheck
+from chainfill.ingest.sources.get_logs.cap_check import MIN_SERVED_HINT_COUNT, CapCheck
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
@@ -113,10 +113,22 @@ def test_only_a_response_that_fills_the_stated_cap_within_its_hint_needs_no_repe
 ):
     check = CapCheck()
     refusal = Failure(Outcome.TOO_MANY_RESULTS, "too many", stated_limit=500, suggested_range=(0, 99))
-    check.record_failure(RangeQuery(0, 150), refusal)
+    for _ in range(MIN_SERVED_HINT_COUNT + 1):
+        check.record_failure(RangeQuery(0, 150), refusal)
     response = RangeResponse(RangeQuery(0, last_block), np.arange(log_count) // 6, log_count, True, False)
     limits = EndpointLimits(truncation_count=truncation_count)
     assert check.is_corroborated(response, log_count, limits) == is_whole
+
+
+@pytest.mark.parametrize("refused_ends", [[150], [150, 99, *[150] * 20]], ids=["first", "refused_before"])
+def test_hint_that_may_be_an_estimate_corroborates_nothing(refused_ends):
+    check = CapCheck()
+    for last_block in refused_ends:
+        hint = 0, min(99, last_block - 1)
+        refusal = Failure(Outcome.TOO_MANY_RESULTS, "too many", stated_limit=500, suggested_range=hint)
+        check.record_failure(RangeQuery(0, last_block), refusal)
+    response = RangeResponse(RangeQuery(0, 99), np.arange(500) // 6, 500, True, False)
+    assert not check.is_corroborated(response, 500, EndpointLimits())
 
 
 def cap_by_address(result_caps, rare_indexes):

@@ -9,7 +9,9 @@ from tests.scenarios.faults import (
     Backend,
     Cycle,
     EditLogs,
+    Error,
     Reply,
+    ReplyError,
     Route,
     Since,
     Stage,
@@ -34,6 +36,19 @@ def cap_by_address(count):
     return EditLogs(cut_logs, Route.RANGE)
 
 
+def cap_with_estimated_hint(count):
+    """The suggested range assumes a constant density."""
+
+    def check_count(logs, call):
+        if len(logs) > count:
+            last_block = call.block + max(0, len(call.blocks) * count // len(logs) - 1)
+            hint = f"Try with this block range [{call.block:#x}, {last_block:#x}]."
+            raise ReplyError(Error(f"query returned more than {count} results. {hint}", -32_005))
+        return logs
+
+    return EditLogs(check_count, Route.RANGE)
+
+
 def build_round_chain(round_block):
     return Chain(440, own=[*range(20, 441, 20), *[round_block] * 50], other=())
 
@@ -55,6 +70,16 @@ ROWS = [
         chain_options={"recheck": False},
         is_recheck_possible=False,
         max_call_count=30_000,
+    ),
+    Scenario(
+        "inner_of_200_on_a_backend_beside_estimated_hints",
+        EXACT,
+        [Backend(0.1, cap_silently(200, "inner", Route.RANGE)), cap_with_estimated_hint(200)],
+        Chain(
+            own=[n for n in range(1, 6_000) for _ in range(4 if n % 600 < 150 else n % 3 == 0)],
+            other=Scattered(9),
+        ),
+        endpoint_options={"max_requests_per_second": 100},
     ),
     Scenario("inner_of_500_on_a_dense_chain", EXACT, [cap_silently(500, "inner")], DENSE_CHAIN),
     Scenario(

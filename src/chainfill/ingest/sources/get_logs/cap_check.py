@@ -5,7 +5,8 @@ logs. A cap would fill that response up to the same count, whereas a complete on
 If that count is round too, it may be another backend's cap, so the query is narrowed a second time.
 
 A response with the stated cap's count is no suspect if a refusal has just suggested its range: the endpoint
-has then counted that no more logs exist.
+has then counted that no more logs exist. Some endpoints only estimate that range, and another backend may cut
+the response. So this holds only after several suggested ranges were served, and until one is refused.
 
 See journal/bug-cap-that-drops-inner-logs.md.
 """
@@ -15,6 +16,8 @@ from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import is_near_count
+
+MIN_SERVED_HINT_COUNT = 4
 
 
 class CapCheck:
@@ -31,6 +34,9 @@ class CapCheck:
         """At a constant log rate, every range of this width has the same suspect count."""
         self._hint: tuple[RangeQuery, int] | None = None
         """The range that the last refusal has suggested, and the cap that it has stated."""
+        self._served_hint_count = 0
+        """Not counting `_hint`."""
+        self._has_refused_hint = False
 
     def is_corroborated(self, response: RangeResponse, known_count: int, limits: EndpointLimits) -> bool:
         """`known_count` counts the logs that all responses, including `response`, have in its blocks."""
@@ -42,11 +48,17 @@ class CapCheck:
         )
 
     def _fills_hint(self, response: RangeResponse) -> bool:
+        if self._hint is None or self._has_refused_hint or self._served_hint_count < MIN_SERVED_HINT_COUNT:
+            return False
+        return self._is_within_hint(response.query) and (
+            len(response.blocks) == response.raw_log_count == self._hint[1]
+        )
+
+    def _is_within_hint(self, query: RangeQuery) -> bool:
         if self._hint is None:
             return False
-        (hinted, stated_cap), query = self._hint, response.query
-        is_within_hint = hinted.first_block <= query.first_block and query.last_block <= hinted.last_block
-        return is_within_hint and len(response.blocks) == response.raw_log_count == stated_cap
+        hinted, _ = self._hint
+        return hinted.first_block <= query.first_block and query.last_block <= hinted.last_block
 
     def _agrees_with_suspect(self, response: RangeResponse) -> bool:
         if (suspect := self._suspect) is None:
@@ -88,6 +100,8 @@ class CapCheck:
         if failure.outcome is Outcome.RATE_LIMITED:
             self.is_due |= query == self._query
         elif failure.outcome is Outcome.TOO_MANY_RESULTS:
+            self._has_refused_hint |= self._is_within_hint(query)
+            self._served_hint_count += self._hint is not None
             self._hint = None
             if (last_block := query.get_suggested_end(failure)) is not None and failure.stated_limit:
                 self._hint = RangeQuery(query.first_block, last_block), failure.stated_limit
