@@ -17,7 +17,7 @@ A backfill may spend 200 fixed calls, and admission took 400 to 740 on honest bu
   holder costs 10 s. The waiting tasks mostly find their shape admitted.
 - A filter with many logs is its own witness: three narrow queries of it are compared with its response. A refusal for size ends a test.
 - With factories, the first list is tested at the endpoint's full length. Wide ranges get at most 64 addresses.
-- The [gap search](admission-gap-search.md) no longer samples a history of over 2,048 blocks.
+- The [gap search](admission-gap-search.md) no longer samples a history of over 2,048 blocks. A [review](review-of-backfill-tests.md) has since restored up to 48 of its headers.
 
 ## Numbers
 

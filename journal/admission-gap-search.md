@@ -19,7 +19,8 @@ Admission read only enough headers to see 12 logs.
 - The four most suspicious blocks join the probe's verified samples, so saturated blooms cost four blocks' receipts.
   A shown log goes through the same search for a workaround as any other witness.
 
-Since [the budget](admission-budget.md), a longer history gets only the blocks with a gap in their log indexes, and four empty blocks of its dense windows.
+Since [the budget](admission-budget.md), a longer history gets only the blocks with a gap in their log indexes, four empty blocks of its dense windows,
+and up to 48 headers in the gaps of its newer windows ([why](review-of-backfill-tests.md)).
 A short one is read whole, in up to 64 windows.
 
 ## Options

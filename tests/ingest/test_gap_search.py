@@ -52,7 +52,7 @@ async def test_first_fetch_of_a_short_chain_has_a_block_that_range_queries_omit(
     ("own_spacing", "last_block", "has_state_roots", "rate", "max_call_count"),
     [
         pytest.param(0.3, SHORT_LAST_BLOCK, False, 100_000, 4, id="dense"),
-        pytest.param(10, LONG_LAST_BLOCK, False, 100_000, 0, id="long"),
+        pytest.param(10, LONG_LAST_BLOCK, False, 100_000, 48, id="long"),
         pytest.param(10, SHORT_LAST_BLOCK, False, 100_000, SHORT_LAST_BLOCK, id="short"),
         pytest.param(100, SHORT_LAST_BLOCK, True, 100_000, 300, id="idle"),
         pytest.param(10, SHORT_LAST_BLOCK, False, 200, 201, id="rate_limited"),
@@ -67,12 +67,13 @@ async def test_search_of_an_honest_endpoint_stays_within_its_budget(
     assert suspect_count == 0
 
 
-async def test_full_blooms_of_blocks_without_logs_give_only_four_suspects(searches):
-    node = create_node(10, SHORT_LAST_BLOCK)
+@pytest.mark.parametrize("last_block", [SHORT_LAST_BLOCK, LONG_LAST_BLOCK])
+async def test_full_blooms_of_blocks_without_logs_give_only_four_suspects(searches, last_block):
+    node = create_node(10, last_block)
     node.edit_header = lambda header: (
         header | {"logsBloom": f"0x{'f' * 512}", "transactions": [*header["transactions"], header["hash"]]}
     )
-    await check_fetch(node, SHORT_LAST_BLOCK)
+    await check_fetch(node, last_block)
     assert [suspect_count for _, suspect_count in searches] == [4]
 
 

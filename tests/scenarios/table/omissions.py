@@ -96,6 +96,14 @@ ROWS = [
         address_count=3,
     ),
     Scenario(
+        "ranges_lack_half_of_the_newest_third_of_a_long_sparse_history",
+        EXACT,
+        [Omit(lambda log, _: log.block > 2_800 and log.block % 2, Route.RANGE), cap_range(200)],
+        Chain(4_200, own=Scattered(37), other=Scattered(9)),
+        chain_options={"recheck": False},
+        is_recheck_possible=False,
+    ),
+    Scenario(
         "outage_at_the_start_is_followed_by_empty_responses",
         EXACT,
         [During(Stage.BACKFILL, Reply([], Route.LOGS), seconds=5), Backend(0.1, Reply([], Route.RANGE))],

@@ -22,11 +22,12 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 
 SHORT_HISTORY_BLOCK_COUNT = 2_048
-"""In a history of at most this many blocks, every block without a served log is covered.
-
-A budget could cover little of a longer one, so only a few blocks are read: those with a gap in their log
-indexes, and those without logs in a dense window.
-"""
+"""In a history of at most this many blocks, every block without a served log is covered."""
+LONG_HISTORY_SPACINGS, MAX_LONG_HISTORY_HEADER_COUNT = 4, 48
+"""Headers cover little of a longer history, but a few times the distance between its logs show a log index
+that lacks many blocks."""
+OLD_WINDOW_COUNT = 2
+"""The probe samples the headers of the oldest windows itself."""
 MAX_LOG_BLOCK_COUNT, LOG_BLOCK_SHARE = 64, 0.25
 """Blocks with served logs get at most this many headers, and this share of each step."""
 MAX_SPARSE_SHARE = 0.5
@@ -86,8 +87,10 @@ def list_index_gap_blocks(logs: LogBatch) -> list[int]:
 class SearchPlan:
     """Chooses headers, mostly by halving the longest gap that may have a transaction. No I/O and no clock."""
 
-    def __init__(self, windows: Sequence[Window], logs: LogBatch, max_header_count: int) -> None:
-        """`logs` are those of all `windows`."""
+    def __init__(
+        self, windows: Sequence[Window], logs: LogBatch, max_header_count: int, is_short: bool
+    ) -> None:
+        """`logs` are those of all `windows`. Unless the history `is_short`, headers go to the newer gaps."""
         self._heap: list[tuple[int, float, range, bool]] = []
         self._state_roots: dict[int, str] = {}
         self._step = FIRST_STEP
@@ -95,20 +98,21 @@ class SearchPlan:
         log_blocks: list[int] = []
         empty_blocks: list[int] = []
         last_log_block = int(logs.block_number.max(initial=0))
-        for blocks, window_logs in windows:
+        for index, (blocks, window_logs) in enumerate(windows):
             inner = list_log_blocks(window_logs or LogBatch.empty())
             if window_logs is None:
                 continue
             if len(inner) >= MAX_SPARSE_SHARE * len(blocks):
                 empty_blocks += sorted(set(blocks).difference(inner))
                 continue
+            if not is_short and index < OLD_WINDOW_COUNT:
+                continue
             log_blocks += inner
             for lower, upper in pairwise([blocks.start - 1, *inner, blocks.stop]):
                 if upper <= last_log_block:  # `search_index_end` reads the blocks above it.
-                    self._add_gap(
-                        range(lower + 1, upper), needs_bounds=upper - lower > MIN_BOUNDED_GAP_LENGTH
-                    )
-        self._log_blocks = _sample_blocks(log_blocks, MAX_LOG_BLOCK_COUNT)
+                    needs_bounds = upper - lower > MIN_BOUNDED_GAP_LENGTH
+                    self._add_gap(range(lower + 1, upper), needs_bounds)
+        self._log_blocks = _sample_blocks(log_blocks, MAX_LOG_BLOCK_COUNT) if is_short else []
         self._first_blocks = _sample_blocks(list_index_gap_blocks(logs), MAX_SUSPECT_COUNT)
         self._first_blocks += _sample_blocks(empty_blocks, MAX_SUSPECT_COUNT)
         """They are read whatever the budget."""
@@ -160,10 +164,13 @@ async def search_gaps(reader: WitnessReader, windows: Sequence[Window], blocks: 
     if is_admitted or admission.workaround.reads_blocks or reader.widest_filter is not UNFILTERED:
         return []
     logs = LogBatch.concatenate([window.logs or LogBatch.empty() for window in windows])
-    header_count = 2 * len(blocks) if len(blocks) <= SHORT_HISTORY_BLOCK_COUNT else 0
+    is_short = len(blocks) <= SHORT_HISTORY_BLOCK_COUNT
+    spacing = sum(len(window.blocks) for window in windows) / max(1, len(list_log_blocks(logs)))
+    long_count = min(math.ceil(LONG_HISTORY_SPACINGS * spacing), MAX_LONG_HISTORY_HEADER_COUNT)
+    header_count = 2 * len(blocks) if is_short else long_count
     if (rate := reader.client.endpoint.max_requests_per_second) is not None:
         header_count = int(min(header_count, rate * MAX_RATE_LIMITED_SECONDS))
-    plan = SearchPlan(windows, logs, header_count)
+    plan = SearchPlan(windows, logs, header_count, is_short)
     index_gap_blocks = set(list_index_gap_blocks(logs))
     suspects: dict[BlockHeader, Suspicion] = {}
     while numbers := plan.take_blocks():
