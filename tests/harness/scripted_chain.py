@@ -9,6 +9,7 @@ from contextvars import ContextVar
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import eth_abi
+import msgspec
 from eth_hash.auto import keccak
 
 GENESIS_TIMESTAMP = 1_400_000_000
@@ -38,17 +39,17 @@ def build_log(address, signature, indexed=(), **data):
     }
 
 
-def matches_filter(log, log_filter):
-    def accepts(condition, value):
-        options = [condition] if isinstance(condition, str) else condition
-        return not options or value in [option.lower() for option in options]
+def select_logs(logs, log_filter):
+    def build_option_set(condition):
+        return {option.lower() for option in ([condition] if isinstance(condition, str) else condition or ())}
 
-    topics = log_filter.get("topics") or []
-    return (
-        accepts(log_filter.get("address"), log["address"])
-        and len(topics) <= len(log["topics"])
-        and all(map(accepts, topics, log["topics"]))
-    )
+    if addresses := build_option_set(log_filter.get("address")):
+        logs = [log for log in logs if log["address"] in addresses]
+    for index, topics in enumerate(map(build_option_set, log_filter.get("topics") or ())):
+        logs = [log for log in logs if index < len(log["topics"])]
+        if topics:
+            logs = [log for log in logs if log["topics"][index] in topics]
+    return logs
 
 
 class ScriptedChain:
@@ -188,13 +189,8 @@ class ScriptedChain:
         )
         if first_block is None or last_block is None:
             raise RpcError("unknown block")
-        return [
-            log
-            for number in sorted(self._logs)
-            if first_block <= number <= last_block
-            for log in self._logs[number]
-            if matches_filter(log, log_filter)
-        ]
+        numbers = [number for number in sorted(self._logs) if first_block <= number <= last_block]
+        return select_logs([log for number in numbers for log in self._logs[number]], log_filter)
 
 
 def start_rpc_server(chain):
@@ -216,7 +212,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         CLIENT_PORT.set(self.client_address[1])
         answer = self.server.chain.answer
-        body = json.dumps([*map(answer, request)] if isinstance(request, list) else answer(request)).encode()
+        # `json.dumps` holds the GIL for 80 ms per 10,000 logs, which would delay every other response.
+        body = msgspec.json.encode([*map(answer, request)] if isinstance(request, list) else answer(request))
         self.send_response(200)
         self.send_header("Content-Type", "application/json")
         self.send_header("Content-Length", str(len(body)))
