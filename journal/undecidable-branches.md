@@ -127,7 +127,8 @@ This one is a stall. A new leader has a prompt endpoint at the stored tip, and o
 - The prompt one is honest, and the other hangs.
 - The other is honest but slow, and will show a reorg. The prompt one has stopped on the abandoned tip.
 
-They are equal until the call ends or the prompt one shows a new block. So on an idle chain chainfill waits for the timeouts, 21 s, unless the endpoint was already silent under the last leader.
+They are equal until the call ends, since the prompt one may also replay the abandoned branch. So chainfill waits for the timeouts, 21 s, unless the endpoint was already silent under the last leader.
+Ending the wait at a new block served abandoned blocks in 27 of 120 reads beside a right endpoint with 4 s of latency, and ending it after 5 s in 16 of 103. With the full wait it was 0 of 90.
 [A wait of 5 s served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md). An empty store always waits, since it has no stored hash by which to notice another history.
 **Remedy:** remove the endpoint.
 

@@ -98,7 +98,7 @@ ONE_URL = {
 }
 TWO_URLS = {
     "first poll is due": ("1:0:a20 9:0:a20", "wait"),
-    "first poll is due, but the chain grows": ("1:0:a20 2:0:a21", "confirm a21"),
+    "first poll is due beside a node that may grow on an abandoned branch": ("1:0:a20 2:0:a21", "wait"),
     "one lags": ("1:0:a22 1:1:a20", "confirm a22"),
     "silent one is ahead": ("1:0:a25 1:1:a20 5:1:a21", "confirm a21"),
     "one has left": ("1:0:a20 1:1:a20 2:0:b19*32 3:1:a20", "roll back to 18"),

@@ -4,6 +4,8 @@ import contextlib
 import threading
 import time
 
+import pytest
+
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.rpc.client import ANCHOR_ATTEMPTS
 from chainfill.testbed.waiting import wait_until
@@ -49,6 +51,7 @@ def test_endpoint_that_hangs_during_a_catch_up_leaves_it_to_the_other(testbed):
     assert_follows_chain(indexer, "main", healthy)
 
 
+@pytest.mark.xfail(reason="journal/undecidable-branches.md#a-first-poll-that-hangs", strict=False)
 def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed):
     hanging, healthy = chains = [IrregularChain(head_block=100) for _ in range(2)]
     indexer = start_irregular_indexer(testbed, {"main": chains})

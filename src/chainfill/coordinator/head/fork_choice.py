@@ -379,19 +379,17 @@ class _Chooser:
         return is_settled or is_newer_than_higher_block(state, self._heads, head.header)
 
     def _has_slow_source(self) -> bool:
-        """Tell whether a first poll is due from an endpoint that has answered, and so does not hang."""
-        return any(source.is_awaited and source.identified_time > -math.inf for source in self._sources)
+        """Tell whether a first poll is due. Its endpoint may be the only one that shows a reorg."""
+        return any(source.is_awaited for source in self._sources)
 
     def _find_barrier_time(self) -> float:
         """Return since when an unlinked head is known, or a first response is due."""
         choice, now, barrier_time = self._choice, self._now, math.inf
         unlinked = self._unlinked
-        awaited = [source for source in self._sources if source.is_awaited]
         growth_time = -math.inf
-        if choice.line and (awaited or any(now - head.first_time > ARRIVAL_SECONDS for head in unlinked)):
+        if choice.line and any(now - head.first_time > ARRIVAL_SECONDS for head in unlinked):
             growth_time = _Side(choice.line[0], -1, choice.line).growth_time
-        # A node whose branch grows has not stopped, so a leader does not wait for the others beside it.
-        if self._has_slow_source() or (awaited and growth_time == -math.inf):
+        if self._has_slow_source():
             barrier_time = min((head.first_time for head in self._heads), default=now)
         forked = {item.head.source for item in choice.forks if self._is_deep(item)}
         for head in unlinked:
@@ -471,8 +469,7 @@ class _Chooser:
         state, now, (head, branch) = self._state, self._now, target
         side = self._build_side(target, branch.ancestor_block)
         self._choice.reason = _describe_fork(target)
-        is_waiting = head.source.is_sampling or any(source.is_awaited for source in self._sources)
-        is_waiting = self._has_slow_source() or (is_waiting and side.growth_time == -math.inf)
+        is_waiting = self._has_slow_source() or (head.source.is_sampling and side.growth_time == -math.inf)
         if is_waiting or not _is_identified(side):
             return False
         if self._is_deep(target):
