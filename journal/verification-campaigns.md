@@ -37,3 +37,12 @@ With the new features, `src` grew from 84,300 to about 94,000 lines.
 
 Seed 522245383 lost two thirds of its events in 7 of 65 runs. Scans omitted half of the blocks, and a scan's first proven range was block 0 alone. So its listed window was that block, and the other comparison covered 8 dense blocks.
 A scan with few served blocks is now compared with a list of addresses over 64 blocks: 56 of 56 runs are right. The first fix still drew that window from the served blocks, and changed nothing.
+
+| Commit | Option | First seed | Runs | Wrong digests | Wrongly stalled or failed |
+|---|---|---|---|---|---|
+| f9de1427 | | 789465123 | 200 | 1, fixed | 1, fixed |
+| 58ec9e5a | `--head` | 885048458 | 60 | 0 | 21: the new follower waited for a block beside a stopped node |
+| e0030b3b | `--head` | 452368529 | 40 | 0 | 0 |
+| abb98527 | | 522245356 | 150 | 1, fixed | 0 |
+
+[endpoint-admission.md](endpoint-admission.md#campaigns-during-the-review) has three more batches. The seeds with system logs in the first table are [fixed](proving-new-blocks.md).
