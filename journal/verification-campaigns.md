@@ -44,6 +44,8 @@ A scan with few served blocks is now compared with a list of addresses over 64 b
 | 58ec9e5a | `--head` | 885048458 | 60 | 0 | 21: the new follower waited for a block beside a stopped node |
 | e0030b3b | `--head` | 452368529 | 40 | 0 | 0 |
 | abb98527 | | 522245356 | 150 | 1, fixed | 0 |
+| e6dd9e61 | `--head` | 232553743 | 24 | 0 | 0 |
+| e6dd9e61 | | 165375748 | 120 | 1, open | 2, open: 165375829, 165375841 |
 
 [endpoint-admission.md](endpoint-admission.md#campaigns-during-the-review) has three more batches. The seeds with system logs in the first table are [fixed](proving-new-blocks.md).
 
