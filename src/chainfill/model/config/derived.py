@@ -1,0 +1,32 @@
+"""Definitions of the data that is derived from a chain's events: transaction fields, calls and views."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from chainfill.model.abi.model import Event
+
+TransactionField = Literal["from", "to", "value", "gas_used", "effective_gas_price"]
+CallTiming = Literal["first_event", "every_event", "latest"]
+
+
+class CallDefinition(Struct, frozen=True):
+    """One `[calls.NAME]` table on one chain."""
+
+    name: str
+    fingerprint: str
+    """16 hex digits over all that decides its rows, the source's fingerprint included, and over no name."""
+    source_name: str
+    event: Event
+    contract_paths: tuple[tuple[int, ...], ...]
+    """Parameters of `event` that hold the contracts to call. Empty selects the one that emitted it."""
+    argument_paths: tuple[tuple[int, ...], ...]
+    signature: str
+    timing: CallTiming = "first_event"
+
+
+class ViewDefinition(Struct, frozen=True):
+    """One `[views.NAME]` table on one chain."""
+
+    name: str
+    sql: str
