@@ -11,6 +11,7 @@ import psutil
 
 from chainfill.api.server import run_api
 from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.replica import ChainReplica
 from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
 from chainfill.storage import BlobStore, ObjectStore
@@ -119,6 +120,18 @@ class Server:
         with contextlib.suppress(aiohttp.ClientConnectionError):
             return bool(await self.get("/healthz"))
         return False
+
+
+def record_replica_logs(monkeypatch):
+    """Return a set that gains both logs of each replica that synchronizes: the batched and the direct one."""
+    logs, synchronize = set(), ChainReplica.synchronize
+
+    async def record_and_synchronize(replica, is_batched=False):
+        logs.update([replica.log, replica._batched_log])
+        await synchronize(replica, is_batched)
+
+    monkeypatch.setattr(ChainReplica, "synchronize", record_and_synchronize)
+    return logs
 
 
 class Deployment:

@@ -12,7 +12,7 @@ from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.stored_config import apply_config
 from chainfill.query.scan.scanner import Scanner
-from tests.api.deployment import CONFIG_KEY
+from tests.api.deployment import CONFIG_KEY, record_replica_logs
 from tests.api.scripted_leader import (
     FACTORY,
     GENESIS_TIME,
@@ -366,17 +366,14 @@ async def test_query_waits_for_the_state_that_another_process_has_reported(
 ):
     read_log, lagging_logs, is_released = CommitLog.read, set(), asyncio.Event()
 
-    async def read_and_register(log, sequence):
-        lagging_logs.add(log)
-        return await read_log(log, sequence)
-
     async def read_after_release(log, sequence):
         if log in lagging_logs:
             await is_released.wait()
         return await read_log(log, sequence)
 
-    monkeypatch.setattr(CommitLog, "read", read_and_register)
+    known_logs = record_replica_logs(monkeypatch)
     await server.get("")
+    lagging_logs.update(known_logs)
     monkeypatch.setattr(CommitLog, "read", read_after_release)
     other_process = await deployment.start_server()
     await leader.mine_blocks(1)

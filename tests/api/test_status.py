@@ -7,7 +7,7 @@ from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.stored_config import apply_config
 from chainfill.model.config import parse_config
 from chainfill.query import snapshots
-from tests.api.deployment import CONFIG_KEY
+from tests.api.deployment import CONFIG_KEY, record_replica_logs
 from tests.api.scripted_leader import CONFIG_TEXT, TOKEN
 
 
@@ -15,10 +15,9 @@ async def test_cut_off_process_never_reports_a_lower_watermark_than_its_node_has
     deployment, server, leader, monkeypatch
 ):
     read_log = CommitLog.read
-    known_logs, cut_off_logs = set(), set()
+    known_logs, cut_off_logs = record_replica_logs(monkeypatch), set()
 
     async def read_unless_cut_off(log, sequence):
-        known_logs.add(log)
         tail = await read_log(log, sequence)
         if log in cut_off_logs:
             raise MetadataUnavailableError("no quorum")
