@@ -100,10 +100,6 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Ingest into Garage on separate machines](object-store-ingest.md)
 - [The segment format](segment-format.md)
 
-## Derived data
-
-- [Tests that changed with the verification redesign](review-of-changed-tests.md)
-
 ## Lookups and streams
 
 - [Sharing capacity among keys](admission.md)
@@ -140,6 +136,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [The promise checker](promise-checker.md)
 - [Figures of release 0.1.0](release-figures.md)
 - [Review of the fault tests that changed with the backfill](review-of-backfill-tests.md)
+- [Tests that changed with the verification redesign](review-of-changed-tests.md)
 - [Review of the tests that changed with the block tree](review-of-head-tests.md)
 - [The table of provider scenarios](scenario-table.md)
 - [The simulator: 2 billion logs with no storage](simulator.md)
