@@ -39,6 +39,11 @@ def run_case(case, options):
     resource.setrlimit(resource.RLIMIT_CPU, (MAX_CPU_SECONDS, MAX_CPU_SECONDS))
     seed_generators(options.seed)
     scenario, variant = CASES[case]
+    if options.filter and not scenario.chain.filter_value_count:
+        chain = dataclasses.replace(
+            scenario.chain, filter_value_count=options.filter, excluded=scenario.chain.own
+        )
+        scenario = dataclasses.replace(scenario, chain=chain)
     with tempfile.TemporaryDirectory() as directory:
         try:
             run = ScenarioRun(scenario, variant, Path(directory), options.seed, options.hold)
@@ -97,6 +102,9 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="of the chain, the faults and the indexer")
     parser.add_argument("--hold", type=float, default=0, help="virtual seconds that each outcome must last")
     parser.add_argument("--recheck-delay", type=float, default=3, help="replaces the indexer's 45 seconds")
+    parser.add_argument(
+        "--filter", type=int, default=0, help="gives each source a filter with this many values"
+    )
     parser.add_argument("--log", action="store_true", help="write the indexer's log to stderr")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()

@@ -53,6 +53,10 @@ class Chain:
     """What each of those adds to its block's bloom."""
     system: Blocks = ()
     """Events outside the transactions, the receipts, the bloom and the root."""
+    filter_value_count: int = 0
+    """If it is not 0, `id` is indexed, and the sources keep the values from 1 through this one."""
+    excluded: Blocks = ()
+    """Logs of the declared contract with other values of `id`."""
     skipped: Collection[int] = ()
     """Numbers without a block."""
     first_block: int = 0
@@ -134,11 +138,15 @@ class ChainData:
             (
                 log.block,
                 log.transaction_hash,
-                CHILD if log.address == FACTORY else str(log.row),
+                CHILD
+                if log.address == FACTORY
+                else str(int(log.topics[1], 16) if log.topics[1:] else log.row),
                 (log.transaction_index, log.index),
             )
             for log in self.logs
-            if log.address in (OWN, SECOND, FACTORY, CHILD) and log.topics
+            if log.address in (OWN, SECOND, FACTORY, CHILD)
+            and log.topics
+            and all(int(topic, 16) <= chain.filter_value_count for topic in log.topics[1:])
         ]
         self.format_header = cache(self.format_header)
 
@@ -168,7 +176,23 @@ class ChainData:
             logs.insert(index, (f"0x{contract:02x}{'d0' * 19}", (topic,), False))
         for number in self._list_blocks(chain.system):
             contents[number].append((OWN, (TOPIC,), True))
+        if chain.filter_value_count:
+            self._add_arguments(contents)
         return contents
+
+    def _add_arguments(self, contents):
+        value_count = self.chain.filter_value_count
+        for logs in contents.values():
+            for index, (address, topics, is_system) in enumerate(logs):
+                if topics and address != FACTORY:
+                    logs[index] = (
+                        address,
+                        (*topics, f"0x{self._random.randint(1, value_count):064x}"),
+                        is_system,
+                    )
+        for number in self._list_blocks(self.chain.excluded):
+            value = value_count + self._random.randint(1, 20)
+            contents[number].insert(0, (OWN, (TOPIC, f"0x{value:064x}"), False))
 
     def has_block(self, number):
         return self.chain.first_block <= number <= self.chain.last_block and number not in self.chain.skipped

@@ -53,17 +53,21 @@ def format_config(scenario, entries, portal_url=None):
     addresses = addresses if scenario.address_count else "*"
     events = (f"Other{index}()" for index in range(10_000))
     events = (event for event in events if f"0x{keccak(event.encode()).hex()}" < TOPIC)
-    events = [*(next(events) for _ in range(scenario.topic_count - 1)), EVENT]
+    event, filter_line = EVENT, ""
+    if chain.filter_value_count:
+        event = EVENT.replace(" id", " indexed id")
+        filter_line = f"\nfilter.Ping.id = {[*range(1, chain.filter_value_count + 1)]}"
+    events = [*(next(events) for _ in range(scenario.topic_count - 1)), event]
     lines = [
         f"[chains.test]\nchain_id = {chain.chain_id}\nrpc_urls = [{urls}]",
         _format_options(scenario.chain_options | ({"portal_url": portal_url} if portal_url else {}), "\n"),
-        f"[sources.Contract]\nevents = {json.dumps(events)}",
+        f"[sources.Contract]\nevents = {json.dumps(events)}{filter_line}",
         f"chains.test = {{ addresses = {json.dumps(addresses)}, start_block = {scenario.start_block} }}",
     ]
     if chain.child:
         lines += [
             f'[sources.Factory]\nevents = ["{CREATION_EVENT}"]\nchains.test.addresses = ["{FACTORY}"]',
-            f'[sources.Child]\nevents = ["{EVENT}"]',
+            f'[sources.Child]\nevents = ["{event}"]{filter_line}',
             'factories = [{ source = "Factory", event = "Created", parameter = "child" }]',
         ]
     return "\n".join(lines) + "\n"

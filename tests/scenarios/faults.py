@@ -43,6 +43,8 @@ class Call:
     addresses: tuple[str, ...] = ()
     topics: tuple[str, ...] = ()
     is_by_hash: bool = False
+    arguments: tuple[str, ...] = ()
+    """The values of the second topic."""
 
     @property
     def block(self):
@@ -203,7 +205,7 @@ class Redirect(Fault):
 
 class IgnoreTopics(Fault):
     def edit_call(self, call):
-        call.topics = ()
+        call.topics = call.arguments = ()
 
 
 @dataclass

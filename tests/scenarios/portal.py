@@ -49,11 +49,14 @@ class Portal(Provider):
         """One filter for a superset of the query's log requests."""
         conditions = {
             name: [value for item in query["logs"] for value in item[name]]
-            for name in ("address", "topic0")
+            for name in ("address", "topic0", "topic1")
             if all(name in item for item in query["logs"])
         }
         parameter = {"fromBlock": hex(query["fromBlock"]), "toBlock": hex(query["toBlock"])}
-        parameter |= {"address": conditions.get("address"), "topics": [conditions.get("topic0")]}
+        parameter |= {
+            "address": conditions.get("address"),
+            "topics": [conditions.get("topic0"), conditions.get("topic1")],
+        }
         call = self._parse_call("eth_getLogs", parameter)
         assert call.route == Route.RANGE
         return call

@@ -101,7 +101,8 @@ class Provider:
             keys = ["blockHash"] if route == Route.HASH else ["fromBlock", "toBlock"]
             references = [parameter.get(key, "latest") for key in keys]
             conditions["addresses"] = _list_values(parameter.get("address"))
-            conditions["topics"] = _list_values((parameter.get("topics") or [None])[0])
+            topics = [*(parameter.get("topics") or ()), None, None]
+            conditions["topics"], conditions["arguments"] = map(_list_values, topics[:2])
         numbers = [self._resolve_block(reference, timeline.head_block) for reference in references]
         if route == Route.TRANSACTION_RECEIPT:
             numbers = [numbers[0] >> 24]
@@ -157,6 +158,8 @@ class Provider:
             for log in self._data.list_logs(blocks)
             if (not addresses or log.address in addresses) and (not topics or topics.intersection(log.topics))
         ]
+        if call.arguments:
+            logs = [log for log in logs if log.topics[1:] and log.topics[1] in call.arguments]
         for fault in faults:
             logs = fault.edit_logs(logs, call)
         return list(map(self._data.format_log, logs))

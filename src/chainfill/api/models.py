@@ -72,6 +72,8 @@ class EventDeclaration(Struct):
     topic0: str | None
     table: str
     arguments: list[Argument]
+    filter: dict[str, list[str]] | UnsetType = UNSET
+    """The indexed topics that the source keeps, by parameter name."""
 
 
 class Factory(Struct):

@@ -252,12 +252,15 @@ def _describe_arguments(parameters: Sequence[Parameter]) -> list[models.Argument
 
 def _describe_event(table: EventTable) -> models.EventDeclaration:
     event = table.event
+    lists = zip((item for item in event.parameters if item.indexed), event.argument_filter, strict=False)
+    kept_topics = {item.name: [f"0x{value.hex()}" for value in values] for item, values in lists if values}
     return models.EventDeclaration(
         name=event.name,
         signature=event.signature,
         topic0=None if event.anonymous else f"0x{event.topic0.hex()}",
         table=table.qualified_name,
         arguments=_describe_arguments(event.parameters),
+        filter=kept_topics or msgspec.UNSET,
     )
 
 

@@ -45,10 +45,10 @@ def write_config(
 
     from chainfill.model.abi import load_abi
     from chainfill.model.config import load_config, parse_config
+    from chainfill.model.config.addresses import parse_address
     from chainfill.model.config.editing import add_contract, find_source_name
     from chainfill.model.config.endpoints import build_endpoints
     from chainfill.model.config.loader import check_name
-    from chainfill.model.config.sources import parse_address
     from chainfill.model.config.template import ConfigTemplate, find_creation_candidates
     from chainfill.runtime.files import write_file
 

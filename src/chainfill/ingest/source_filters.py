@@ -1,15 +1,16 @@
 """The contracts and events whose logs a task needs."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.model.abi.model import Event
+from chainfill.model.abi.model import ArgumentFilter, Event
 from chainfill.model.config.model import FactoryRule
 from chainfill.model.matching import Matcher
-from chainfill.rpc.log_filter import collect_topics, pack_addresses
+from chainfill.rpc.log_filter import LogFilter, collect_topics, pack_addresses
 
 Contracts = bytes | tuple[FactoryRule, int]
 """An address, or the children that a rule announces through a block."""
@@ -17,7 +18,7 @@ Contracts = bytes | tuple[FactoryRule, int]
 
 @dataclass(frozen=True, eq=False)
 class SourceFilter:
-    """The logs of one source that a task needs."""
+    """The logs that a task needs of those events of one source that have the same `argument_filter`."""
 
     key: str
     source_index: int
@@ -34,6 +35,14 @@ class SourceFilter:
     @cached_property
     def topics(self) -> tuple[bytes, ...] | None:
         return collect_topics(self.events)
+
+    @property
+    def arguments(self) -> ArgumentFilter:
+        return self.events[0].argument_filter
+
+    def build_log_filter(self, matcher: Matcher) -> LogFilter:
+        addresses = None if self.address_count is None else self.get_addresses(matcher)
+        return LogFilter(self.topics, addresses, self.arguments)
 
     def get_addresses(self, matcher: Matcher) -> NDArray[np.uint8]:
         if not self.address_count:
@@ -68,17 +77,18 @@ def build_source_filters(
     for index, source in enumerate(sources):
         if not source_mask >> index & 1 or source.start_block > last_block:
             continue
-        events = tuple(
-            event for event in source.events if not creation_only or (index, event) in creation_events
-        )
+        event_groups = defaultdict[ArgumentFilter, list[Event]](list)
+        for event in source.events:
+            if not creation_only or (index, event) in creation_events:
+                event_groups[event.argument_filter].append(event)
         address_count: int | None = len(source.addresses)
         if source.matches_any_address or (source.factories and pending_discovery_mask >> index & 1):
             address_count = None
         elif source.factories:
             child_count = matcher.child_sets[source.fingerprint].count_children(last_block)
             address_count = len(source.addresses) + child_count
-        if events and address_count != 0:
-            key = source.fingerprint + "c" * creation_only
+        for number, events in enumerate(map(tuple, event_groups.values()) if address_count != 0 else ()):
+            key = source.fingerprint + "c" * creation_only + (f"-{number}" if number else "")
             rules = ((rule, min(source.end_block, last_block)) for rule in source.factories)
             contracts = frozenset[Contracts]((*source.addresses, *rules))
             stored_parts = [part for part in omitted if part.name == source.name]

@@ -74,7 +74,7 @@ class _Comparison:
         if old.fingerprint == new.fingerprint:
             return MAX_BLOCK
         old_rules, new_rules = (
-            {(parent, event.layout, path) for parent, event, path in rules}
+            {(parent, (event.layout, event.argument_filter), path) for parent, event, path in rules}
             for rules in self._list_rules(name)
         )
         blocks = [self._get_start_block(parent for parent, _, _ in old_rules ^ new_rules)]

@@ -155,7 +155,7 @@ def measure_shape(call: Call, batch_size: int) -> RequestShape:
         batch_size,
         len(_list_blocks(call)),
         max(1, len(msgspec.json.encode(query.get("address"))) // _ADDRESS_TEXT_SIZE),
-        len(query["topics"][0]) if "topics" in query else 1,
+        max(len(values or ()) for values in query["topics"]) if "topics" in query else 1,
         int("address" not in query),
     )
 
@@ -171,7 +171,10 @@ def resize_call(call: Call, shape: RequestShape) -> Call:
         query |= {"fromBlock": hex(first_block), "toBlock": hex(first_block + block_count - 1)}
     if shape.block_count == 0:
         # Values that match no log separate a limit on the filter from one on the results.
-        query["topics"] = [_generate_unused_values(min(shape.topic_count, own_shape.topic_count), 32)]
+        query["topics"] = [
+            values and _generate_unused_values(min(shape.topic_count, len(values)), 32)
+            for values in query.get("topics", [[""]])
+        ]
         if not (shape.is_topic_scan and own_shape.is_topic_scan):
             query["address"] = _generate_unused_values(min(shape.address_count, own_shape.address_count), 20)
     return Call(call.method, (query,))

@@ -1,6 +1,7 @@
 """The table. Each module has the rows of one subject."""
 
 from tests.scenarios.table import (
+    argument_filters,
     caps,
     catch_up,
     combined,
@@ -28,6 +29,7 @@ _MODULES = (
     old_forks,
     combined,
     portal,
+    argument_filters,
 )
 _CASES = [
     (f"{module.__name__.rpartition('.')[2]}/{row.name}/{variant}", (row, variant))

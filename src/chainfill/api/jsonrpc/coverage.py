@@ -2,10 +2,12 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from itertools import zip_longest
 
 import numpy as np
 
 from chainfill.metastore.coverage import BlockSet
+from chainfill.model.abi.model import Event
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.model.logs import MAX_TOPIC_COUNT
 from chainfill.model.matching import ChildSet
@@ -46,18 +48,28 @@ class RpcFilter:
     """Per position; empty means any. As in geth, a log needs a topic at each position."""
 
 
+def _covers_topics(event: Event, topic0: bytes, log_filter: RpcFilter) -> bool:
+    """Tell whether the source of `event` keeps its logs for all arguments that `log_filter` admits."""
+    lists = zip_longest(event.argument_filter, log_filter.topics[1:], fillvalue=())
+    return (
+        event.topic0 == topic0
+        and not event.anonymous
+        and all(not kept or (requested and set(requested) <= set(kept)) for kept, requested in lists)
+    )
+
+
 def _list_wildcard_blocks(
-    definition: ChainDefinition, topic0: bytes, min_topic_count: int
+    definition: ChainDefinition, topic0: bytes, log_filter: RpcFilter
 ) -> list[tuple[int, int]]:
     """A wildcard source also matches on the topic count, so each count that the filter admits needs one."""
     gaps = []
-    for topic_count in range(min_topic_count, MAX_TOPIC_COUNT + 1):
+    for topic_count in range(len(log_filter.topics), MAX_TOPIC_COUNT + 1):
         gaps += BlockSet(
             (source.start_block, source.end_block)
             for source in definition.sources
             if source.matches_any_address
             for event in source.events
-            if event.topic0 == topic0 and event.topic_count == topic_count and not event.anonymous
+            if event.topic_count == topic_count and _covers_topics(event, topic0, log_filter)
         ).list_gaps(0, MAX_BLOCK)
     return BlockSet(gaps).list_gaps(0, MAX_BLOCK)
 
@@ -86,8 +98,26 @@ def check_topics(log_filter: RpcFilter) -> None:
         )
 
 
-def _declares_topic(source: Source, topic0: bytes) -> bool:
-    return any(event.topic0 == topic0 and not event.anonymous for event in source.events)
+def _declares_topic(source: Source, topic0: bytes, log_filter: RpcFilter) -> bool:
+    return any(_covers_topics(event, topic0, log_filter) for event in source.events)
+
+
+def _describe_excluded_arguments(definition: ChainDefinition, topic0: bytes, log_filter: RpcFilter) -> str:
+    for source in definition.sources:
+        for event in source.events:
+            if (
+                event.topic0 == topic0
+                and event.argument_filter
+                and not _covers_topics(event, topic0, log_filter)
+            ):
+                positions = (
+                    f"topics[{index}]" for index, kept in enumerate(event.argument_filter, 1) if kept
+                )
+                return (
+                    f" Source {source.name} has it only for its `filter`, so {' and '.join(positions)} "
+                    "must list values of that filter."
+                )
+    return ""
 
 
 def can_cover(definition: ChainDefinition, log_filter: RpcFilter) -> bool:
@@ -112,11 +142,11 @@ def check_coverage(
     late_error: LateChildError | None = None
     last_block = MAX_BLOCK
     for topic0 in dict.fromkeys(log_filter.topics[0]):
-        wildcard_blocks = _list_wildcard_blocks(definition, topic0, len(log_filter.topics))
+        wildcard_blocks = _list_wildcard_blocks(definition, topic0, log_filter)
         declaring_starts = [
             (starts, source.end_block)
             for source, starts in zip(definition.sources, source_starts, strict=True)
-            if _declares_topic(source, topic0)
+            if _declares_topic(source, topic0, log_filter)
         ]
         for address in addresses or [b""]:
             blocks = BlockSet(
@@ -136,10 +166,14 @@ def check_coverage(
                 )
             if not blocks:
                 factories = any(
-                    item.factories and _declares_topic(item, topic0) for item in definition.sources
+                    item.factories and _declares_topic(item, topic0, log_filter)
+                    for item in definition.sources
                 )
                 error_type = UnknownChildError if address and factories else UncoveredFilterError
-                raise error_type(f"The config does not index topic 0x{topic0.hex()} for {emitter}.")
+                raise error_type(
+                    f"The config does not index topic 0x{topic0.hex()} for {emitter}."
+                    + _describe_excluded_arguments(definition, topic0, log_filter)
+                )
             message = (
                 f"Topic 0x{topic0.hex()} is indexed for {emitter} from block {start_block}, "
                 f"and fromBlock is {first_block}."

@@ -188,6 +188,8 @@ async def examine_failed_check(client: EndpointClient, log: ReferenceLog, blocks
 
 def _list_omitted_logs(query: Query, served: LogBatch, limits: EndpointLimits) -> list[ReferenceLog]:
     """Return the known logs of the endpoint that `served` should have, and lacks."""
+    if query.log_filter.arguments:
+        return []  # A known log does not say which arguments it has.
     known_logs = [limits.lowest_reference_log, limits.highest_reference_log]
     known_logs += (finding.log for finding in limits.admission.findings)
     topics, addresses = query.log_filter.topics, query.log_filter.addresses

@@ -9,6 +9,7 @@ from itertools import accumulate, compress
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
@@ -54,7 +55,10 @@ class Query(NamedTuple):
 
     @property
     def shape(self) -> FilterShape:
-        return FilterShape(self.log_filter.address_count, len(self.log_filter.topics or ()), len(self.blocks))
+        log_filter = self.log_filter
+        mask = sum(bool(values) << index for index, values in enumerate(log_filter.arguments))
+        counts = log_filter.address_count, len(log_filter.topics or ()), len(self.blocks)
+        return FilterShape(*counts, log_filter.argument_count, mask)
 
 
 def find_missing_logs(witnesses: LogBatch, served: LogBatch, needed: LogFilter | None = None) -> LogBatch:
@@ -194,7 +198,14 @@ def build_witness_filter(shape: FilterShape, logs: LogBatch, is_last: bool = Tru
     if shape.address_count:
         values = list_values(map(bytes, logs.address), shape.address_count)
         addresses = np.frombuffer(bytearray().join(values), np.uint8).reshape(-1, 20)
-    return LogFilter(topics, addresses)
+    position_count = shape.argument_mask.bit_length() if topics else 0
+    arguments = tuple(
+        tuple(list_values(map(bytes, logs.topics[:, index + 1]), shape.argument_count))
+        if shape.argument_mask >> index & 1
+        else ()
+        for index in range(position_count)
+    )
+    return LogFilter(topics, addresses, arguments)
 
 
 def enlarge_shape(
@@ -210,12 +221,14 @@ def enlarge_shape(
         enlarge_count(shape.address_count, address_growth, limits.max_addresses),
         enlarge_count(shape.topic_count, LIST_GROWTH, max_topics),
         enlarge_count(shape.block_count, width_growth, limits.max_range),
+        enlarge_count(shape.argument_count, LIST_GROWTH, min(limits.max_topics, LIST_GROWTH)),
+        shape.argument_mask,
     )
 
 
 def limit_lists(shape: FilterShape) -> FilterShape:
     """A long list of addresses matches most blooms, so a node would read every block of a wide range."""
-    return FilterShape(min(shape.address_count, MAX_WIDE_ADDRESS_COUNT), shape.topic_count, shape.block_count)
+    return replace(shape, address_count=min(shape.address_count, MAX_WIDE_ADDRESS_COUNT))
 
 
 def draw_window(blocks: range, block_count: float) -> range:

@@ -4,6 +4,7 @@ The ways are a fixed list: narrower ranges, shorter lists, fewer conditions, and
 """
 
 import asyncio
+import dataclasses
 import logging
 import random
 from collections import Counter
@@ -65,9 +66,18 @@ async def check_shape(
     Return whether it has done so, or the fault. Each of `response_count` responses may be another backend's.
     """
     witnesses = Query(LogFilter(None, None), query.blocks).select_logs(witnesses)
-    witnesses = witnesses.take(witnesses.topic_count >= min(1, shape.topic_count))
-    if not witnesses or reader.admission.workaround.reads_blocks:
-        return False
+    plain_result: Finding | bool = False
+    if shape.argument_mask:
+        # A few values match too few witnesses to show a fault of some blocks, so rare events come first.
+        plain_shape = replace(shape, argument_count=0, argument_mask=0)
+        plain_query = query._replace(log_filter=LogFilter((bytes(32),), query.log_filter.addresses))
+        plain_result = await check_shape(
+            reader, plain_query, plain_shape, witnesses, response_count, may_wait, choose_events
+        )
+    min_topic_count = min(1, shape.topic_count) + shape.argument_mask.bit_length()
+    witnesses = witnesses.take(witnesses.topic_count >= min_topic_count)
+    if not witnesses or reader.admission.workaround.reads_blocks or isinstance(plain_result, Finding):
+        return plain_result
     events = choose_events(avoid_other_sources(witnesses, query.log_filter, reader.source_filter), query)
     query = Query(build_witness_filter(shape, events), query.blocks)
     witnesses, has_passed, empty_count = query.select_logs(witnesses), False, 0
@@ -118,10 +128,10 @@ async def find_workaround(
     With `is_proven`, the range proof has accepted the response, so that no hidden cap explains it.
     With `may_wait`, an outage or a trailing log index is left to end by itself.
     """
-    log = build_reference_log(missing, int(missing.block_number.argsort()[len(missing) // 2]))
-    expected = Query(build_reference_filter(log), range(log.block_number, log.block_number + 1)).select_logs(
-        witnesses
-    )
+    log = build_reference_log(missing, row := int(missing.block_number.argsort()[len(missing) // 2]))
+    arguments = tuple((topic,) for topic in missing.get_topics(row)[1 : 1 + len(query.log_filter.arguments)])
+    log_filter = dataclasses.replace(build_reference_filter(log), arguments=arguments)
+    expected = Query(log_filter, range(log.block_number, log.block_number + 1)).select_logs(witnesses)
     finding = await _Search(reader, query, expected, is_proven).find_fault(may_wait)
     if finding is None or reader.is_outdated:
         return None
@@ -383,7 +393,12 @@ class _Search:
             )
             is_cap = log_count >= MIN_HIDDEN_CAP and range_count == len(self._log_counts) >= MIN_FAILURE_COUNT
             return Workaround(hidden_cap=log_count) if is_cap and self._has_inner_omission else workaround
-        for name, limit_name in ("address_count", "max_addresses"), ("topic_count", "max_topics"):
+        limit_names = {
+            "address_count": "max_addresses",
+            "topic_count": "max_topics",
+            "argument_count": "max_topics",
+        }
+        for name, limit_name in limit_names.items():
 
             async def accepts_count(count: int, name: str = name) -> bool:
                 # A node may read only the first or only the last values of a list.
@@ -398,6 +413,7 @@ class _Search:
                 count = 1 if await accepts_count(count) else await bisect_boundary(1, count, accepts_count)
                 return replace(Workaround(), **{limit_name: count})
         for workaround in (
+            Workaround(drops_arguments=True),
             Workaround(drops_addresses=True),
             Workaround(drops_topics=True),
             Workaround(drops_addresses=True, drops_topics=True),
@@ -405,7 +421,7 @@ class _Search:
             wider = log_filter.apply_workaround(workaround)
             if wider is not log_filter and await self._is_confirmed(Query(wider, blocks)):
                 return workaround
-        listed = Query(LogFilter(log_filter.topics, self._expected.address[:1]), blocks)
+        listed = Query(dataclasses.replace(log_filter, addresses=self._expected.address[:1]), blocks)
         is_scan_forced = self._reader.admission.workaround.drops_addresses
         if not (shape.address_count or is_scan_forced) and await self._is_confirmed(listed):
             return Workaround(requires_address=True)

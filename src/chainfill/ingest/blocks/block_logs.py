@@ -168,7 +168,7 @@ async def renumber_receipt_logs(
     if len(find_renumbered(sample, logs, match_logs(sample, logs))):
         # The receipts have shown the addresses, by which the filter can be split further.
         with contextlib.suppress(OversizedBlockError, InvalidResponseError):
-            by_address = LogFilter(log_filter.topics, addresses)
+            by_address = LogFilter(log_filter.topics, addresses, log_filter.arguments)
             return merge_responses(
                 await _fetch_untruncated(client, header, by_address, MIN_HIDDEN_CAP, False, []), logs
             )

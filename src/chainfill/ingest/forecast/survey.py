@@ -23,7 +23,7 @@ from chainfill.rpc.anchored_calls import read_header
 from chainfill.rpc.calls import Call
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError
 from chainfill.rpc.headers import BlockHeader, BlockReference, build_header_call
-from chainfill.rpc.log_filter import LogFilter, build_head_filter, collect_topics, pack_addresses
+from chainfill.rpc.log_filter import LogFilter, build_event_filter, build_head_filter, pack_addresses
 from chainfill.rpc.parser.values import parse_quantity
 from chainfill.rpc.transport.http import RpcTransport
 from chainfill.storage import SegmentWriter
@@ -228,8 +228,8 @@ async def _survey_children(windows: WindowSampler, matcher: Matcher, survey: Sur
     if addresses is None and caps.requires_address:
         addresses = pack_addresses({item for rule in rules for item in sources[rule.parent_index].addresses})
     is_listed = addresses is not None and (caps.requires_address or len(addresses) <= caps.max_addresses)
-    log_filter = LogFilter(
-        collect_topics(rule.event for rule in rules),
+    log_filter = build_event_filter(
+        [rule.event for rule in rules],
         addresses[: caps.max_addresses] if addresses is not None and is_listed else None,
     )
     blocks = survey.blocks
@@ -257,7 +257,7 @@ async def _survey_children(windows: WindowSampler, matcher: Matcher, survey: Sur
 def _build_sampling_filter(matcher: Matcher, survey: Survey) -> LogFilter:
     """List the addresses if the backfill can, since other contracts may have far more logs."""
     sources, caps = matcher.definition.sources, survey.caps
-    topics = build_head_filter(sources).topics
+    events = [event for source in sources for event in source.events]
     declared = pack_addresses({address for source in sources for address in source.addresses})
     addresses = np.concatenate(
         [declared, *(item.get_addresses(MAX_BLOCK) for item in matcher.child_sets.values())]
@@ -269,6 +269,6 @@ def _build_sampling_filter(matcher: Matcher, survey: Survey) -> LogFilter:
         survey.listed_share = (
             1.0 if is_complete and len(listed) == len(addresses) else len(listed) / address_count
         )
-        return LogFilter(topics, listed)
+        return build_event_filter(events, listed)
     survey.is_scan = True
-    return LogFilter(topics, None)
+    return build_event_filter(events, None)

@@ -52,7 +52,7 @@ class FilterGroup(NamedTuple):
             addresses = np.concatenate([item.get_addresses(matcher) for item in group.source_filters])
             address_lists = np.array_split(np.ascontiguousarray(addresses[::-1]), group.list_count)
         return [
-            LogFilter(topics and topics[::-1], addresses)
+            LogFilter(topics and topics[::-1], addresses, tuple(values[::-1] for values in group.arguments))
             for topics in ((topic_lists or [group.topics]) if self.has_topics else [None])
             for addresses in address_lists
         ]
@@ -126,7 +126,7 @@ def _list_plans(
     for scan_count in range(1 if limits.requires_address else len(optional) + 1):
         groups = build_plan(required + optional[:scan_count], optional[scan_count:], limits).groups
         yield [FilterGroup(group, True) for group in groups]
-        lists = [group for group in groups if not group.is_scan and group.topics]
+        lists = [group for group in groups if not (group.is_scan or group.arguments) and group.topics]
         # The contracts of a source with a stored part have logs that were compared earlier.
         has_stored_part = any(item.has_stored_part for item in source_filters)
         if 0 < sum(group.list_count for group in lists) <= MAX_LISTS_WITHOUT_TOPICS and not has_stored_part:

@@ -14,7 +14,8 @@ def has_source_bloom(header: BlockHeader, known_bits: int, source: Source, child
     bloom, addresses = int.from_bytes(header.logs_bloom or b""), list(source.addresses)
     if children is not None and children.count_children(header.number) <= MAX_BLOOM_ADDRESS_COUNT:
         addresses += map(bytes, children.get_addresses(header.number))
-    topics = [event.topic0 for event in source.events if not event.anonymous]
+    # A bloom does not show which log has a value, or at which position.
+    topics = [event.topic0 for event in source.events if not (event.anonymous or event.argument_filter)]
     probability, unexplained_bits = 1.0, 0
     for values in (topics,) if source.matches_any_address else (topics, addresses[:MAX_BLOOM_ADDRESS_COUNT]):
         if not (matches := [bits for bits in map(compute_bloom_bits, values) if not bits & ~bloom]):

@@ -2,6 +2,9 @@
 
 from msgspec import Struct
 
+ArgumentFilter = tuple[tuple[bytes, ...], ...]
+"""The accepted values of each topic after the first. An empty list accepts any, and is never the last."""
+
 
 class Parameter(Struct, frozen=True, omit_defaults=True):
     name: str
@@ -20,6 +23,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     """Keccak-256 of `signature`. An anonymous event does not emit it."""
     parameters: tuple[Parameter, ...]
     anonymous: bool = False
+    argument_filter: ArgumentFilter = ()
+    """From the source's `filter`. All events of a source with this `topic0` have the same one."""
 
     @property
     def topic_count(self) -> int:

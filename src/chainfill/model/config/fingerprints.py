@@ -1,20 +1,24 @@
 """Digests of what decides which logs match. Records name them, so a new encoding discards all progress."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from hashlib import sha256
 
 import msgspec
 
 from chainfill.model.abi.model import Event
-from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 
 MATCHING_VERSION = 1
 """Raise it if a rule comes to match other logs than before."""
 
 EventKey = tuple[bytes, int]
-"""The first topic and the topic count, without the one that matching ignores."""
+"""The first topic and the topic count, without the one that matching ignores.
+The position and the value of each topic that the event's `argument_filter` accepts follow the first topic."""
 RuleKey = tuple[str, tuple[str, tuple[bool, ...], bool], tuple[int, ...]]
-"""The parent's `contract_digest`, the creation event's layout, and the path of the child's address."""
+"""The parent's `contract_digest`, the creation event's layout, and the path of the child's address.
+A digest of the event's `argument_filter`, if it has one, follows the signature in the layout."""
+_TOPIC_SIZE = 32
 
 
 class MatchRule(msgspec.Struct, frozen=True):
@@ -51,7 +55,44 @@ class MatchRule(msgspec.Struct, frozen=True):
 
 def get_event_key(event: Event, matches_any_address: bool) -> EventKey:
     topic_count = event.topic_count if event.anonymous or matches_any_address else -1
-    return b"" if event.anonymous else event.topic0, topic_count
+    lists = enumerate(event.argument_filter, 1)
+    conditions = b"".join(bytes([position]) + value for position, values in lists for value in values)
+    return b"" if event.anonymous else event.topic0 + conditions, topic_count
+
+
+def get_rule_key(parent_digest: str, rule: FactoryRule) -> RuleKey:
+    signature, indexed, anonymous = rule.event.layout
+    if rule.event.argument_filter:
+        signature += f" {_compute_digest(rule.event.argument_filter)}"
+    return parent_digest, (signature, indexed, anonymous), rule.path
+
+
+def contains_event(key: EventKey, other: EventKey) -> bool:
+    """Tell whether `key` selects every log that `other` does."""
+    if (key[0][:_TOPIC_SIZE], key[1]) != (other[0][:_TOPIC_SIZE], other[1]):
+        return False
+    lists = _read_conditions(other)
+    return all(
+        position in lists and lists[position] <= values for position, values in _read_conditions(key).items()
+    )
+
+
+def remove_argument_filters(rule: MatchRule) -> MatchRule:
+    return msgspec.structs.replace(
+        rule,
+        events=frozenset((topic[:_TOPIC_SIZE], count) for topic, count in rule.events),
+        factories=frozenset(
+            (digest, (layout[0].partition(" ")[0], *layout[1:]), path)
+            for digest, layout, path in rule.factories
+        ),
+    )
+
+
+def _read_conditions(key: EventKey) -> dict[int, set[bytes]]:
+    lists, data = defaultdict[int, set[bytes]](set), key[0]
+    for start in range(_TOPIC_SIZE, len(data), 1 + _TOPIC_SIZE):
+        lists[data[start]].add(data[start + 1 : start + 1 + _TOPIC_SIZE])
+    return lists
 
 
 def build_match_rule(

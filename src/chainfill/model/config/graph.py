@@ -6,7 +6,7 @@ from graphlib import CycleError, TopologicalSorter
 import msgspec
 
 from chainfill.model.config.errors import ConfigError
-from chainfill.model.config.fingerprints import add_version, build_match_rule
+from chainfill.model.config.fingerprints import add_version, build_match_rule, get_rule_key
 from chainfill.model.config.model import (
     MAX_BLOCK,
     MAX_SOURCES_PER_CHAIN,
@@ -28,9 +28,7 @@ def build_definition(
     contract_digests: dict[str, str] = {}
     for name in parents_first:
         source = _build_source(name, chain, declared[name], sources, names)
-        factories = (
-            (contract_digests[names[r.parent_index]], r.event.layout, r.path) for r in source.factories
-        )
+        factories = (get_rule_key(contract_digests[names[r.parent_index]], r) for r in source.factories)
         rule = build_match_rule(source, factories, table.chain_id, table.block_timestamps)
         contract_digests[name] = rule.contract_digest
         sources[name] = msgspec.structs.replace(source, fingerprint=rule.fingerprint)

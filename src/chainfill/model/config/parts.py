@@ -21,7 +21,10 @@ from chainfill.model.config.fingerprints import (
     RuleKey,
     add_version,
     build_match_rule,
+    contains_event,
     get_event_key,
+    get_rule_key,
+    remove_argument_filters,
 )
 from chainfill.model.config.model import (
     MAX_BLOCK,
@@ -62,7 +65,9 @@ def find_covering_rules(rule: MatchRule, candidates: Iterable[MatchRule]) -> lis
     for other in candidates:
         if (other.chain_id, other.block_timestamps) != (rule.chain_id, rule.block_timestamps):
             continue
-        address_region, child_region = _get_address_region(other), _get_child_region(other)
+        narrower = {key for key in rule.events if any(contains_event(item, key) for item in other.events)}
+        widened = replace(other, events=other.events | narrower)
+        address_region, child_region = _get_address_region(widened), _get_child_region(widened)
         if any(map(address_region.overlaps, addresses)) or any(map(child_region.overlaps, children)):
             chosen.append(other)
             addresses = [piece for item in addresses for piece in subtract_regions(item, [address_region])]
@@ -97,7 +102,7 @@ def can_share_logs(left: MatchRule, right: MatchRule) -> bool:
     """Two parents with one creation event count as one, since either may be a narrowed copy of the other."""
     left, right = (
         replace(rule, factories=frozenset(("", layout, path) for _, layout, path in rule.factories))
-        for rule in (left, right)
+        for rule in map(remove_argument_filters, (left, right))
     )
     return not _are_disjoint(left, right)
 
@@ -207,7 +212,7 @@ class _Division:
 
     def _expand_factories(self, source: Source) -> dict[RuleKey, tuple[MatchRule, FactoryRule]]:
         return {
-            (parent.contract_digest, factory.event.layout, factory.path): (parent, factory)
+            get_rule_key(parent.contract_digest, factory): (parent, factory)
             for factory in source.factories
             for parent in self._source_parts[factory.parent_index]
             if get_event_key(factory.event, parent.matches_any_address) in parent.events

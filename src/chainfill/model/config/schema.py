@@ -55,6 +55,7 @@ class SourceTable(Struct):
     abi: str | None = None
     events: Annotated[list[str], Meta(min_length=1)] | str | None = None
     factories: list[Any] = []
+    filter: dict[str, Any] = {}
     chains: dict[str, Any] = {}
 
 

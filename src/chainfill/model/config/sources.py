@@ -1,11 +1,8 @@
 """Turns the `[sources]` tables into declarations: events, addresses and factory rules, still by name."""
 
-import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-
-from eth_hash.auto import keccak
 
 from chainfill.model.abi.arguments import ArgumentPath, find_argument, get_parameter
 from chainfill.model.abi.declarations import Abi, remove_duplicates
@@ -14,10 +11,10 @@ from chainfill.model.abi.files import read_abi
 from chainfill.model.abi.model import Event
 from chainfill.model.abi.signatures import collect_structs, format_event, is_struct_declaration
 from chainfill.model.abi.types import format_type, get_base_type, is_hashed
+from chainfill.model.config.addresses import parse_address
+from chainfill.model.config.argument_filters import add_argument_filters
 from chainfill.model.config.errors import ConfigError, describe_choices
 from chainfill.model.config.schema import DeploymentTable, FactoryTable, SourceTable, convert_table
-
-_ADDRESS = re.compile(r"0[xX][0-9a-fA-F]{40}")
 
 
 @dataclass(frozen=True)
@@ -57,23 +54,16 @@ def declare_sources(
     for name, source in sources.items():
         for factory in source.factories:
             _check_other_layouts(factory, sources[factory.parent].events, f"sources.{name}.factories")
+    filtered = {
+        name: add_argument_filters(tables[name].filter, source.events, source.abi, f"sources.{name}.filter")
+        for name, source in sources.items()
+    }
+    for name, source in sources.items():
+        source.events = tuple(filtered[name].values())
+        source.factories = [
+            replace(item, event=filtered[item.parent][item.event]) for item in source.factories
+        ]
     return sources
-
-
-def parse_address(text: str, key: str) -> bytes:
-    """Parse an address. Mixed case is an EIP-55 checksum, which catches typing errors."""
-    text = text.strip()
-    if not _ADDRESS.fullmatch(text):
-        found = repr(text[:60]) if "/" not in text else "a URL or path"
-        raise ConfigError(f"{key}: expected an address (0x and 40 hex digits), found {found}")
-    digits = text[2:]
-    if digits not in (digits.lower(), digits.upper()):
-        checksum = keccak(digits.lower().encode()).hex()
-        if any(d.isalpha() and d.isupper() != (c >= "8") for d, c in zip(digits, checksum, strict=False)):
-            raise ConfigError(
-                f"{key}: {text} fails its checksum; check it for a typing error, or write it in lower case"
-            )
-    return bytes.fromhex(digits)
 
 
 def _declare_source(

@@ -6,6 +6,7 @@ comes from a declared address, or from a child at or after the block of the chil
 - A named event is identified by its first topic. A source with any address also requires the topic count,
   since unrelated standards share signatures (ERC-20 and ERC-721 `Transfer`).
 - An anonymous event is identified by its topic count.
+- A log of an event with an `argument_filter` needs one of the listed values at each of its positions.
 """
 
 import struct
@@ -26,6 +27,7 @@ from chainfill.model.matching.address_table import (
     insert_minimum,
     view_words,
 )
+from chainfill.model.matching.arguments import match_arguments
 from chainfill.model.matching.children import Children, ChildSet
 from chainfill.model.matching.event_table import SeenTopicCounts, build_event_table
 from chainfill.model.matching.kernels import WORK_LENGTH, match_sources
@@ -66,6 +68,12 @@ class Matcher:
         self._any_address_mask = sum(
             1 << index for index, source in enumerate(sources) if source.matches_any_address
         )
+        self._argument_filters = {
+            (1 << index, event.topic0): event.argument_filter
+            for index, source in enumerate(sources)
+            for event in source.events
+            if event.argument_filter
+        }
 
     def match(self, logs: LogBatch, source_mask: int) -> NDArray[np.uint64]:
         """Return, for each row, the sources in `source_mask` that it matches."""
@@ -109,6 +117,11 @@ class Matcher:
         output, work = np.empty(len(logs), np.uint64), np.empty(WORK_LENGTH, np.int64)
         masks = _convert_to_signed(source_mask), _convert_to_signed(any_address_mask)
         match_sources(logs.descriptor, self._events, self._block_ranges, lookups, *masks, work, output)
+        for (bit, topic), arguments in self._argument_filters.items():
+            if source_mask & bit and len(rows := _find_rows(output, bit)):
+                rows = rows[logs.topics[rows, 0].view("V32").ravel() == np.void(topic)]
+                output[rows] ^= np.uint64(bit)
+                output[match_arguments(logs, rows, arguments)] |= np.uint64(bit)
         if self._any_address_mask and self._topic_counts is not None:
             self._topic_counts.add_masks(self._seen_counts.read_new_masks())
         return output

@@ -32,11 +32,16 @@ class FilterShape(Struct, frozen=True, array_like=True):
     address_count: int
     topic_count: int
     block_count: int
+    argument_count: int = 0
+    """The longest list among the topics after the first."""
+    argument_mask: int = 0
+    """Bit i is set if topic i + 1 has a list."""
 
     def covers(self, other: "FilterShape", min_list_length: int = 2) -> bool:
         """Nodes have separate code paths for no value, one value and a list."""
         sizes = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
-        return all(size == own or min_list_length <= size < own for own, size in sizes)
+        is_within = all(size == own or min_list_length <= size < own for own, size in sizes)
+        return is_within and self.argument_mask == other.argument_mask
 
 
 class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=True):
@@ -57,11 +62,13 @@ class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=Tru
     """No range query works, so each block is read from its receipts or by its hash."""
     hidden_cap: int | None = None
     """A response with this many logs may lack any others."""
+    drops_arguments: bool = False
+    """The query has only the first of its `topics`."""
 
     @property
     def changes_filter(self) -> bool:
         """Whether the fault may also affect a query for one block."""
-        conditions = self.drops_addresses, self.drops_topics, self.requires_address
+        conditions = self.drops_addresses, self.drops_topics, self.drops_arguments, self.requires_address
         return any((*conditions, self.max_addresses, self.max_topics, self.reads_blocks))
 
     def clip_range(self, blocks: range, kept_block: int) -> range:
@@ -84,6 +91,7 @@ class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=Tru
             tuple(sorted({*self.boundaries, *other.boundaries})),
             self.reads_blocks or other.reads_blocks,
             get_lowest_limit(self.hidden_cap, other.hidden_cap),
+            self.drops_arguments or other.drops_arguments,
         )
 
 

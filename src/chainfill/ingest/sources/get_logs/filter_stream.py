@@ -432,6 +432,7 @@ class FilterStream:
         return Workaround(
             drops_addresses=any(workaround.drops_addresses for workaround in workarounds),
             drops_topics=any(workaround.drops_topics for workaround in workarounds),
+            drops_arguments=any(workaround.drops_arguments for workaround in workarounds),
         )
 
     def _needs_receipts(self, limits: EndpointLimits) -> bool:

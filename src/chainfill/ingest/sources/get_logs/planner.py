@@ -226,7 +226,7 @@ class Planner:
         drift = SHARE_ERROR if group.filter_count > 1 else 0.0
         return [
             PlannedFilter(
-                LogFilter(topics, address_list),
+                LogFilter(topics, address_list, group.arguments),
                 self._build_classes(group, topics, topic_share * list_share),
                 math.hypot(error, drift),
             )

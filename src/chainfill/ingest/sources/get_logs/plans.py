@@ -11,8 +11,9 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from chainfill.ingest.source_filters import SourceFilter
+from chainfill.model.abi.model import ArgumentFilter
 from chainfill.rpc.endpoints.permits import EndpointLimits
-from chainfill.rpc.log_filter import collect_topics, partition_topics
+from chainfill.rpc.log_filter import collect_topics, partition_arguments, partition_topics
 
 MAX_PARTITION_COUNT = 8
 """A group is divided into at most this many filters for the sake of its forecast, except into tiers."""
@@ -43,6 +44,7 @@ class Group(NamedTuple):
     has_tiers: bool = False
     """Each topic set stays ahead of the later ones, whose ranges are sized from its logs."""
     drops_topics: bool = False
+    arguments: ArgumentFilter = ()
 
     @property
     def filter_count(self) -> int:
@@ -129,6 +131,24 @@ def divide_dense_group(group: Group, topic_shares: dict[bytes, float]) -> Iterat
 def build_plan(
     scanned: Sequence[SourceFilter], listed: Sequence[SourceFilter], limits: EndpointLimits
 ) -> Plan:
+    """Source filters with different `arguments` share no filter, since it would need the union of them."""
+    groups: list[Group] = []
+    for arguments in dict.fromkeys(source_filter.arguments for source_filter in (*scanned, *listed)):
+        own_scanned, own_listed = (
+            [item for item in items if item.arguments == arguments] for items in (scanned, listed)
+        )
+        is_dropped = limits.admission.workaround.drops_arguments or limits.admission.workaround.drops_topics
+        for part in [()] if is_dropped else partition_arguments(arguments, limits):
+            groups += (
+                _apply_topic_limit(group._replace(arguments=part), limits)
+                for group in _build_groups(own_scanned, own_listed, limits)
+            )
+    return Plan(tuple(groups))
+
+
+def _build_groups(
+    scanned: Sequence[SourceFilter], listed: Sequence[SourceFilter], limits: EndpointLimits
+) -> list[Group]:
     required_lists = [source_filter for source_filter in scanned if _needs_list(source_filter, limits)]
     scanned, listed = (
         [source_filter for source_filter in scanned if source_filter not in required_lists],
@@ -144,7 +164,7 @@ def build_plan(
     for source_filters in map(_list_contracts_once, listed_groups.values()):
         address_count = sum(source_filter.address_count or 0 for source_filter in source_filters)
         groups.append(Group(source_filters, math.ceil(address_count / limits.max_addresses), False))
-    return Plan(tuple(_apply_topic_limit(group, limits) for group in groups))
+    return groups
 
 
 def _needs_list(source_filter: SourceFilter, limits: EndpointLimits) -> bool:
@@ -167,7 +187,11 @@ def _apply_topic_limit(group: Group, limits: EndpointLimits) -> Group:
     # Under a range cap each topic set costs all ranges again, and its empty ones need confirmations.
     fits_response = 0 < limits.admission.log_density * (limits.max_range or 0) <= limits.max_results / 4
     has_stored_part = any(source_filter.has_stored_part for source_filter in group.source_filters)
-    if fits_response and not has_stored_part and len(topic_sets) >= MIN_DROPPED_TOPIC_SETS:
+    if (
+        fits_response
+        and not (has_stored_part or group.arguments)
+        and len(topic_sets) >= MIN_DROPPED_TOPIC_SETS
+    ):
         return group._replace(drops_topics=True)
     return group._replace(topic_sets=tuple(TopicSet(topics, 1 / len(topic_sets)) for topics in topic_sets))
 

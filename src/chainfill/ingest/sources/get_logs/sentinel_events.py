@@ -55,7 +55,7 @@ class SentinelEvents:
         self._set_events(events, limits)
 
     def needs_sample(self) -> bool:
-        return self._wasted_calls > self._tolerated_calls
+        return self._wasted_calls > self._tolerated_calls and not self._log_filter.arguments
 
     def record_sample(self, logs: LogBatch, block_count: int, limits: EndpointLimits) -> None:
         self._wasted_calls, self._tolerated_calls = 0.0, min(4 * self._tolerated_calls, MAX_TOLERATED_CALLS)
@@ -106,7 +106,8 @@ class SentinelEvents:
     def _set_events(self, events: list[SentinelEvent], limits: EndpointLimits) -> None:
         topics, addresses = self._log_filter.topics, self._log_filter.addresses
         events = [event for event in events if event.topic not in self._saved_topics]
-        if set(events) == set(self._events) or limits.max_range is None:
+        # No sentinel would satisfy the filter's `arguments`.
+        if set(events) == set(self._events) or limits.max_range is None or self._log_filter.arguments:
             return
         added_addresses = [event.address for event in events]
         if topics is not None:

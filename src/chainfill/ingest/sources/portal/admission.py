@@ -18,7 +18,7 @@ from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import ChainDefinition, Source
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.log_filter import UNFILTERED, LogFilter, collect_topics, pack_addresses
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, build_event_filter, pack_addresses
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.verification.profiles import get_known_profile
 
@@ -76,7 +76,7 @@ async def examine_portal(
     declared = [source for source in sources if source.addresses]
     for source in random.sample(declared, min(len(declared), MAX_SAMPLED_SOURCES)):
         if own_blocks := range(max(blocks.start, source.start_block), min(blocks.stop, source.end_block + 1)):
-            log_filter = LogFilter(collect_topics(source.events), pack_addresses(source.addresses))
+            log_filter = build_event_filter(source.events, pack_addresses(source.addresses))
             windows.append((log_filter, own_blocks[random.randrange(len(own_blocks)) // 2 :]))
     if not any(await gather_or_cancel(_check_window(portal, samples, *window) for window in windows)):
         raise PortalError("it and the endpoints have none of the sampled blocks in common")

@@ -72,7 +72,7 @@ class _Head(msgspec.Struct):
 
 
 def encode_log_requests(filters: Sequence[LogFilter]) -> list[dict[str, list[str]]]:
-    """The longest address lists are left out until the query fits, so it may select more than `filters`."""
+    """The longest lists are left out until the query fits, so it may select more than `filters`."""
     free_bytes = MAX_QUERY_BYTES - QUERY_ENVELOPE_BYTES
     free_bytes -= TOPIC_BYTES * sum(len(item.topics or ()) for item in filters)
     requests = []
@@ -80,6 +80,10 @@ def encode_log_requests(filters: Sequence[LogFilter]) -> list[dict[str, list[str
         request = {}
         if log_filter.topics is not None:
             request["topic0"] = [f"0x{topic.hex()}" for topic in log_filter.topics]
+        for position, values in enumerate(log_filter.arguments, 1):
+            if 0 < TOPIC_BYTES * len(values) <= free_bytes:
+                free_bytes -= TOPIC_BYTES * len(values)
+                request[f"topic{position}"] = [f"0x{value.hex()}" for value in values]
         free_bytes -= ADDRESS_BYTES * log_filter.address_count
         if log_filter.addresses is not None and free_bytes >= 0:
             request["address"] = [

@@ -72,7 +72,7 @@ def _fit_filter(reader: WitnessReader, log_filter: LogFilter, failure_count: int
             addresses = None
         else:
             addresses = addresses[: 1 + limits.max_addresses // WINDOW_SHRINKAGE**failure_count]
-    parts = LogFilter(log_filter.topics, addresses).partition(limits)
+    parts = LogFilter(log_filter.topics, addresses, log_filter.arguments).partition(limits)
     return parts[turn % len(parts)]
 
 

@@ -27,7 +27,6 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
-from chainfill.rpc.log_filter import LogFilter
 from chainfill.storage.blob_store import gather_or_cancel
 
 PROGRESS_SECONDS = 40.0
@@ -80,10 +79,7 @@ class PortalSource:
         items = build_source_filters(
             matcher, source_mask, self._pending_discovery_mask, last_block, creation_only
         )
-        self._filters = [
-            LogFilter(item.topics, None if item.address_count is None else item.get_addresses(matcher))
-            for item in items
-        ]
+        self._filters = [item.build_log_filter(matcher) for item in items]
         self._source_bits = [1 << item.source_index for item in items]
         self._counts = PortalCounts()
         self._error: PortalError | None = None

@@ -54,7 +54,7 @@ class OutsideLogReader:
     def _list_filters(self) -> list[LogFilter]:
         limits, log_filter = self._client.limits, self._filter
         if log_filter.address_count > limits.max_addresses and not limits.requires_address:
-            log_filter = LogFilter(log_filter.topics, None)
+            log_filter = LogFilter(log_filter.topics, None, log_filter.arguments)
         return log_filter.partition(limits)
 
     async def _query_hashes(

@@ -69,7 +69,7 @@ class ReceiptsSource:
         self._first_block = self._next_block = self._next_window_block = first_block
         self._bytes_per_block = 0.0
         filters = [
-            LogFilter(item.topics, None if item.address_count is None else item.get_addresses(matcher))
+            item.build_log_filter(matcher)
             for item in build_source_filters(
                 matcher, source_mask, self._pending_discovery_mask, last_block, creation_only
             )
