@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 from isal import isal_zlib
 
-from chainfill.simulator import blocks
+from chainfill.simulator import blocks, contract_calls
 from chainfill.simulator.dialects import DIALECTS, RefusalError
 from chainfill.simulator.filters import FilterParameters
 from chainfill.simulator.log_queries import RenderedLogs, get_logs
@@ -58,6 +58,10 @@ async def _dispatch_call(backend: Backend, call: Call) -> Any:
             return None if receipts is None else RenderedLogs(receipts)
         case "eth_getTransactionByHash" | "eth_getTransactionReceipt":
             return blocks.get_transaction(backend, first, as_receipt=call.method.endswith("Receipt"))
+        case "eth_call":
+            return await contract_calls.execute_call(backend, first, second)
+        case "eth_getCode":
+            return contract_calls.get_code(backend, first, second)
         case "eth_blockNumber":
             return hex(backend.head)
         case "eth_chainId":

@@ -248,6 +248,11 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """`ignored` answers for the latest block."""
     block_hash_filter_share: Share = 1
     """Share of the backends to which `block_hash_filter` applies. The others support the filter."""
+    call_block_hash: Literal["supported", "error", "ignored"] = "supported"
+    """The same for the block of `eth_call` and `eth_getCode`."""
+    state_blocks: PositiveCount | None = None
+    """Those methods have the state of only this many of the last blocks."""
+    missing_state_answer: Literal["error", "empty"] = "error"
     serves_orphans: bool = True
     gzip: bool = False
     forces_gzip: bool = False
@@ -256,6 +261,8 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Send bodies with chunked transfer encoding, in chunks of this size."""
 
     latency_ms: Duration = 0
+    call_latency_ms: Duration = 0
+    """Of each `eth_call`. The members of a batch run in turn."""
     tail_latency_ms: Duration = 0
     tail_share: Share = 0
     stalls: tuple[Stall, ...] = ()

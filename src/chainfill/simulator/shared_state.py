@@ -20,10 +20,12 @@ COUNTED_LIVE_BLOCKS = 4_000_000
 
 METHODS = (
     "eth_blockNumber",
+    "eth_call",
     "eth_chainId",
     "eth_getBlockByHash",
     "eth_getBlockByNumber",
     "eth_getBlockReceipts",
+    "eth_getCode",
     "eth_getLogs",
     "eth_getTransactionByHash",
     "eth_getTransactionReceipt",

@@ -25,7 +25,7 @@ def extract_addresses(
     logs: LogBatch, rows: Integers, event: Event, path: ArgumentPath
 ) -> tuple[Integers, Bytes]:
     """Return each address at `path` with its row in `logs`. A row that does not decode has none."""
-    row_indexes, words = _extract_words(logs, rows, event, path)
+    row_indexes, words = extract_words(logs, rows, event, path)
     return np.asarray(rows, np.int64)[row_indexes], np.ascontiguousarray(words[:, 12:])
 
 
@@ -35,7 +35,7 @@ def compare_argument(
     """Tell for each row whether its value at `path`, or any element, compares true with any of `texts`."""
     parameter = get_parameter(event, path)
     operands = encode_operands(parameter, operator, texts)
-    row_indexes, words = _extract_words(logs, rows, event, path)
+    row_indexes, words = extract_words(logs, rows, event, path)
     if get_base_type(parameter) in ("bytes", "string") and not is_hashed(parameter):
         matches = _compare_contents(logs.data, words, operands)
     else:
@@ -53,9 +53,7 @@ def compare_argument(
     return result
 
 
-def _extract_words(
-    logs: LogBatch, rows: Integers, event: Event, path: ArgumentPath
-) -> tuple[Integers, Bytes]:
+def extract_words(logs: LogBatch, rows: Integers, event: Event, path: ArgumentPath) -> tuple[Integers, Bytes]:
     """Return the words of the tokens at `path`, and for each its index in `rows`."""
     program = compile_events((event,), (path,))
     tokens = decode_rows(program, logs, rows)

@@ -4,10 +4,13 @@ from typing import Literal
 
 from msgspec import Struct
 
+from chainfill.model.abi.functions import Function
 from chainfill.model.abi.model import Event
 
 TransactionField = Literal["from", "to", "value", "gas_used", "effective_gas_price"]
 CallTiming = Literal["first_event", "every_event", "latest"]
+EMITTER: tuple[int, ...] = ()
+"""In place of the path of an event's parameter, it stands for the contract that has emitted the log."""
 
 
 class CallDefinition(Struct, frozen=True):
@@ -18,10 +21,11 @@ class CallDefinition(Struct, frozen=True):
     """16 hex digits over all that decides its rows, the source's fingerprint included, and over no name."""
     source_name: str
     event: Event
-    contract_paths: tuple[tuple[int, ...], ...]
-    """Parameters of `event` that hold the contracts to call. Empty selects the one that emitted it."""
+    contracts: tuple[tuple[int, ...] | bytes, ...]
+    """Each is the path of a parameter of `event`, or a fixed address."""
     argument_paths: tuple[tuple[int, ...], ...]
-    signature: str
+    argument_names: tuple[str, ...]
+    function: Function
     timing: CallTiming = "first_event"
 
 

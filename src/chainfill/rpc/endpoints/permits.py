@@ -61,6 +61,7 @@ class CallPurpose(StrEnum):
     RECHECK = "recheck"
     PROOF = "proof"
     REPAIR = "repair"
+    CALLS = "calls"
 
 
 class ProbedLimit(Struct, frozen=True, array_like=True):

@@ -1,0 +1,1 @@
+"""Contract calls: which ones the events need, and their execution by `eth_call`."""

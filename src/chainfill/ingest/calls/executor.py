@@ -1,0 +1,181 @@
+"""Runs the calls of one `[calls]` table concurrently, within the endpoints' rate budget."""
+
+import asyncio
+import heapq
+import time
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Sequence
+from dataclasses import dataclass, field
+from itertools import zip_longest
+
+from chainfill.ingest.calls.batch_sizer import BatchSizer
+from chainfill.ingest.calls.endpoint_caller import CallOutput, EndpointCaller
+from chainfill.ingest.calls.requests import CallRequest
+from chainfill.model.abi.call_rows import ADDRESS_SIZE
+from chainfill.model.config.derived import CallDefinition
+from chainfill.rpc.anchored_calls import Anchor
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoints.permits import CallPurpose, Outcome
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.execution_errors import MISSING_STATE
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.request_context import RequestContext, wait_before_retry
+
+MAX_WAITING_PERMITS = 4
+"""A long queue of permits would keep the leader from starting backfill tasks."""
+ATTEMPTS_PER_ENDPOINT = 4
+MIN_FAILURE_SECONDS, MAX_REFUSAL_SECONDS = 2.0, 30.0
+MAX_TIMEOUT_SECONDS = 30.0
+_PACING_OUTCOMES = Outcome.RATE_LIMITED, Outcome.BATCH_TOO_LARGE
+
+
+@dataclass(slots=True)
+class _Attempts:
+    """The failures of one call."""
+
+    start_time: float = field(default_factory=time.monotonic)
+    count: int = 0
+    failed_endpoints: int = 0
+    causes: dict[str, str] = field(default_factory=dict)
+    """By endpoint label."""
+
+
+class CallExecutor:
+    """Keeps what it has learned about the endpoints from one task to the next."""
+
+    def __init__(self, call: CallDefinition) -> None:
+        self.sizer = BatchSizer()
+        self.callers = defaultdict[str, EndpointCaller](
+            lambda: EndpointCaller(call.function.selector, call.timing == "latest")
+        )
+        """By endpoint URL."""
+        self.call = call
+
+    def execute_calls(
+        self, client: ChainClient, requests: Sequence[CallRequest], priority: int
+    ) -> AsyncGenerator[list[CallOutput]]:
+        """Yield the outputs of `requests`, which are in block order, in consecutive runs.
+
+        Raises `RpcError` once the first call without an output keeps failing.
+        """
+        return _Execution(self, client, requests, priority).run()
+
+
+class _Execution:
+    def __init__(
+        self, executor: CallExecutor, client: ChainClient, requests: Sequence[CallRequest], priority: int
+    ) -> None:
+        self._executor = executor
+        self._client = client
+        self._requests = requests
+        self._priority = priority
+        self._pending = list(range(len(requests)))
+        """A heap of indexes."""
+        self._outputs: dict[int, CallOutput] = {}
+        self._attempts: dict[int, _Attempts] = {}
+        self._running: set[asyncio.Task[None]] = set()
+        self._waiting_count = 0
+        self._has_changed = asyncio.Event()
+
+    async def run(self) -> AsyncGenerator[list[CallOutput]]:
+        next_index = 0
+        try:
+            while next_index < len(self._requests):
+                self._start_batches()
+                await self._has_changed.wait()
+                self._has_changed.clear()
+                for task in [task for task in self._running if task.done()]:
+                    self._running.remove(task)
+                    task.result()
+                outputs = []
+                while next_index in self._outputs:
+                    outputs.append(self._outputs.pop(next_index))
+                    next_index += 1
+                if outputs:
+                    yield outputs
+                self._check_attempts(next_index)
+        finally:
+            for task in self._running:
+                task.cancel()
+            await asyncio.gather(*self._running, return_exceptions=True)
+
+    def _start_batches(self) -> None:
+        sizer = self._executor.sizer
+        while (
+            self._pending
+            and len(self._running) < sizer.request_limit
+            and self._waiting_count < MAX_WAITING_PERMITS
+        ):
+            attempts = self._attempts.get(self._pending[0]) or _Attempts()
+            # One contract may fail a whole batch, so the batches of a failing call shrink.
+            size = min(len(self._pending), max(1, sizer.batch_size >> 2 * attempts.count))
+            indexes = [heapq.heappop(self._pending) for _ in range(size)]
+            self._waiting_count += 1
+            self._running.add(task := asyncio.create_task(self._run_batch(indexes, attempts)))
+            task.add_done_callback(lambda _: self._has_changed.set())
+
+    async def _run_batch(self, indexes: list[int], attempts: _Attempts) -> None:
+        await wait_before_retry(3 * attempts.count)
+        blocks = self._requests[indexes[0]].block_number, self._requests[indexes[-1]].block_number
+        call_count = len(indexes) + any(caller.uses_numbers for caller in self._executor.callers.values())
+        request = self._client.build_request(*blocks, call_count, attempts.failed_endpoints)
+        request.priority, request.method, request.purpose = self._priority, "eth_call", CallPurpose.CALLS
+        with await self._client.open_exchange(request) as context:
+            for index in indexes[context.permit.call_count :]:
+                heapq.heappush(self._pending, index)
+            self._waiting_count -= 1
+            self._has_changed.set()
+            await self._send_batch(context, indexes[: context.permit.call_count], attempts.count)
+
+    async def _send_batch(self, context: RequestContext, indexes: list[int], failure_count: int) -> None:
+        timeout = min(2 * context.limits.hedge_delay * 2**failure_count, MAX_TIMEOUT_SECONDS)
+        anchor = Anchor(self._requests[-1].block_number, self._requests[-1].block_hash)
+        requests, report = [self._requests[index] for index in indexes], context.report
+        client = self._client.select_endpoint(context.permit.endpoint_index, self._priority)
+        client.purpose, caller = CallPurpose.CALLS, self._executor.callers[context.endpoint.url]
+        outputs = await caller.send_batch(context, client, requests, anchor, timeout)
+        for index, output in zip_longest(indexes, outputs):
+            if output is None:
+                heapq.heappush(self._pending, index)
+            elif isinstance(output, Failure):
+                self._record_failure(index, output, context)
+            else:
+                self._outputs[index] = output
+                self._attempts.pop(index, None)
+        outcomes = {output.outcome for output in outputs if isinstance(output, Failure)}
+        if not outcomes:
+            self._executor.sizer.record_success(len(outputs), report.latency)
+        elif not outcomes.issubset(_PACING_OUTCOMES):
+            self._executor.sizer.record_failure(Outcome.TIMEOUT in outcomes)
+        if report.outcome not in (Outcome.SUCCESS, *_PACING_OUTCOMES):
+            # An endpoint without old state, or without this method, still serves logs.
+            is_answered = any(not isinstance(output, Failure) for output in outputs)
+            report.outcome, report.failed_count = Outcome.SUCCESS if is_answered else Outcome.CANCELLED, 0
+
+    def _record_failure(self, index: int, failure: Failure, context: RequestContext) -> None:
+        attempts = self._attempts.setdefault(index, _Attempts())
+        attempts.count += failure.outcome not in _PACING_OUTCOMES
+        attempts.causes[context.endpoint.label] = failure.message
+        bit = 1 << context.permit.endpoint_index
+        # Once all endpoints have failed, they take turns again.
+        has_tried_all = (attempts.failed_endpoints | bit) + 1 == 1 << len(self._client.chain.endpoints)
+        attempts.failed_endpoints = bit if has_tried_all else attempts.failed_endpoints | bit
+        heapq.heappush(self._pending, index)
+
+    def _check_attempts(self, index: int) -> None:
+        if (attempts := self._attempts.get(index)) is None:
+            return
+        is_exhausted = attempts.count >= ATTEMPTS_PER_ENDPOINT * len(self._client.chain.endpoints)
+        if time.monotonic() - attempts.start_time < (
+            MIN_FAILURE_SECONDS if is_exhausted else MAX_REFUSAL_SECONDS
+        ):
+            return
+        call, request = self._executor.call, self._requests[index]
+        causes = "; ".join(f"{label}: {cause}" for label, cause in attempts.causes.items())
+        remedy = "If this lasts, add another endpoint to rpc_urls"
+        if MISSING_STATE.search(causes) and call.timing != "latest":
+            remedy = 'Add an archive endpoint to rpc_urls, or set at = "latest"'
+        raise RpcError(
+            f"{call.function.inputs.signature} of 0x{request.key[:ADDRESS_SIZE].hex()} has no result "
+            f"for block {request.block_number} ({causes}). {remedy}"
+        )
