@@ -6,6 +6,7 @@ import dataclasses
 import logging
 import time
 from collections.abc import AsyncGenerator
+from typing import cast
 
 import msgspec
 from aiohttp import web
@@ -21,6 +22,7 @@ from chainfill.api.responses import (
     reset_connection,
     write_chunk,
 )
+from chainfill.api.sql_export import abort_with_error
 from chainfill.metastore.change_feed import find_deepest_change
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.metastore.refetched_rows import find_row_changes
@@ -41,6 +43,7 @@ from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
+from chainfill.query.sql.messages import WideIntegers
 from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.storage import MissingObjectError
@@ -284,7 +287,10 @@ async def export_events(
         raise InvalidRequestError(f"limit applies to JSON pages. format={format_name} sends the whole range.")
     pinned = await chain.reader.pin(range_request, selection)
     event_filter = selection.get_filter(pinned.snapshot.definition)
-    output_format = create_format(format_name, event_filter, query.get_choice("decode") == "true")
+    wide_integers = cast("WideIntegers", query.get_choice("wide_integers"))
+    output_format = create_format(
+        format_name, event_filter, query.get_choice("decode") == "true", wide_integers
+    )
     export = _Export(request, chain, selection, output_format, range_request)
     export.response.content_type = CONTENT_TYPES[format_name]
     try:
@@ -293,7 +299,10 @@ async def export_events(
     except BaseException as error:
         if not export.response.prepared:
             raise
-        reset_connection(request)
+        if isinstance(error, InvalidRequestError):  # A value has overflowed, so a retry would not help.
+            abort_with_error(request, error)
+        else:
+            reset_connection(request)
         if export.drain_task is not None:
             export.drain_task.cancel()
         if not isinstance(error, QueryError | TimeoutError | ConnectionError):

@@ -112,7 +112,7 @@ def _describe_paths() -> Json:
     any_object = _describe_json({"type": "object"})
     rpc_message = {"type": ["object", "array"], "items": {"type": "object"}}
     last_event_id = {"name": "Last-Event-ID", "in": "header", "schema": {"type": "string"}}
-    exports = _describe_text(*CONTENT_TYPES)
+    exports = _describe_text(*CONTENT_TYPES.values())
     sql_request = {"$ref": "#/components/schemas/SqlRequest"}
     paths = [
         _describe_path("/v1/chains", "listChains", "The status of each chain", _describe_json("ChainList")),

@@ -19,6 +19,7 @@ from chainfill.query.export.formats import CONTENT_TYPES
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, Anchor, BlockTag, RangeRequest
+from chainfill.query.sql.messages import WideIntegers
 
 DEFAULT_LIMIT = 100
 MAX_LIMIT = 10_000
@@ -86,13 +87,26 @@ PARAMETERS = {
     ),
     "format": _describe_choice("`json` is one page. The others stream the range.", "json", *CONTENT_TYPES),
     "decode": _describe_choice("With `format=arrow`, `false` leaves `args` null.", "true", "false"),
+    "wide_integers": _describe_choice(
+        "The type of integers above 64 bits in Parquet or CSV of one event. `decimal` fails above 38 digits.",
+        *get_args(WideIntegers),
+    ),
 }
 
 _COMMON = ("from_block", "to_block", "from_time", "to_time", "source", "address", "timeout")
 _ANCHOR = ("branch_epoch", "anchor_block")
 _EVENT_FILTERS = (*_COMMON, "event", "transaction_hash")
 STREAM_PARAMETERS = (*_EVENT_FILTERS, "access_token")
-EVENT_PARAMETERS = (*_EVENT_FILTERS, "order", "limit", "cursor", "format", "decode", *_ANCHOR)
+EVENT_PARAMETERS = (
+    *_EVENT_FILTERS,
+    "order",
+    "limit",
+    "cursor",
+    "format",
+    "decode",
+    "wide_integers",
+    *_ANCHOR,
+)
 CHANGE_PARAMETERS = ("to_block", "cursor", "timeout")
 CHILD_PARAMETERS = (*_COMMON, "parent", "order", "limit", "cursor")
 

@@ -9,22 +9,35 @@ from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.errors import UnavailableError
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.selection import Selection
+from chainfill.query.sql.children_table import create_children_table
+from chainfill.query.sql.derived_tables import DerivedTable
+from chainfill.query.sql.identifiers import qualify_table_name
 from chainfill.query.sql.messages import References, TableSchema
 from chainfill.query.sql.tables import EventTable, Table, create_chain_table, list_tables
 from chainfill.query.sql.tasks import SchemaTask
 
 _DEFAULT_QUALIFIERS = frozenset({"", "memory", "all chains"})
 """DuckDB resolves a table with one of these like one without a qualifier."""
+_WHOLE_CHAIN_NAMES = frozenset({"events", "children"})
 
-TableSelection = Selection[dict[str, Table]]
+AnyTable = Table | DerivedTable
+TableSelection = Selection[dict[str, AnyTable]]
 """Its filter has the named tables of a definition, by name."""
+
+
+def list_all_tables(definition: ChainDefinition) -> list[AnyTable]:
+    return [
+        *list_tables(definition),
+        create_chain_table(definition),
+        create_children_table(definition),
+    ]
 
 
 class SqlCatalog:
     def __init__(self, readers: ReaderClient) -> None:
         self._readers = readers
-        self._tables: dict[tuple[str, str], dict[str, Table]] = {}
-        self._schemas: dict[Table, TableSchema] = {}
+        self._tables: dict[tuple[str, str], dict[str, AnyTable]] = {}
+        self._schemas: dict[AnyTable, TableSchema] = {}
 
     def select_tables(self, chains: Iterable[Chain], references: References) -> dict[Chain, TableSelection]:
         chains_by_name = {chain.name.lower(): chain for chain in chains}
@@ -91,7 +104,9 @@ class SqlCatalog:
 
         def find_names(definition: ChainDefinition) -> set[str]:
             tables = names.intersection(map(str.lower, self.get_tables(definition)))
-            return tables | (selection.find_declared_items(definition) if "events" in names else set())
+            return tables | (
+                selection.find_declared_items(definition) if names & _WHOLE_CHAIN_NAMES else set()
+            )
 
         if removed_names := find_names(definition) - find_names(configured):
             raise UnavailableError(
@@ -99,34 +114,37 @@ class SqlCatalog:
                 "chains may use the other config. Name the chain of each table, or retry after the switch."
             )
 
-    def get_tables(self, definition: ChainDefinition) -> dict[str, Table]:
+    def get_tables(self, definition: ChainDefinition) -> dict[str, AnyTable]:
         key = definition.name, definition.version
         if key not in self._tables:
-            tables: list[Table] = [*list_tables(definition), create_chain_table(definition)]
-            self._tables[key] = {table.name: table for table in tables}
+            self._tables[key] = {table.name: table for table in list_all_tables(definition)}
         return self._tables[key]
 
-    async def load_schemas(self, tables: Sequence[Table]) -> list[TableSchema]:
-        if new_tables := [table for table in tables if table not in self._schemas]:
+    async def load_schemas(self, tables: Sequence[AnyTable]) -> list[TableSchema]:
+        for table in tables:
+            if isinstance(table, DerivedTable) and table not in self._schemas:
+                self._schemas[table] = await table.load_schema(self._readers)
+        if new_tables := [item for item in tables if isinstance(item, Table) and item not in self._schemas]:
             schemas = await self._readers.run_task(SchemaTask(new_tables))
             self._schemas.update(zip(new_tables, schemas, strict=True))
         return [self._schemas[table] for table in tables]
 
-    def _create_selection(self, tables: dict[str, Table], references: References) -> TableSelection:
+    def _create_selection(self, tables: dict[str, AnyTable], references: References) -> TableSelection:
         is_listing = references.reads_catalog
 
-        def find_tables(definition: ChainDefinition) -> dict[str, Table]:
+        def find_tables(definition: ChainDefinition) -> dict[str, AnyTable]:
             known_tables = self.get_tables(definition)
             for name, table in tables.items():
                 if name not in known_tables and not is_listing:
-                    raise InvalidFilterError(f"The config no longer has the table {table.qualified_name}.")
+                    qualified_name = qualify_table_name(table.chain, name)
+                    raise InvalidFilterError(f"The config no longer has the table {qualified_name}.")
             return {name: known_tables[name] for name in tables if name in known_tables}
 
-        sources = {table.source for table in tables.values() if isinstance(table, EventTable)}
+        source_lists = [table.source_names for table in tables.values()]
         if is_listing:
             return Selection(find_tables)
-        if all(isinstance(table, EventTable) for table in tables.values()):
-            return Selection(find_tables, sources)
+        if None not in source_lists:
+            return Selection(find_tables, {name for names in source_lists for name in names or ()})
         # Constants are what names a source in a chain's `events`. A JSON path has several names.
         names = references.texts.union(*(re.findall(r"\w+", text) for text in references.texts))
         addresses = [name for name in names if re.fullmatch("0x[0-9a-fA-F]{40}", name)]

@@ -24,6 +24,11 @@ MAX_WRITE_BYTES = 256 << 10
 """The branches are confirmed before each write."""
 
 
+def abort_with_error(request: web.Request, error: QueryError) -> None:
+    body = {"error": {"code": error.code, "message": str(error), **error.details}}
+    abort_body(request, b"\n%b\n" % msgspec.json.encode(body))
+
+
 class SqlExport:
     def __init__(self, request: web.Request, content_type: str) -> None:
         self.response = web.StreamResponse()
@@ -54,8 +59,7 @@ class SqlExport:
             if not self.response.prepared:
                 raise
             if isinstance(error, QueryError):
-                body = {"error": {"code": error.code, "message": str(error), **error.details}}
-                abort_body(self._request, b"\n%b\n" % msgspec.json.encode(body))
+                abort_with_error(self._request, error)
             else:
                 reset_connection(self._request)
             if not isinstance(error, QueryError | TimeoutError | ConnectionError):

@@ -9,7 +9,8 @@ from functools import partial
 import msgspec
 
 from chainfill.api.context import Chain, Context
-from chainfill.api.sql_catalog import SqlCatalog, TableSelection
+from chainfill.api.sql_catalog import AnyTable, SqlCatalog, TableSelection
+from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import get_sql_limits
@@ -21,11 +22,13 @@ from chainfill.query.errors import (
     QueryError,
     UnavailableError,
 )
+from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
 from chainfill.query.sql import messages
+from chainfill.query.sql.children_table import ChildrenTable
+from chainfill.query.sql.derived_tables import DerivedTable, PartitionStream, TableContext
 from chainfill.query.sql.sandbox.connection import SandboxConnection, connect_sandbox
-from chainfill.query.sql.scans import PartitionStream, stream_scan
-from chainfill.query.sql.tables import Table
+from chainfill.query.sql.scans import stream_scan
 
 PRIORITY_CPU_SECONDS = 0.25
 """An engine that has used this much runs at a lower priority than those of short queries."""
@@ -96,6 +99,11 @@ class SqlSession:
         # Waiting for one chain may have outlasted the confirmation of another.
         for chain, pinned in self.pins.items():
             chain.reader.check_block(pinned, pinned.last_block)
+            tables = self._selections[chain].get_filter(pinned.snapshot.definition).values()
+            if any(isinstance(table, ChildrenTable) for table in tables):
+                # A repair may change the children and no event.
+                selection = Selection(self._selections[chain].get_filter, kind=RecordKind.CHILDREN)
+                chain.reader.check_block(replace(pinned, selection=selection), pinned.last_block)
 
     async def _answer_calls(
         self, connection: SandboxConnection, send_output: OutputFunction | None
@@ -143,7 +151,7 @@ class SqlSession:
         self._references = references
         self._selections = self._catalog.select_tables(self._range_requests, references)
         are_all_needed = not references.may_exclude_chains or len(self._selections) == 1
-        tables: list[Table] = []
+        tables: list[AnyTable] = []
         for chain, selection in self._selections.items():
             if references.reads_rows and are_all_needed:
                 definition = (await self._pin_chain(chain)).snapshot.definition
@@ -188,8 +196,20 @@ class SqlSession:
         if pinned.snapshot.definition.version != self._definitions[chain].version:
             raise ChainNotReadyError(chain, UnavailableError("The config changed during the query."))
         table = self._selections[chain].get_filter(pinned.snapshot.definition)[request.table]
-        scan = stream_scan(self._context.readers, pinned.snapshot, pinned.last_block, table, request)
+        if isinstance(table, DerivedTable):
+            scan = table.stream_rows(self._create_table_context(chain, pinned), request)
+        else:
+            scan = stream_scan(self._context.readers, pinned.snapshot, pinned.last_block, table, request)
         self._scans[message.scan_id] = chain, scan
+
+    def _create_table_context(self, chain: Chain, pinned: PinnedRange) -> TableContext:
+        return TableContext(
+            snapshot=pinned.snapshot,
+            last_block=pinned.last_block,
+            readers=self._context.readers,
+            child_lister=self._context.child_lister,
+            child_index=chain.children,
+        )
 
     async def _close_scans(self, scan_ids: list[int]) -> None:
         for scan_id in scan_ids:

@@ -23,7 +23,7 @@ from chainfill.api_requests import (
     request_json,
 )
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
-from chainfill.cli.sql import ToBlockOption, create_query_body, print_finality_warnings
+from chainfill.cli.sql import ParametersOption, ToBlockOption, create_query_body, print_finality_warnings
 from chainfill.runtime.errors import ChainfillError
 
 COPY_BYTES = 1 << 20
@@ -32,12 +32,19 @@ MAX_REORG_RETRIES = 3
 
 class FileFormat(StrEnum):
     PARQUET = "parquet"
+    ARROW = "arrow"
     CSV = "csv"
     NDJSON = "ndjson"
 
 
+class WideIntegers(StrEnum):
+    TEXT = "text"
+    DECIMAL = "decimal"
+    DOUBLE = "double"
+
+
 def export_events(
-    output: Annotated[Path, typer.Argument(dir_okay=False, help="A .parquet, .csv or .ndjson file.")],
+    output: Annotated[Path, typer.Argument(dir_okay=False, help="A .parquet, .arrow, .csv or .ndjson file.")],
     query: Annotated[
         str | None, typer.Option("--sql", help="Write the result of this query, or of standard input for -.")
     ] = None,
@@ -50,6 +57,13 @@ def export_events(
     from_block: Annotated[int, typer.Option(min=0, help="First block.")] = 0,
     to_block: ToBlockOption = "latest",
     file_format: Annotated[FileFormat | None, typer.Option("--format", help="Default: the suffix.")] = None,
+    wide_integers: Annotated[
+        WideIntegers | None,
+        typer.Option(
+            help="The type of integers above 64 bits. Default: text. decimal fails above 38 digits."
+        ),
+    ] = None,
+    query_parameters: ParametersOption = None,
     overwrite: Annotated[bool, typer.Option("--overwrite", help="Replace an existing file.")] = False,
     url: ApiUrlOption = None,
     api_key: ApiKeyOption = None,
@@ -68,14 +82,17 @@ def export_events(
     }
     if query is not None and any(filters.values()):
         raise ChainfillError("With --sql, write --source, --event, --address and --from-block in the query.")
+    if query is None and query_parameters:
+        raise ChainfillError("--parameter needs --sql.")
+    options = {"format": file_format} | ({"wide_integers": wide_integers} if wide_integers else {})
     print_finality_warnings(url, api_key, to_block, chain)
     with _create_atomically(output, overwrite) as file:
         if query is not None:
-            body = create_query_body(query, to_block) | {"chain": chain, "format": file_format}
+            body = create_query_body(query, to_block, query_parameters) | {"chain": chain, **options}
             scope = _download_result(url, api_key, body, file)
         else:
             chain = chain or _get_only_chain(request_json(url, api_key, "/v1/chains")["chains"])
-            parameters = filters | {"to_block": to_block, "format": file_format}
+            parameters = filters | {"to_block": to_block, **options}
             scope = _download_events(url, api_key, chain, parameters, file)
     print(f"Wrote {scope} to {output}, {output.stat().st_size:,} bytes", file=sys.stderr)
 
@@ -130,7 +147,12 @@ def _download_events(
             raise ChainfillError(
                 f"--from-block {from_block} is above {parameters['to_block']} block {last_block}."
             )
-        _copy_body(response, file, end_marker)
+        try:
+            _copy_body(response, file, end_marker)
+        except HTTPException:
+            if error := _read_trailing_error(file):
+                raise ApiRequestError(error["message"], error["code"]) from None
+            raise
     config_version = response.headers["Chainfill-Config-Version"]
     return f"{chain} through block {last_block} under config version {config_version}"
 
@@ -170,7 +192,9 @@ def _infer_format(output: Path) -> FileFormat:
     try:
         return FileFormat(output.suffix.lower().removeprefix(".").replace("jsonl", "ndjson"))
     except ValueError:
-        raise ChainfillError(f"{output} must end in .parquet, .csv or .ndjson, or pass --format.") from None
+        raise ChainfillError(
+            f"{output} must end in .parquet, .arrow, .csv or .ndjson, or pass --format."
+        ) from None
 
 
 def _get_only_chain(statuses: Sequence[dict[str, Any]]) -> str:

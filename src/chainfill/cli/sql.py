@@ -2,22 +2,29 @@
 
 import json
 import sys
+from decimal import Decimal
 from typing import Annotated, Any
 
 import typer
 
 from chainfill.api_requests import request_json
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
+from chainfill.runtime.errors import ChainfillError
 
 ToBlockOption = Annotated[
     str,
     typer.Option(help="A number, latest, finalized, or watermark for what is complete during a backfill."),
+]
+ParametersOption = Annotated[
+    list[str] | None,
+    typer.Option("--parameter", "-p", help="NAME=VALUE for $NAME. VALUE is JSON, or else text. Repeatable."),
 ]
 
 
 def run_sql(
     query: Annotated[str, typer.Argument(help="One SELECT statement, or - to read it from standard input.")],
     to_block: ToBlockOption = "latest",
+    parameters: ParametersOption = None,
     url: ApiUrlOption = None,
     api_key: ApiKeyOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the API's JSON.")] = False,
@@ -26,7 +33,7 @@ def run_sql(
     """Run a read-only SQL query and print the result as a table. Start with SHOW TABLES."""
     url, api_key = resolve_api_access(url, api_key, data_directory)
     print_finality_warnings(url, api_key, to_block)
-    result = request_json(url, api_key, "/v1/sql", create_query_body(query, to_block))
+    result = request_json(url, api_key, "/v1/sql", create_query_body(query, to_block, parameters))
     if as_json:
         print(json.dumps(result))
         return
@@ -42,11 +49,31 @@ def print_finality_warnings(url: str, api_key: str | None, to_block: str, chain:
             print(f"Warning: chain {status['chain']}: {status['finality_warning']}", file=sys.stderr)
 
 
-def create_query_body(query: str, to_block: str) -> dict[str, Any]:
-    return {
+def create_query_body(query: str, to_block: str, parameters: list[str] | None) -> dict[str, Any]:
+    body = {
         "query": sys.stdin.read().removeprefix("\ufeff") if query == "-" else query,
         "to_block": int(to_block) if to_block.isdecimal() else to_block,
     }
+    return body | {"parameters": _parse_parameters(parameters)} if parameters else body
+
+
+def _parse_parameters(assignments: list[str]) -> dict[str, Any]:
+    values = {}
+    for assignment in assignments:
+        name, separator, text = assignment.partition("=")
+        if not separator or name in values:
+            raise ChainfillError(f"--parameter {assignment!r} must be NAME=VALUE, with each NAME once.")
+        try:
+            values[name] = json.loads(text, parse_float=_parse_float, parse_constant=str)
+        except ValueError:
+            values[name] = text
+    return values
+
+
+def _parse_float(text: str) -> float:
+    if Decimal(repr(value := float(text))) != Decimal(text):
+        raise ChainfillError(f"--parameter would round {text}. Pass it as '\"{text}\"', and cast it.")
+    return value
 
 
 def format_table(result: dict[str, Any]) -> str:

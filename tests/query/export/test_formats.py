@@ -3,11 +3,13 @@ import io
 import itertools
 import json
 from dataclasses import replace
+from decimal import Decimal
 
 import duckdb
 import pyarrow.parquet
 import pytest
 
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.export.formats import create_format
 from chainfill.query.export.parquet_concatenation import MAGIC, ParquetConcatenation
 from chainfill.query.filters import build_event_filter
@@ -51,3 +53,34 @@ def test_csv_keeps_formulas_as_text_and_undecodable_logs_raw():
     assert {(row["amount"], row["codes"], row["raw_data"]) for row in rows} == {("-5", "[1,2]", "")}
     assert undecodable["raw_data"] == "0x01"
     assert json.loads(undecodable["raw_topics"]) == [f"0x{event.topic0.hex()}"]
+
+
+def test_wide_integers_are_converted_at_any_depth_or_refused():
+    def encode_values(form, *values):
+        logs = [encode_log(event, [value, [(value, "1"), (0, "2")], "3"]) for value in values]
+        output_format = create_format("parquet", build_event_filter(definition), True, form)
+        (content,) = output_format.encoder.encode_logs(build_batch([replace(logs[0], data=b""), *logs]), 0)
+        return pyarrow.parquet.read_table(
+            io.BytesIO(content), columns=["amount", "parts", "note"]
+        ).to_pylist()
+
+    definition = parse_definition("""
+        [sources.Vault]
+        events = ["Paid(int256 amount, (int256 share, string label)[] parts, string note)"]
+        chains.test.addresses = "*"
+    """)
+    (event,) = definition.sources[0].events
+    values = [0, -1, 10**38 - 1, 1 - 10**38]
+    for form, convert in {"decimal": Decimal, "double": float}.items():
+        assert encode_values(form, *values) == [dict.fromkeys(["amount", "parts", "note"])] + [
+            {
+                "amount": value,
+                "parts": [{"share": value, "label": "1"}, {"share": 0, "label": "2"}],
+                "note": "3",
+            }
+            for value in map(convert, values)
+        ]
+    assert encode_values("double", -(2**255))[1]["amount"] == -(2.0**255)
+    for value in (10**38, -(10**38), 2**128, 2**255 - 1):
+        with pytest.raises(InvalidRequestError, match=f"amount has the value {value}"):
+            encode_values("decimal", 1, value)

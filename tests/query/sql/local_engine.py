@@ -88,10 +88,11 @@ class LocalEngine:
     def __init__(self):
         self.database = Database(LIMITS, LIMITS.thread_count)
 
-    def run_query(self, query, session=None):
+    def run_query(self, query, session=None, parameters=None):
         call = session.call if session else lambda _: msgspec.msgpack.encode([])
         with self.database.open_session():
-            return run_query(self.database, messages.QueryRequest(query), ApiClient(call))
+            request = messages.QueryRequest(query, parameters=parameters and parameters.encode())
+            return run_query(self.database, request, ApiClient(call))
 
     def close(self):
         self.database.close()

@@ -65,6 +65,8 @@ async def get_events(request: web.Request) -> web.StreamResponse:
         raise InvalidRequestError("decode=false needs format=arrow.")
     if output_format != "json":
         return await export_events(request, chain, query, selection, range_request)
+    if "wide_integers" in query and query.get_choice("wide_integers") != "text":
+        raise InvalidRequestError("wide_integers needs format=parquet or format=csv.")
 
     async def read_page(pinned: PinnedRange) -> web.Response:
         definition = pinned.snapshot.definition

@@ -34,12 +34,22 @@ class SqlRequest(Struct, forbid_unknown_fields=True):
     """The query sees only the tables of this chain."""
     format: messages.FileFormat | None = None
     """Send a result of any size as a file of this format."""
+    parameters: list[Any] | dict[str, Any] | None = None
+    """The values of `?` or `$1` in order, or of `$name` by name."""
+    wide_integers: messages.WideIntegers = "text"
+    """The type of integers above 64 bits in Parquet, Arrow or CSV. `decimal` fails above 38 digits."""
 
     def create_range_request(self, chain_name: str) -> RangeRequest:
         to_block = (
             self.to_block.get(chain_name, "latest") if isinstance(self.to_block, dict) else self.to_block
         )
         return RangeRequest(to_block=to_block, timeout=self.timeout)
+
+
+class _RawParameters(Struct):
+    """As text, so that no number is rounded."""
+
+    parameters: msgspec.Raw = msgspec.Raw()
 
 
 class SqlResponse(Struct):
@@ -63,8 +73,8 @@ class SqlService:
     async def run_query(self, request: web.Request) -> web.StreamResponse:
         check_no_parameters(request)
         try:
-            body = msgspec.json.decode(await request.read(), type=SqlRequest)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            body = msgspec.json.decode(content := await request.read(), type=SqlRequest)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise InvalidRequestError(f'Expected a body such as {{"query": "SELECT 1"}}: {error}') from None
         chains = self._context.chains
         for name in body.to_block if isinstance(body.to_block, dict) else ():
@@ -72,20 +82,25 @@ class SqlService:
                 raise UnknownChainError(f"to_block has the unknown chain {name!r}. Use {', '.join(chains)}.")
         if body.chain is not None and body.chain not in chains:
             raise UnknownChainError(f"Unknown chain {body.chain!r}. The chains are {', '.join(chains)}.")
+        if body.wide_integers != "text" and body.format in (None, "ndjson"):
+            raise InvalidRequestError("wide_integers needs the format parquet, arrow or csv.")
+        query = messages.QueryRequest(body.query, body.format, wide_integers=body.wide_integers)
+        if body.parameters:
+            query.parameters = bytes(msgspec.json.decode(content, type=_RawParameters).parameters)
         if body.format is None:
-            return create_json_response(_create_response(*await self._run_until_confirmed(body, None)))
+            return create_json_response(_create_response(*await self._run_until_confirmed(body, query, None)))
         export = SqlExport(request, CONTENT_TYPES[body.format])
         with export.abort_on_error():
-            session, _ = await self._run_until_confirmed(body, export)
+            session, _ = await self._run_until_confirmed(body, query, export)
             await export.finish_response(session)
         return export.response
 
     async def _run_until_confirmed(
-        self, body: SqlRequest, export: SqlExport | None
+        self, body: SqlRequest, query: messages.QueryRequest, export: SqlExport | None
     ) -> tuple[SqlSession, messages.Result]:
         for _ in range(MAX_READ_ATTEMPTS):
             try:
-                session, result = await self._run_when_ready(body, export)
+                session, result = await self._run_when_ready(body, query, export)
                 await session.confirm_branches()
                 return session, result
             except ReorgError:
@@ -96,16 +111,15 @@ class SqlService:
         )
 
     async def _run_when_ready(
-        self, body: SqlRequest, export: SqlExport | None
+        self, body: SqlRequest, query: messages.QueryRequest, export: SqlExport | None
     ) -> tuple[SqlSession, messages.Result]:
         chains = [chain for name, chain in self._context.chains.items() if body.chain in (None, name)]
         range_requests = {chain: body.create_range_request(chain.name) for chain in chains}
-        request = messages.QueryRequest(body.query, body.format)
         while True:
             session = SqlSession(self._context, self._catalog, range_requests)
             try:
                 async with (self._export_queue if export else self._queue).acquire(get_ticket()):
-                    return session, await session.run_query(request, export.send_content if export else None)
+                    return session, await session.run_query(query, export.send_content if export else None)
             except ChainNotReadyError as error:
                 if export and export.response.prepared:
                     raise error.cause from None

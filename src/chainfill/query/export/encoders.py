@@ -12,7 +12,9 @@ from chainfill.model.abi import EventRenderer
 from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.tasks import Encoder
+from chainfill.query.export.wide_integers import convert_wide_integers
 from chainfill.query.sql.identifiers import escape_formula, quote_identifier
+from chainfill.query.sql.messages import WideIntegers
 from chainfill.query.sql.tables import Decoder, EventTable, Sources, Table, get_renderer
 
 if TYPE_CHECKING:
@@ -54,6 +56,11 @@ class ArrowEncoder(Encoder[pa.RecordBatch]):
 @dataclass
 class _ColumnEncoder(Encoder[pa.RecordBatch]):
     table: Table
+    wide_integers: WideIntegers
+
+    @cached_property
+    def _sql_schema(self) -> pa.Schema:
+        return self.table.create_decoder(self.column_names).build_batch(LogBatch.empty(), -1).schema
 
     @cached_property
     def schema(self) -> pa.Schema:
@@ -64,7 +71,10 @@ class _ColumnEncoder(Encoder[pa.RecordBatch]):
         return self.table.create_decoder(self.column_names, use_sql_types=False)
 
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
-        return self._decoder.build_batch(logs, finalized_block)
+        batch = self._decoder.build_batch(logs, finalized_block)
+        if self.wide_integers == "text":
+            return batch
+        return convert_wide_integers(batch, self._sql_schema, self.wide_integers)
 
     @property
     def column_names(self) -> list[str]:

@@ -7,11 +7,13 @@ from typing import Any
 from chainfill.model.abi import EventRenderer
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.tasks import Encoder
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.export.copy_encoder import COPY_SCHEMA, CopyEncoder
 from chainfill.query.export.encoders import ArrowEncoder, CsvEncoder, NdjsonEncoder, ParquetEncoder
 from chainfill.query.export.parquet_concatenation import ParquetConcatenation
 from chainfill.query.filters import EventFilter
-from chainfill.query.sql.tables import Table, create_chain_table, list_sources, list_tables
+from chainfill.query.sql.messages import WideIntegers
+from chainfill.query.sql.tables import EventTable, Table, create_chain_table, list_sources, list_tables
 from chainfill.storage.format.parquet import MAGIC
 
 CONTENT_TYPES = {
@@ -54,9 +56,18 @@ class _ParquetFormat(ExportFormat):
         return self._concatenation.build_footer()
 
 
-def create_format(name: str, event_filter: EventFilter, include_args: bool) -> ExportFormat:
+def create_format(
+    name: str, event_filter: EventFilter, include_args: bool, wide_integers: WideIntegers = "text"
+) -> ExportFormat:
     """`name` is a key of `CONTENT_TYPES`. `include_args` applies to Arrow."""
     sources = list_sources(event_filter.definition)
+    if wide_integers != "text" and not (
+        name in ("parquet", "csv") and isinstance(_select_table(event_filter), EventTable)
+    ):
+        raise InvalidRequestError(
+            f"wide_integers={wide_integers} needs a column for each argument. Use Parquet or CSV with one "
+            "source and one event, or SQL."
+        )
     if name == "ndjson":
         return ExportFormat(NdjsonEncoder(sources))
     if name == "arrow":
@@ -67,8 +78,8 @@ def create_format(name: str, event_filter: EventFilter, include_args: bool) -> E
         tables = [(names.index(table.source), table) for table in list_tables(event_filter.definition)]
         return ExportFormat(CopyEncoder(tables), COPY_SCHEMA.serialize().to_pybytes(), _ARROW_END_OF_STREAM)
     if name == "parquet":
-        return _ParquetFormat(ParquetEncoder(_select_table(event_filter)))
-    encoder = CsvEncoder(_select_table(event_filter))
+        return _ParquetFormat(ParquetEncoder(_select_table(event_filter), wide_integers))
+    encoder = CsvEncoder(_select_table(event_filter), wide_integers)
     return ExportFormat(encoder, f"{','.join(encoder.column_names)}\n".encode(), needs_readers=True)
 
 

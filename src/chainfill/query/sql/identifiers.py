@@ -7,6 +7,11 @@ def quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
 
 
+def qualify_table_name(chain: str, name: str) -> str:
+    """As a query spells it."""
+    return ".".join(part if part.isidentifier() else quote_identifier(part) for part in (chain, name))
+
+
 def quote_string(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
 

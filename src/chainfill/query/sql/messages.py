@@ -15,9 +15,14 @@ MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib.
 EMPTY_PARTITION = b"\xff\xff\xff\xff\0\0\0\0"
 """The end of an Arrow stream."""
 MAX_RESULT_BYTES = 64 << 20
+DECIMAL_DIGITS = 38
+"""Of wider decimals, Polars reads none, and DuckDB reads a rounded DOUBLE."""
+OVERFLOW_ADVICE = f"wide_integers=decimal holds {DECIMAL_DIGITS} digits. Use text, or double to round."
 
 Bound = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
-FileFormat = Literal["parquet", "csv", "ndjson"]
+FileFormat = Literal["parquet", "arrow", "csv", "ndjson"]
+WideIntegers = Literal["text", "decimal", "double"]
+"""The type that a file gives to integers above 64 bits."""
 ScanOrder = Literal["ascending", "descending", "any"]
 """Of the partitions. With `any`, a fragment gets many segments at once and should return few rows."""
 
@@ -33,6 +38,9 @@ class QueryRequest(Struct):
     query: str
     file_format: FileFormat | None = None
     """With one, the rows are sent as `Output`, and their number has no limit."""
+    parameters: bytes | None = None
+    """A JSON array or object."""
+    wide_integers: WideIntegers = "text"
 
 
 class References(Struct, tag=True):
@@ -61,6 +69,8 @@ class TableSchema(Struct, frozen=True):
     arrow_schema: bytes
     text_fields: tuple[TextField, ...]
     """Of the arguments."""
+    is_event_table: bool = True
+    """Only a scan of one takes a fragment."""
 
 
 class RequiredChains(Struct, tag=True):

@@ -1,23 +1,20 @@
 """Runs the scans that an engine asks for."""
 
-from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from dataclasses import replace
 from functools import partial
 
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.parallel_scan import ParallelScan
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.bulk.tasks import ScanTask
+from chainfill.query.sql.derived_tables import PartitionStream
 from chainfill.query.sql.group_scan import GroupScan
 from chainfill.query.sql.lookups import narrow_by_record_times, plan_lookup
 from chainfill.query.sql.messages import Scan
 from chainfill.query.sql.tables import Table
 from chainfill.query.sql.tasks import PartitionTask, TableEncoder
 from chainfill.storage.format import layout
-
-PartitionStream = AsyncGenerator[Sequence[Buffer]]
 
 
 async def stream_scan(

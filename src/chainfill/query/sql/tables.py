@@ -25,7 +25,7 @@ from chainfill.model.abi.types import is_hashed
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.model.logs.block_timestamps import MAX_TIMESTAMP
-from chainfill.query.sql.identifiers import make_names_unique, quote_identifier
+from chainfill.query.sql.identifiers import make_names_unique, qualify_table_name
 from chainfill.query.sql.messages import TextField
 from chainfill.storage.format import layout
 
@@ -64,9 +64,12 @@ class Table(ABC):
 
     @property
     def qualified_name(self) -> str:
-        """As a query spells it."""
-        parts = (self.chain, self.name)
-        return ".".join(part if part.isidentifier() else quote_identifier(part) for part in parts)
+        return qualify_table_name(self.chain, self.name)
+
+    @property
+    def source_names(self) -> tuple[str, ...] | None:
+        """The sources whose events are its rows, or None for all."""
+        return None
 
     @property
     @abstractmethod
@@ -120,6 +123,10 @@ class EventTable(Table):
     source: str
     source_events: tuple[Event, ...]
     event: Event
+
+    @property
+    def source_names(self) -> tuple[str, ...]:
+        return (self.source,)
 
     def create_decoder(self, column_names: Sequence[str], use_sql_types: bool = True) -> Decoder:
         return TableDecoder(self, column_names, use_bignum=use_sql_types)

@@ -1,4 +1,4 @@
-"""The event tables of one query in its database."""
+"""The tables of one query in its database."""
 
 from collections import defaultdict
 
@@ -109,7 +109,13 @@ def format_union(datasets: dict[str, TableDataset]) -> str:
 
     `chain` is a constant, so the optimizer removes the scans that a predicate on it excludes.
     """
-    return " UNION ALL BY NAME ".join(
-        f"SELECT * REPLACE ({quote_string(dataset.table.chain)} AS chain) FROM {name}"
-        for name, dataset in datasets.items()
-    )
+    selects = []
+    for name, dataset in datasets.items():
+        chain = f"{quote_string(dataset.table.chain)} AS chain"
+        if dataset.table.is_event_table:
+            selects.append(f"SELECT * REPLACE ({chain}) FROM {name}")
+        elif "chain" in map(str.lower, dataset.schema.names):
+            selects.append(f"FROM {name}")
+        else:
+            selects.append(f"SELECT *, {chain} FROM {name}")
+    return " UNION ALL BY NAME ".join(selects)

@@ -1,4 +1,4 @@
-"""An event table as a dataset that DuckDB can read. Its rows come from the API process, in block order."""
+"""A table as a dataset that DuckDB can read. Its rows come from the API process."""
 
 import pickle
 from collections.abc import Iterable
@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from chainfill.query.sql.engine.api_client import ApiClient
-from chainfill.query.sql.engine.batches import BatchDataset, list_needed_columns, read_batches
+from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, list_needed_columns, read_batches
 from chainfill.query.sql.engine.fragments import FilterFragment
 from chainfill.query.sql.engine.predicates import find_conditions
 from chainfill.query.sql.messages import Scan, TableSchema
@@ -28,7 +28,9 @@ class TableDataset(BatchDataset):
 
     def _read_table(self, columns: list[str], predicate: pc.Expression | None) -> Iterable[pa.RecordBatch]:
         scan = self.plan_scan(columns, predicate)
+        input_schema = pa.schema(map(self.schema.field, scan.columns))
+        if not self.table.is_event_table:
+            return filter_batches(read_batches(self._api.read_scan(scan), input_schema), columns, predicate)
         if predicate is not None:
-            input_schema = pa.schema(map(self.schema.field, scan.columns))
             scan.fragment = pickle.dumps(FilterFragment(input_schema, columns, predicate))
         return read_batches(self._api.read_scan(scan), pa.schema(map(self.schema.field, columns)))

@@ -14,6 +14,7 @@ from chainfill.query.sql.messages import Conditions
 
 BLOCK_ORDERED_TYPES = {"block_number": pa.int64(), "block_timestamp": pa.timestamp("us")}
 
+_BOUNDED_TYPES = BLOCK_ORDERED_TYPES | {"creation_block": pa.int64()}
 _STRING_TYPES = (pa.string(), pa.large_string())
 _MAX_FORMATTED_BOUND = 2**43
 """More seconds overflow a TIMESTAMP."""
@@ -36,9 +37,9 @@ def find_conditions(schema: pa.Schema, predicate: pc.Expression | None) -> Condi
             case _Call("and_kleene", operands):
                 pending += operands
             case _Call(name, [str(column), pa.Scalar(is_valid=True) as value]) if (
-                types[column] == value.type == BLOCK_ORDERED_TYPES.get(column)
+                types[column] == value.type == _BOUNDED_TYPES.get(column)
             ):
-                bound = value.as_py() if column == "block_number" else value.value // 1_000_000
+                bound = value.value // 1_000_000 if column == "block_timestamp" else value.as_py()
                 # A strict bound is treated as inclusive.
                 if name in ("equal", "greater_equal", "greater"):
                     lower_bounds[column] = max(bound, lower_bounds.get(column, bound))

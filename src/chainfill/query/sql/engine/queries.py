@@ -11,6 +11,7 @@ from chainfill.query.sql.engine.catalog import TABLE_LIST_QUERY, Catalog
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.planner import distribute_query
 from chainfill.query.sql.engine.exactness import is_mix_with_decimal, make_exact
+from chainfill.query.sql.engine.parameters import bind_parameters
 from chainfill.query.sql.engine.results import PreparedQuery, encode_file, fetch_json_rows
 from chainfill.query.sql.engine.statement import (
     check_no_settings,
@@ -22,10 +23,14 @@ from chainfill.query.sql.engine.syntax import Node, Parser, Statement, find_node
 from chainfill.query.sql.messages import Column, QueryRequest, Result
 
 
-def prepare_query(database: Database, query: str, api: ApiClient) -> PreparedQuery:
+def prepare_query(
+    database: Database, query: str, api: ApiClient, parameters: bytes | None = None
+) -> PreparedQuery:
     """Raises `InvalidRequestError` or `duckdb.Error`. The query's tables stay in `database`."""
     parser, connection = database.parser, database.connection
-    statement = Statement(parser, query, tree := parse_statement(parser, query))
+    if bind_parameters(parser, tree := parse_statement(parser, query), parameters):
+        tree = parse_statement(parser, query := parser.format_query(tree))
+    statement = Statement(parser, query, tree)
     references = find_references(tree)
     catalog = Catalog(database, api, references)
     check_no_settings(tree, catalog)
@@ -85,13 +90,13 @@ def _name_columns(parser: Parser, tree: Node) -> None:
 
 
 def run_query(database: Database, request: QueryRequest, api: ApiClient) -> Result:
-    query = prepare_query(database, request.query, api)
+    query = prepare_query(database, request.query, api, request.parameters)
     columns = [Column(name, str(type_)) for name, type_ in zip(query.names, query.types, strict=True)]
     if request.file_format is None:
         return Result(columns, fetch_json_rows(query, database.limits.max_rows))
     # Other programs do not know DuckDB's extension types.
     database.connection.execute("SET arrow_lossless_conversion = false")
     database.cleanups.callback(database.connection.execute, "SET arrow_lossless_conversion = true")
-    for content in encode_file(query, request.file_format):
+    for content in encode_file(query._replace(wide_integers=request.wide_integers), request.file_format):
         api.send_output(content)
     return Result(columns, b"[]")

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
 
@@ -15,7 +16,13 @@ from duckdb.sqltypes import VARCHAR, DuckDBPyType
 from chainfill.query.bulk.frames import view_buffer
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.identifiers import escape_formula, make_names_unique, quote_identifier, quote_string
-from chainfill.query.sql.messages import MAX_RESULT_BYTES, FileFormat
+from chainfill.query.sql.messages import (
+    DECIMAL_DIGITS,
+    MAX_RESULT_BYTES,
+    OVERFLOW_ADVICE,
+    FileFormat,
+    WideIntegers,
+)
 
 _JSON_TYPES = frozenset(
     {"boolean", "float", "double", "tinyint", "smallint", "integer", "bigint"}
@@ -25,6 +32,8 @@ _PARQUET_TYPES = _JSON_TYPES | {
     *("ubigint", "decimal", "blob", "date", "time"),
     *("timestamp", "timestamp_s", "timestamp_ms", "timestamp_ns", "timestamp with time zone"),
 }
+_WIDE_TYPES = frozenset({"bignum", "hugeint", "uhugeint"})
+_NUMBER_TYPES = {"decimal": f"DECIMAL({DECIMAL_DIGITS},0)", "double": "DOUBLE"}
 _FETCH_ROWS = 2048
 _BATCH_ROWS = 8192
 ROW_GROUP_BYTES = 16 << 20
@@ -36,11 +45,17 @@ class PreparedQuery(NamedTuple):
     names: list[str]
     """Of the columns of the query as it was written."""
     types: list[DuckDBPyType]
+    wide_integers: WideIntegers = "text"
 
     def list_casts(self, kept_types: Collection[str]) -> list[str]:
         """Return an expression per column that has text in place of every other type."""
+        wide_types = [VARCHAR]
+        if self.wide_integers != "text":
+            # The cast from text is exact or correctly rounded.
+            wide_types.append(self.connection.sqltype(_NUMBER_TYPES[self.wide_integers]))
         return [
-            f"#{index}::{self._convert_type(type_, kept_types)}" for index, type_ in enumerate(self.types, 1)
+            f"#{index}" + "".join(f"::{self._convert_type(type_, kept_types, item)}" for item in wide_types)
+            for index, type_ in enumerate(self.types, 1)
         ]
 
     def format_select(self, expressions: list[str]) -> str:
@@ -49,15 +64,17 @@ class PreparedQuery(NamedTuple):
     def open_reader(self, expressions: list[str]) -> pa.RecordBatchReader:
         return self.connection.sql(self.format_select(expressions)).to_arrow_reader(_BATCH_ROWS)
 
-    def _convert_type(self, type_: DuckDBPyType, kept_types: Collection[str]) -> DuckDBPyType:
+    def _convert_type(
+        self, type_: DuckDBPyType, kept_types: Collection[str], wide_type: DuckDBPyType
+    ) -> DuckDBPyType:
         children: Any = type_.children if type_.id in ("list", "array", "struct") else None
         if type_.id in ("list", "array"):
-            return self.connection.list_type(self._convert_type(children[0][1], kept_types))
+            return self.connection.list_type(self._convert_type(children[0][1], kept_types, wide_type))
         if type_.id == "struct" and all(name for name, _ in children):
             return self.connection.struct_type(
-                {name: self._convert_type(child, kept_types) for name, child in children}
+                {name: self._convert_type(child, kept_types, wide_type) for name, child in children}
             )
-        return type_ if type_.id in kept_types else VARCHAR
+        return type_ if type_.id in kept_types else wide_type if type_.id in _WIDE_TYPES else VARCHAR
 
 
 def fetch_json_rows(query: PreparedQuery, max_rows: int) -> bytes:
@@ -77,8 +94,19 @@ def fetch_json_rows(query: PreparedQuery, max_rows: int) -> bytes:
 
 def encode_file(query: PreparedQuery, file_format: FileFormat) -> Iterator[bytes]:
     """Yield the file's content as DuckDB produces the rows."""
-    encode = {"ndjson": _encode_ndjson, "csv": _encode_csv, "parquet": _encode_parquet}[file_format]
-    return encode(query._replace(names=make_names_unique(query.names)))
+    encoders = {
+        "ndjson": _encode_ndjson,
+        "csv": _encode_csv,
+        "parquet": _encode_parquet,
+        "arrow": _encode_arrow,
+    }
+    try:
+        yield from encoders[file_format](query._replace(names=make_names_unique(query.names)))
+    except (duckdb.Error, pa.ArrowException, OSError) as error:
+        overflow = re.search(rf'"(-?\d+)" to {re.escape(_NUMBER_TYPES["decimal"])}', str(error))
+        if query.wide_integers == "decimal" and overflow:
+            raise InvalidRequestError(f"The result has the value {overflow[1]}. {OVERFLOW_ADVICE}") from None
+        raise
 
 
 def _encode_ndjson(query: PreparedQuery) -> Iterator[bytes]:
@@ -103,7 +131,7 @@ def _encode_csv(query: PreparedQuery) -> Iterator[bytes]:
 
 
 def _format_csv_field(value: str, type_: DuckDBPyType) -> str:
-    if type_.id in _PARQUET_TYPES - {"blob"} or type_.id == "bignum":
+    if type_.id in _PARQUET_TYPES - {"blob"} or type_.id in _WIDE_TYPES:
         return value
     text = f"to_json({value})::VARCHAR" if type_.id in ("list", "array", "struct") else value
     text = f"if(regexp_full_match({text}, '-[0-9.]+'), {text}, {escape_formula(text)})"
@@ -126,10 +154,22 @@ class _Sink(io.RawIOBase):
         return b"".join(parts)
 
 
-def _encode_parquet(query: PreparedQuery) -> Iterator[bytes]:
+def _open_typed_reader(query: PreparedQuery) -> pa.RecordBatchReader:
     casts = zip(query.list_casts(_PARQUET_TYPES), query.names, strict=True)
-    reader = query.open_reader([f"{cast} AS {quote_identifier(name)}" for cast, name in casts])
-    sink = _Sink()
+    return query.open_reader([f"{cast} AS {quote_identifier(name)}" for cast, name in casts])
+
+
+def _encode_arrow(query: PreparedQuery) -> Iterator[bytes]:
+    reader, sink = _open_typed_reader(query), _Sink()
+    with pa.ipc.new_stream(sink, reader.schema) as writer:
+        for batch in reader:
+            writer.write_batch(batch)
+            yield sink.take_content()
+    yield sink.take_content()
+
+
+def _encode_parquet(query: PreparedQuery) -> Iterator[bytes]:
+    reader, sink = _open_typed_reader(query), _Sink()
     batches, byte_count = [], 0
     with pyarrow.parquet.ParquetWriter(
         sink, reader.schema, compression="zstd", compression_level=1, use_dictionary=False

@@ -49,7 +49,9 @@ def find_source(parser: Parser, catalog: Catalog, table: Node, scope: Scope) -> 
             node = inline_query(definition["query_node"], common_table.scope)
             if definition["aliases"]:
                 node = select_all(create_subquery(node, table["table_name"], definition["aliases"]))
-        elif datasets := catalog.find_datasets(table):
+        elif (datasets := catalog.find_datasets(table)) and all(
+            dataset.table.is_event_table for dataset in datasets
+        ):
             inputs = {
                 f"_chainfill_input_{index}": item for index, item in enumerate(datasets, len(source.inputs))
             }

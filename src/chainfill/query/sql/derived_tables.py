@@ -1,0 +1,50 @@
+"""SQL tables whose rows are not the logs of a scan.
+
+An engine reads such a table whole, as one stream, and applies the query's predicates and aggregates itself.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import AsyncGenerator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.query.bulk.frames import Buffer
+from chainfill.query.bulk.reader_client import ReaderClient
+from chainfill.query.children import ChildLister
+from chainfill.query.sql.messages import Scan, TableSchema
+from chainfill.storage.child_index import ChildIndex
+
+PartitionStream = AsyncGenerator[Sequence[Buffer]]
+"""Each item has Arrow IPC messages of record batches."""
+
+
+class TableContext(NamedTuple):
+    """What the API process has for reading one pinned chain."""
+
+    snapshot: Snapshot
+    last_block: int
+    readers: ReaderClient
+    child_lister: ChildLister
+    child_index: ChildIndex
+
+
+@dataclass(frozen=True)
+class DerivedTable(ABC):
+    """Equal tables have equal schemas. The methods run in the API process."""
+
+    chain: str
+    name: str
+
+    @property
+    @abstractmethod
+    def source_names(self) -> tuple[str, ...] | None:
+        """The sources whose events decide its rows, or None for all."""
+
+    @abstractmethod
+    async def load_schema(self, readers: ReaderClient) -> TableSchema:
+        """Its `is_event_table` is false. The engine appends the column `chain` if it has none."""
+
+    @abstractmethod
+    def stream_rows(self, context: TableContext, scan: Scan) -> PartitionStream:
+        """Yield `scan.columns`, in that order, of at least the rows that satisfy `scan.conditions`."""
