@@ -2,9 +2,18 @@
 
 from dataclasses import replace
 
-from tests.scenarios.chain import Chain, Scattered
-from tests.scenarios.faults import NO_RECEIPTS, Error, Omit, Reply, Route, cap_range
-from tests.scenarios.scenario import EXACT, Scenario
+from tests.scenarios.chain import CHILD, Chain, Scattered
+from tests.scenarios.faults import (
+    ADDRESS_REQUIRED,
+    NO_RECEIPTS,
+    Error,
+    Omit,
+    Reply,
+    Route,
+    cap_range,
+    prune_silently,
+)
+from tests.scenarios.scenario import DETECTED, EXACT, Scenario
 
 CHAIN = Chain(3_000, own=Scattered(40), excluded=Scattered(2), filter_value_count=3)
 LONG_LIST_CHAIN = replace(CHAIN, filter_value_count=25)
@@ -15,6 +24,20 @@ ROWS = [
     Scenario("factory", EXACT, [cap_range(500)], replace(CHAIN, child=Scattered(50))),
     Scenario(
         "head_without_receipts", EXACT, [NO_RECEIPTS], replace(CHAIN, own=Scattered(5)), new_block_count=30
+    ),
+    Scenario(
+        "child_is_pruned",
+        DETECTED,
+        [prune_silently(700, CHILD), ADDRESS_REQUIRED],
+        replace(CHAIN, last_block=1_200, child=range(100, 1_200, 10)),
+    ),
+    Scenario(
+        "excluded_logs_explain_the_blooms_of_blocks_without_receipts",
+        EXACT,
+        [Reply(None, Route.RECEIPTS, lambda call: call.block in range(303, 600, 30))],
+        replace(CHAIN, last_block=1_200, own=Scattered(10, 700), excluded=range(1_200), other=range(1_200)),
+        endpoint_options={"block_check_calls_per_second": 1_000},
+        new_block_count=10,
     ),
     Scenario("portal", EXACT, [], CHAIN, portal_faults=[]),
     Scenario("arguments_give_nothing", EXACT, [Omit(lambda _, call: call.arguments)], CHAIN),

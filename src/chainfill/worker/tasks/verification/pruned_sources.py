@@ -6,11 +6,12 @@ too. They have no usable root, and pruning differs in that it leaves no older lo
 
 from collections.abc import Sequence
 from contextlib import aclosing
+from dataclasses import replace
 
 import numpy as np
 from msgspec import UNSET
 
-from chainfill.ingest.recheck.block_readings import read_routes
+from chainfill.ingest.recheck.block_readings import query_by_range, read_routes
 from chainfill.ingest.recheck.source_blooms import has_source_bloom
 from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.config.model import MAX_BLOCK, Source
@@ -58,7 +59,16 @@ class PrunedSourceCheck:
         vouched_block, number = self._client.endpoint.history_start_block, header.number
         if queried_logs is None or (vouched_block is not UNSET and vouched_block <= number):
             return
-        for source in self.list_unserved_sources(header, [receipt_logs, queried_logs, *stored]):
+        known_logs = [receipt_logs, queried_logs, *stored]
+        sources = self.list_unserved_sources(header, known_logs)
+        if any(event.argument_filter for source in sources for event in source.events):
+            # A bloom does not show at which position a log has a value, so the excluded logs may explain it.
+            filters = self._findings.settler.build_filters(self._client, number)
+            wider = await query_by_range(
+                self._client, [replace(item, arguments=()) for item in filters], number
+            )
+            sources = [] if wider is None else self.list_unserved_sources(header, [*known_logs, wider.logs])
+        for source in sources:
             if await self._is_pruned(source, number):
                 reason = f"the bloom of block {number} shows a log of {source.name} that it does not serve"
                 self._findings.add_contradiction(
