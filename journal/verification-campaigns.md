@@ -49,6 +49,6 @@ A scan with few served blocks is now compared with a list of addresses over 64 b
 
 [endpoint-admission.md](endpoint-admission.md#campaigns-during-the-review) has three more batches. The seeds with system logs in the first table are [fixed](proving-new-blocks.md).
 
-**Open: seed 165375787**, at e6dd9e61, lacked events in 11 of 15 runs. It was right in 4 of 4 at 8fc33a01 and at 311ec84, so it is a regression. Hidden caps of 1,865 and then 1,000 logs, in the order of the contracts,
-begin at calls 224 and 476. It is not traced. It stays without the exemption for filled hints (10 of 12) and without admission's allowance (9 of 12).
+**Seed 165375787**, since [fixed](caps-that-begin-late.md), at e6dd9e61, lacked events in 11 of 15 runs. It was right in 4 of 4 at 8fc33a01 and at 311ec84, so it is a regression. Hidden caps of 1,865 and then 1,000 logs, in the order of the contracts,
+begin at calls 224 and 476. It stayed without the exemption for filled hints (10 of 12) and without admission's allowance (9 of 12).
 Wrong runs of 4, by commit: none at 28000394 and 745de996, one at f05102c9 and 148ba873, three at cc28c6e4, none at 27c75086, and four at e2460d97.

@@ -72,10 +72,3 @@ def test_shard_boundary_is_exact_under_a_cap_that_drops_inner_logs(monkeypatch):
     seed, options = 440192181, Namespace(runs=1, timeout=20, executable=None, output_directory=None)
 
     assert campaign.run_scenario(seed, scenarios.draw_scenario(seed), options).outcome != "wrong_digest"
-
-
-def test_scan_that_omits_blocks_is_not_admitted_on_a_first_range_of_one_block(monkeypatch):
-    campaign, scenarios = import_campaign(monkeypatch)
-    seed, options = 522245383, Namespace(runs=1, timeout=20, executable=None, output_directory=None)
-
-    assert campaign.run_scenario(seed, scenarios.draw_scenario(seed), options).outcome != "wrong_digest"

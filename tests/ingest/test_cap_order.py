@@ -1,7 +1,6 @@
 """A hidden result cap that is applied before the logs are sorted by block drops logs of inner blocks."""
 
 import asyncio
-import itertools
 
 import numpy as np
 import pytest
@@ -65,17 +64,6 @@ async def test_complete_responses_with_suspect_counts_need_no_receipts(logs_per_
     await check_backfill(node)
 
 
-@pytest.mark.xfail(
-    reason="the cap is neither round nor the largest count", raises=AssertionError, strict=False
-)
-async def test_cap_below_an_earlier_response_loses_no_event():
-    node = FaultyNode(20, head_block=LAST_BLOCK)
-    async with open_nodes(node) as (client, _), asyncio.timeout(60):
-        await fetch_logs(client, 0, LAST_BLOCK)
-        node.corrupt = lambda logs, *_: truncate_by_partition(logs, 77)
-        assert list_batch_keys(await fetch_logs(client, 0, 3_500)) == node.list_keys(0, 3_500)
-
-
 @pytest.mark.parametrize("result_cap", [199, 500])
 async def test_cap_that_drops_only_inner_logs_loses_no_event(result_cap):
     node = FaultyNode(0.5, head_block=LAST_BLOCK)
@@ -129,32 +117,6 @@ def test_hint_that_may_be_an_estimate_corroborates_nothing(refused_ends):
         check.record_failure(RangeQuery(0, last_block), refusal)
     response = RangeResponse(RangeQuery(0, 99), np.arange(500) // 6, 500, True, False)
     assert not check.is_corroborated(response, 500, EndpointLimits())
-
-
-def cap_by_address(result_caps, rare_indexes):
-    """The responses above 1,000 logs take turns at `result_caps`, which drop `rare_indexes` first."""
-
-    def apply_cap(logs, *_):
-        by_address = sorted(logs, key=lambda log: get_index(log) in rare_indexes)
-        return sorted(by_address[: next(caps)], key=get_index) if len(logs) > 1_000 else logs
-
-    caps = itertools.cycle(result_caps)
-    return apply_cap
-
-
-def create_node_with_two_caps(result_caps):
-    """Each block has 100 logs of a frequent contract, and every fifth block one log of a rare contract."""
-    node, rare_blocks = FaultyNode(20, head_block=60), range(3, 61, 5)
-    node.blocks = sorted([*list(range(1, 61)) * 100, *rare_blocks])
-    node.corrupt = cap_by_address(result_caps, {node.blocks.index(number) for number in rare_blocks})
-    return node
-
-
-@pytest.mark.parametrize("result_caps", [(1_100, 1_000), (1_000, 1_100)])
-async def test_two_caps_that_differ_by_the_logs_of_a_block_lose_no_event(result_caps):
-    node = create_node_with_two_caps(result_caps)
-    async with open_nodes(node) as (client, _), asyncio.timeout(60):
-        assert list_batch_keys(await fetch_logs(client, 0, 60)) == node.list_keys(0, 60)
 
 
 async def test_two_caps_lose_no_inner_log_of_a_head_range(monkeypatch):

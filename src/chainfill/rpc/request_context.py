@@ -51,6 +51,7 @@ class RequestContext:
         self.permit = permit
         self.limits = permit.limits
         self.report = build_release_report(chain.name, permit)
+        self.start_time = time.monotonic()
         self._sources = chain.sources
         self._transport = transport
         self._permits = permits

@@ -1,5 +1,6 @@
 """Responses that are cut at a hidden count, and counts that only look like one."""
 
+import itertools
 from dataclasses import replace
 
 from tests.scenarios.chain import OWN, Chain, Scattered
@@ -10,6 +11,7 @@ from tests.scenarios.faults import (
     Cycle,
     EditLogs,
     Error,
+    Fault,
     Reply,
     ReplyError,
     Route,
@@ -49,6 +51,41 @@ def cap_with_estimated_hint(count):
     return EditLogs(check_count, Route.RANGE)
 
 
+class LateCaps(Fault):
+    """The caps follow each other. The first begins at a random one of the responses that exceed it.
+
+    Each but the last cuts `cut_count` responses. A count of None stands for no cap.
+    """
+
+    def __init__(self, counts, order, cut_count=3):
+        self._counts, self._order, self._cut_count = list(counts), order, cut_count
+        self._numbers, self._first_number = itertools.count(), None
+
+    def edit_logs(self, logs, call):
+        count = self._counts[0]
+        if call.route != Route.RANGE or count is None or len(logs) <= count:
+            return logs
+        self._first_number = self._first_number or call.random.randint(40, 70)
+        if (number := next(self._numbers) - self._first_number) < 0:
+            return logs
+        if (number + 1) % self._cut_count == 0 and len(self._counts) > 1:
+            del self._counts[0]
+        return CAP_ORDERS[self._order](logs, count)
+
+
+def build_late_cap_row(name, counts, order, *faults, cut_count=3, **options):
+    """Without a recheck, only the backfill can notice a loss in time."""
+    return Scenario(
+        f"late_{order}_{name}",
+        EXACT,
+        [LateCaps(counts, order, cut_count), cap_range(50), *faults],
+        Chain(6_000, own=Scattered(0.7), other=Scattered(5)),
+        chain_options={"recheck": False},
+        is_recheck_possible=False,
+        **options,
+    )
+
+
 def build_round_chain(round_block):
     return Chain(440, own=[*range(20, 441, 20), *[round_block] * 50], other=())
 
@@ -82,9 +119,28 @@ ROWS = [
         endpoint_options={"max_requests_per_second": 100},
     ),
     Scenario("inner_of_500_on_a_dense_chain", EXACT, [cap_silently(500, "inner")], DENSE_CHAIN),
+    build_late_cap_row("stays", [59], "partition"),
+    build_late_cap_row("falls_after_one_response", [66, 50], "inner", cut_count=1),
+    build_late_cap_row("falls_in_steps", [67, 61, 53, 44], "inner", cut_count=2),
+    build_late_cap_row("falls_in_steps", [67, 61, 53, 44], "suffix", cut_count=2),
+    build_late_cap_row("rises", [47, 66], "partition"),
+    replace(
+        build_late_cap_row("ends", [47, None], "partition", cut_count=24),
+        expected=RECHECKED,
+        timeout_seconds=60,
+    ),
+    build_late_cap_row(
+        "under_a_rate_limit", [59], "partition", endpoint_options={"max_requests_per_second": 25}
+    ),
+    Scenario(
+        "late_inner_cuts_one_response",
+        RECHECKED,
+        [LateCaps([47, None], "inner", cut_count=1), cap_range(50)],
+        Chain(6_000, own=Scattered(0.7), other=Scattered(5)),
+    ),
     Scenario(
         "partition_of_77_begins_after_larger_responses",
-        RECHECKED,
+        EXACT,
         [Since(Stage.RESTART, cap_silently(77, "partition"))],
         DENSE_CHAIN,
         restart_block=1_000,
@@ -101,6 +157,14 @@ ROWS = [
         EXACT,
         [cap_by_address(1_050), Cycle([0, 1], cap_by_address(1_000))],
         CONSTANT_CHAIN,
+    ),
+    Scenario(
+        "two_backends_differ_by_a_block_and_the_lower_answers_first",
+        EXACT,
+        [cap_by_address(1_050), Cycle([1, 0], cap_by_address(1_000))],
+        CONSTANT_CHAIN,
+        chain_options={"recheck": False},
+        is_recheck_possible=False,
     ),
     Scenario(
         "three_backends_differ_by_a_block",

@@ -355,6 +355,15 @@ ROWS = [
         ],
         replace(SYSTEM_CHAIN, system=range(1, 321, 3)),
     ),
+    follow(
+        "address_filters_omit_system_logs_and_a_backend_trails",
+        EXACT,
+        [
+            Omit(lambda log, call: log.is_system and call.addresses, Route.RANGE),
+            Times(1, lambda call: call.route in Route.LOGS and 306 in call.blocks, Reply([], Route.LOGS)),
+        ],
+        replace(OWN_CHAIN, own=range(1, 304), other=range(321), system=[*range(1, 200, 3), 306, 306]),
+    ),
     Scenario(
         "first_read_of_system_logs_is_empty",
         EXACT,

@@ -13,6 +13,7 @@ from functools import partial
 import msgspec
 
 from chainfill.ingest.log_source import FetchedRange, LogSource
+from chainfill.ingest.sources.get_logs.count_check import CountCheck
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
@@ -67,6 +68,7 @@ class TaskRunner:
             ChainConfig(self._definition, endpoints), resources.transport, resources.link
         )
         self._discovery_check = DiscoveryCheck(self._matcher, task.event_mask, self._report_late_child)
+        self._count_check = CountCheck(self._client)
         self._fetcher: LogSource | None = None
         self._next_block = task.first_block
         self._reported_block = -1
@@ -198,6 +200,7 @@ class TaskRunner:
             creation_only=is_discovery,
             merge_budget=self._resources.merge_budget,
             saved_mask=task.saved_mask,
+            count_check=self._count_check,
         )
 
     async def _fetch_ranges(self, fetcher: LogSource) -> AsyncGenerator[FetchedRange, None]:
@@ -208,7 +211,7 @@ class TaskRunner:
                         fetched = await anext(ranges)
                 except TimeoutError:
                     if self._is_stopped:
-                        return
+                        break
                     raise
                 finally:
                     self._fetch_timeout = None
@@ -223,6 +226,7 @@ class TaskRunner:
                 self._resources.link.send_later(self.get_status())
                 yield fetched
                 del fetched
+        self._count_check.stop_waiting()
 
     def _insert_settled_logs(self, fetched: FetchedRange) -> None:
         """The provider may repeat the omission that has made these blocks be fetched again."""
@@ -341,6 +345,7 @@ class TaskRunner:
 
     async def _request_commit(self, frontiers: dict[int, int], record: ManifestEntry) -> None:
         """`frontiers` maps the last block of each range to the frontier that filtered it."""
+        await self._count_check.confirm_blocks(record.last_block)
         task = self.task
         # A range that was filtered too early caps the frontier of the whole record.
         short = [

@@ -119,8 +119,12 @@ class FilterCursor:
 
     def record_response(
         self, batch: Batch, response: RangeResponse, logs: LogBatch, endpoint_index: int, is_fallback: bool
-    ) -> tuple[Insertion, list[EmptyInterval]]:
-        """Return what is new about `logs`, and the claims that prove wrong. Raises `InvalidResponseError`."""
+    ) -> tuple[Insertion, list[EmptyInterval], bool]:
+        """Raises `InvalidResponseError`.
+
+        Return what is new about `logs`, the claims that prove wrong, and whether the proof has trusted a
+        response that a hidden cap could have cut.
+        """
         query, blocks, start_block = response.query, response.blocks, self.proof.next_block
         known_block = self.buffer.find_last_block(query.last_block)
         known_block = None if known_block is None or known_block < query.first_block else known_block
@@ -139,7 +143,7 @@ class FilterCursor:
         is_suspect = batch.is_forward and is_unusable and response.is_sequential and not is_refuted
         if is_suspect and self._cap_check.record_suspect(response, self.forward_block):
             self._record_progress(start_block)
-            return insertion, refuted
+            return insertion, refuted, False
 
         if batch.is_forward and is_unusable and self._window and query.first_block > start_block:
             # As a gap in the window, its many logs would be confirmed a few at a time.
@@ -165,7 +169,8 @@ class FilterCursor:
                 self._clear_window()
                 self._sizer.limit_block_count(new_count // 2)
         self._record_progress(start_block)
-        return insertion, refuted
+        is_trusted = not (response.is_arbitrary_subset(limits) or response.is_corroborated)
+        return insertion, refuted, is_trusted and len(blocks) >= MIN_HIDDEN_CAP
 
     def record_failure(self, batch: Batch, failure: Failure) -> bool:
         """Return whether the failure of the first query is about its size."""

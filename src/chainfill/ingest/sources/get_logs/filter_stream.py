@@ -20,6 +20,8 @@ from chainfill.ingest.blocks.block_query import list_damaged_blocks
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, read_response
 from chainfill.ingest.sources.get_logs.block_reads import is_from_other_network, read_whole_blocks
 from chainfill.ingest.sources.get_logs.check_targets import CheckTargets
+from chainfill.ingest.sources.get_logs.count_check import CountCheck
+from chainfill.ingest.sources.get_logs.count_ledger import AcceptedResponse
 from chainfill.ingest.sources.get_logs.cross_check import CrossCheck, UndecidedBlockError, apply_corrections
 from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor
 from chainfill.ingest.sources.get_logs.gap_checks import Check
@@ -86,6 +88,7 @@ class FilterStream:
         first_block: int,
         bounds: TaskBounds,
         is_scan_avoidable: bool,
+        count_check: CountCheck | None,
     ) -> None:
         self.log_filter = log_filter
         self.sizer = sizer
@@ -93,6 +96,7 @@ class FilterStream:
         """The first block that `fetch_next` has not returned."""
         self._first_block = first_block
         self._client = client
+        self._count_check = count_check
         self._sentinels = sentinels
         self._numbering = numbering
         # A split may move the task's end below a stream that is ahead of the others.
@@ -152,6 +156,8 @@ class FilterStream:
         """Those that `_admission` has not seen."""
         self._earlier_queries: list[ServedQuery] = []
         """Of the last range that had any."""
+        self._accepted: list[AcceptedResponse] = []
+        """Those that reach above `next_block`."""
 
     async def fetch_next(self) -> LogBatch:
         """Return the logs of the next blocks, and advance `next_block`.
@@ -165,13 +171,16 @@ class FilterStream:
                 last_block = min(proof.next_block - 1, self._bounds.get_last_block())
                 last_block = self._cursor.buffer.limit_last_block(self.next_block, last_block, MAX_RESULTS)
                 blocks = range(self.next_block, last_block + 1)
-                logs = self._select_own_logs(self._cursor.take_logs(blocks[0], blocks[-1]))
+                logs = self._select_own_logs(proven := self._cursor.take_logs(blocks[0], blocks[-1]))
                 queries = [entry for entry in self._queries if entry.query.blocks.start < blocks.stop]
                 self._queries = [entry for entry in self._queries if entry.query.blocks.start >= blocks.stop]
                 corrected = await self._correct_range(blocks, logs, [*self._earlier_queries, *queries])
                 if corrected is not None and await self._admit_range(blocks, logs := corrected, queries):
                     break
                 self._restart()
+        if self._count_check is not None:
+            self._count_check.ledger.add_range(self._accepted, blocks, proven.block_number)
+        self._accepted = [response for response in self._accepted if response.blocks.stop > blocks.stop]
         self._earlier_queries = queries or self._earlier_queries
         for index, limits in self._client.limits.items() if proof.has_weak_gap else ():
             if not limits.has_omitted_logs:
@@ -576,7 +585,16 @@ class FilterStream:
             # Only the receipts tell whether both logs exist.
             self._cursor.exclude_blocks(list_ambiguous_blocks(result.logs or LogBatch.empty()))
             return False
-        insertion, refuted = self._cursor.record_response(batch, response, logs, endpoint_index, is_fallback)
+        insertion, refuted, is_trusted = self._cursor.record_response(
+            batch, response, logs, endpoint_index, is_fallback
+        )
+        if self._count_check is not None:
+            self._count_check.record_response(context, len(logs))
+            if is_trusted:
+                ledger = self._count_check.ledger
+                self._accepted.append(
+                    ledger.add_response(response, endpoint_index, self._query_filter, time.monotonic())
+                )
         self._client.hash_links.record_logs(logs, query.first_block)
         self._record_insertion(insertion, endpoint_index)
         if (

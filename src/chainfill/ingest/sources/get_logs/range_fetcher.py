@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.ingest.log_source import FetchedRange
+from chainfill.ingest.sources.get_logs.count_check import CountCheck
 from chainfill.ingest.sources.get_logs.filter_stream import FilterRefusedError, FilterStream
 from chainfill.ingest.sources.get_logs.merge_buffer import SpillError
 from chainfill.ingest.sources.get_logs.merge_memory import TYPICAL_LOG_BYTES, MergeBudget, MergeReservation
@@ -51,6 +52,7 @@ class RangeFetcher:
     fetcher lowers `last_block`. `creation_only` fetches only creation events. Fetchers that run at the same
     time must share one `merge_budget`. Raises `AddressFilterRequiredError` if there are ungated sources and
     no endpoint serves a topic scan. The events of the sources in `saved_mask` are not used as sentinels.
+    A hidden cap that begins late is ruled out only for the blocks that `count_check` has confirmed.
     """
 
     def __init__(
@@ -67,6 +69,7 @@ class RangeFetcher:
         creation_only: bool = False,
         merge_budget: MergeBudget | None = None,
         saved_mask: int = 0,
+        count_check: CountCheck | None = None,
     ) -> None:
         self.last_block = last_block
         self.discovery_gain = 0.0
@@ -75,6 +78,7 @@ class RangeFetcher:
         self._counted_block = first_block - 1
         """The last block that `_excess_scan_calls` includes."""
         self._client = client
+        self._count_check = count_check
         self._matcher = matcher
         self._pending_discovery_mask = pending_discovery_mask & source_mask
         self._creation_only = creation_only
@@ -250,6 +254,7 @@ class RangeFetcher:
                 self._creation_only,
             ),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
+            count_check=self._count_check,
         )
 
     def _get_window_bytes(self, limits: EndpointLimits) -> int:

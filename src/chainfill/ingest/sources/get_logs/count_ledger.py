@@ -1,0 +1,190 @@
+"""Finds the accepted responses whose log count may still equal a hidden cap. No I/O and no clock.
+
+A cap may begin at any time, so an earlier response with more logs says nothing about a later one. Before its
+blocks are saved, a response therefore needs one of these:
+
+- A response of its endpoint that was requested after it had arrived, and has more logs.
+- A repetition without its last block with logs, which a cap would fill up with the logs that it had dropped.
+
+A cap that has risen or ended, or that only some backends have, passes the first test. It shows as a count
+that is far more frequent than its neighbours, so such a count needs a repetition too.
+
+See journal/caps-that-begin-late.md.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.ingest.sources.get_logs.range_response import RangeResponse
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.validation import MAX_UNREQUESTED_LOG_COUNT, MIN_HIDDEN_CAP
+
+REPEATED_TIE_COUNT = 3
+"""Of the responses with one count. Most of those that have a cap's count are cut."""
+NEIGHBOUR_SHARE, MIN_NEIGHBOUR_DISTANCE = 0.05, 2
+MAX_TIE_PROBABILITY = 0.005
+MAX_RESPONSE_COUNT = 512
+"""The frequencies then start anew, so that a long history does not hide a new cap."""
+
+
+@dataclass(eq=False, slots=True)
+class AcceptedResponse:
+    endpoint_index: int
+    log_filter: LogFilter
+    blocks: range
+    """From its first block with logs to before its last one, which only another response proves."""
+    log_count: int
+    raw_log_count: int
+    arrival_time: float
+    is_exceeded: bool = False
+
+
+class Excerpt(NamedTuple):
+    """The blocks of one proven range that rest on `response`."""
+
+    response: AcceptedResponse
+    blocks: range
+    log_blocks: NDArray[np.int64]
+    """The block number of each known log."""
+
+    def find_unknown_block(self, log_blocks: NDArray[np.int64]) -> int | None:
+        """Return a block in which the sorted `log_blocks` have more logs than are known."""
+        numbers, counts = np.unique(log_blocks, return_counts=True)
+        known_counts = self.log_blocks.searchsorted(numbers, "right") - self.log_blocks.searchsorted(numbers)
+        return next(iter(numbers[counts > known_counts].tolist()), None)
+
+
+class _Count(NamedTuple):
+    endpoint_index: int
+    log_count: int
+
+
+class CountFrequencies:
+    """Of the recent accepted responses of one endpoint, in all tasks of a worker."""
+
+    def __init__(self) -> None:
+        self.frequent_counts: set[int] = set()
+        """No response with one of these has been repeated since it has become frequent."""
+        self._frequencies: Counter[int] = Counter()
+        self._checked_frequencies: Counter[int] = Counter()
+        self._response_count = 0
+
+    def add_count(self, count: int) -> None:
+        self._response_count += 1
+        if self._response_count % MAX_RESPONSE_COUNT == 0:
+            self._frequencies, self._checked_frequencies = Counter(), Counter()
+        self._frequencies[count] += 1
+        if (tie_count := self._frequencies[count] - 1) < max(1, 2 * self._checked_frequencies[count]):
+            return
+        distances = MIN_NEIGHBOUR_DISTANCE, max(MIN_NEIGHBOUR_DISTANCE, int(NEIGHBOUR_SHARE * count))
+        mean = max(
+            (
+                sum(self._frequencies[other] for other in range(count - distance, count + distance + 1))
+                - tie_count
+                - 1
+            )
+            / (2 * distance)
+            for distance in distances
+        )
+        mean += 1 / (2 * distances[1])
+        poisson_probability = math.exp(tie_count * math.log(mean) - mean - math.lgamma(tie_count + 1))
+        if tie_count > mean and poisson_probability < MAX_TIE_PROBABILITY:
+            self.frequent_counts.add(count)
+
+    def record_repetition(self, count: int) -> None:
+        self.frequent_counts.discard(count)
+        self._checked_frequencies[count] = self._frequencies[count]
+
+
+class CountLedger:
+    """Belongs to one task."""
+
+    def __init__(self, frequencies: Sequence[CountFrequencies]) -> None:
+        """`frequencies` are by endpoint index."""
+        self._frequencies = frequencies
+        self._unexceeded: list[AcceptedResponse] = []
+        self._excerpts: list[Excerpt] = []
+        """Those that are not confirmed."""
+        self._repetition_counts: Counter[_Count] = Counter()
+        """Of the counts that have remained unexceeded since."""
+
+    def record_response(
+        self, endpoint_index: int, log_count: int, request_time: float, limits: EndpointLimits
+    ) -> None:
+        """Added logs may not count against a cap."""
+        log_count -= MAX_UNREQUESTED_LOG_COUNT * limits.has_sent_unrequested_logs
+        if log_count <= MIN_HIDDEN_CAP:
+            return
+        for response in self._unexceeded:
+            response.is_exceeded |= (
+                response.raw_log_count < log_count
+                and response.arrival_time <= request_time
+                and response.endpoint_index == endpoint_index
+            )
+        self._unexceeded = [response for response in self._unexceeded if not response.is_exceeded]
+
+    def add_response(
+        self, response: RangeResponse, endpoint_index: int, log_filter: LogFilter, now: float
+    ) -> AcceptedResponse:
+        blocks, log_count = range(response.blocks.item(0), response.blocks.item(-1)), len(response.blocks)
+        accepted = AcceptedResponse(
+            endpoint_index, log_filter, blocks, log_count, response.raw_log_count, now
+        )
+        self._unexceeded.append(accepted)
+        self._frequencies[endpoint_index].add_count(log_count)
+        return accepted
+
+    def add_range(
+        self, responses: Iterable[AcceptedResponse], blocks: range, log_blocks: NDArray[np.int64]
+    ) -> None:
+        """`log_blocks` are of the logs that the proof has accepted for `blocks`."""
+        for response in responses:
+            if shared := range(
+                max(blocks.start, response.blocks.start), min(blocks.stop, response.blocks.stop)
+            ):
+                start, stop = log_blocks.searchsorted((shared.start, shared.stop)).tolist()
+                self._excerpts.append(Excerpt(response, shared, log_blocks[start:stop].copy()))
+
+    def choose_excerpt(self, last_block: int, limits: Mapping[int, EndpointLimits]) -> Excerpt | None:
+        """Return the next one to repeat before the blocks through `last_block` are saved."""
+        due = [excerpt for excerpt in self._excerpts if excerpt.blocks.start <= last_block]
+        if indexes := {item.response.endpoint_index for item in due if not item.response.is_exceeded}:
+            # The repetition of the largest one exceeds most others, also those of the next records.
+            candidates = (
+                item
+                for item in reversed(self._excerpts)
+                if item.response.endpoint_index in indexes and not item.response.is_exceeded
+            )
+            return max(candidates, key=lambda item: (item.response.raw_log_count, len(item.log_blocks)))
+        return next((excerpt for excerpt in due if self._is_cap_like(excerpt.response, limits)), None)
+
+    def record_repetition(self, excerpt: Excerpt) -> None:
+        """The repetition has shown the known logs of `excerpt`, and no others."""
+        self._excerpts = [other for other in self._excerpts if other is not excerpt]
+        key = _get_key(excerpt.response)
+        self._frequencies[key.endpoint_index].record_repetition(key.log_count)
+        self._repetition_counts[key] += 1
+        if self._repetition_counts[key] >= REPEATED_TIE_COUNT:
+            del self._repetition_counts[key]
+            for response in self._unexceeded:
+                response.is_exceeded |= _get_key(response) == key
+
+    def record_confirmation(self, last_block: int) -> None:
+        self._excerpts = [excerpt for excerpt in self._excerpts if excerpt.blocks.start > last_block]
+        self._unexceeded = [response for response in self._unexceeded if response.blocks.stop > last_block]
+        self._repetition_counts.clear()
+
+    def _is_cap_like(self, response: AcceptedResponse, limits: Mapping[int, EndpointLimits]) -> bool:
+        index, count = _get_key(response)
+        return count == limits[index].truncation_count or count in self._frequencies[index].frequent_counts
+
+
+def _get_key(response: AcceptedResponse) -> _Count:
+    return _Count(response.endpoint_index, response.log_count)
