@@ -21,7 +21,7 @@ The range proof already assumes that a fault may begin at any time, so that only
 **A response that a cap could have cut is saved only after its endpoint has answered a later request with more logs, or has repeated it.**
 
 The repetition leaves out the last block with logs, so a cap would fill it up with what it had dropped. `CountLedger` keeps the counts, and `CountCheck` runs before each commit.
-Most responses are exceeded by a later one at no cost, and the repetition of the largest remaining one exceeds the rest. So a commit costs at most about one call, however many responses it has.
+Most responses are exceeded by a later one of any task of their worker, at no cost, and the repetition of the largest remaining one exceeds the rest. So a commit costs at most about one call, however many responses it has.
 Under a rate limit a commit first waits up to 3 s for a larger response.
 
 A cap that has risen or ended passes that test. Its count is far more frequent than the neighbouring ones, so such a count is repeated once, and again whenever its frequency has doubled.

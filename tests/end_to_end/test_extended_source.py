@@ -103,9 +103,8 @@ def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(
         # Discovery and the proofs of completeness repeat about 1,000 events. The first config has 34,000.
         served_count = chain.get("served")["events_served"]
         assert 0 < added_count <= served_count
-        # A check for a hidden cap repeats a response of about 10,000 logs. At most three are exempt.
-        cap_check_log_count = min(proxy.cap_check_log_count, 30_000)
-        assert served_count - cap_check_log_count < added_count + previous_count // 3
+        # Each commit may repeat one of the new responses, to rule out a hidden cap.
+        assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
     assert run_repair(indexer, "sim", 2_900, 3_100).returncode == 0
     assert_has_whole_chain(indexer, chain)
 

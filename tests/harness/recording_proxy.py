@@ -4,7 +4,6 @@ import json
 import threading
 from collections import defaultdict
 
-from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.testbed.http import request_json
 from tests.harness.scripted_chain import start_rpc_server
 
@@ -12,12 +11,11 @@ from tests.harness.scripted_chain import start_rpc_server
 class RecordingProxy:
     def __init__(self, upstream_url):
         self.cap_check_log_count = 0
-        """The logs of the narrower queries that followed a response with a round or a new largest count."""
+        """The logs of the narrower queries that have repeated a response, at most its count for each."""
         self._upstream_url = upstream_url
         self._lock = threading.Lock()
-        self._suspect_ranges = defaultdict(list)
-        """By filter, the blocks of such responses that no narrower query has followed."""
-        self._max_log_count = self._previous_max_log_count = 0
+        self._unrepeated_counts = defaultdict(dict)
+        """By filter and range, of the responses since the last reset."""
         self._server = start_rpc_server(self)
         self.url = f"http://127.0.0.1:{self._server.server_port}"
 
@@ -26,7 +24,7 @@ class RecordingProxy:
         self._server.server_close()
 
     def reset_count(self):
-        self.cap_check_log_count, self._previous_max_log_count = 0, self._max_log_count
+        self.cap_check_log_count, self._unrepeated_counts = 0, defaultdict(dict)
 
     def answer(self, request):
         response = request_json(self._upstream_url, body=request)
@@ -36,11 +34,11 @@ class RecordingProxy:
         return response
 
     def _record_response(self, query, log_count):
-        ranges = self._suspect_ranges[json.dumps([query.get("address"), query.get("topics")])]
+        unrepeated = self._unrepeated_counts[json.dumps([query.get("address"), query.get("topics")])]
         first_block, last_block = int(query["fromBlock"], 16), int(query["toBlock"], 16)
-        if wider := [blocks for blocks in ranges if first_block in blocks and last_block + 1 in blocks]:
-            ranges.remove(wider[0])
-            self.cap_check_log_count += log_count
-        elif is_round_count(log_count) or log_count >= self._previous_max_log_count:
-            ranges.append(range(first_block, last_block + 1))
-        self._max_log_count = max(self._max_log_count, log_count)
+        for blocks, count in unrepeated.items():
+            if first_block in blocks and last_block + 1 in blocks and count:
+                unrepeated[blocks] -= min(count, log_count)
+                self.cap_check_log_count += min(count, log_count)
+                break
+        unrepeated[range(first_block, last_block + 1)] = log_count

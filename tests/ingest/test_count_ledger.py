@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from chainfill.ingest.sources.get_logs.count_ledger import REPEATED_TIE_COUNT, CountFrequencies, CountLedger
+from chainfill.ingest.sources.get_logs.count_ledger import REPEATED_TIE_COUNT, CountHistory, CountLedger
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import UNFILTERED
@@ -19,14 +19,16 @@ def add_response(ledger, index, log_count, endpoint_index=0, request_time=None):
     blocks = range(index * WIDTH, (index + 1) * WIDTH)
     log_blocks = np.array(blocks[:log_count])
     response = RangeResponse(RangeQuery(blocks[0], blocks[-1]), log_blocks, log_count, True, False)
-    ledger.record_response(endpoint_index, log_count, index if request_time is None else request_time, LIMITS)
+    ledger.histories[endpoint_index].record_response(
+        log_count, index if request_time is None else request_time, LIMITS
+    )
     ledger.add_range(
         [ledger.add_response(response, endpoint_index, UNFILTERED, index + 1)], blocks, log_blocks
     )
 
 
 def build_ledger(log_counts):
-    ledger = CountLedger([CountFrequencies(), CountFrequencies()])
+    ledger = CountLedger([CountHistory(), CountHistory()])
     for index, log_count in enumerate(log_counts):
         add_response(ledger, index, log_count)
     return ledger
@@ -36,14 +38,15 @@ def list_repeated_counts(ledger, last_block=2**40, limits=LIMITS):
     counts = []
     while excerpt := ledger.choose_excerpt(last_block, {0: limits, 1: limits}):
         counts.append(excerpt.response.log_count)
-        ledger.record_response(excerpt.response.endpoint_index, len(excerpt.log_blocks), 2**40, limits)
+        ledger.histories[excerpt.response.endpoint_index].record_response(
+            len(excerpt.log_blocks), 2**40, limits
+        )
         ledger.record_repetition(excerpt)
     return counts
 
 
 def test_earlier_response_with_more_logs_vouches_for_no_later_one():
     ledger = build_ledger([6_584])
-    assert list_repeated_counts(ledger) == [6_584]
     ledger.record_confirmation(WIDTH - 1)
     add_response(ledger, 1, 1_865)
     assert list_repeated_counts(ledger) == [1_865]

@@ -8,7 +8,7 @@ from functools import partial
 from weakref import WeakKeyDictionary
 
 from chainfill.ingest.admission.history import admit_endpoint
-from chainfill.ingest.sources.get_logs.count_ledger import CountFrequencies, CountLedger, Excerpt
+from chainfill.ingest.sources.get_logs.count_ledger import CountHistory, CountLedger, Excerpt
 from chainfill.model.config.model import Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient, RpcTransport
@@ -29,7 +29,7 @@ MAX_CONCURRENT_ATTEMPTS = 3
 REQUEST_TIMEOUT = 120.0
 
 _TRANSIENT_OUTCOMES = Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED
-_frequencies: WeakKeyDictionary[RpcTransport, defaultdict[Endpoint, CountFrequencies]] = WeakKeyDictionary()
+_histories: WeakKeyDictionary[RpcTransport, defaultdict[Endpoint, CountHistory]] = WeakKeyDictionary()
 
 
 class UnconfirmedResponseError(RpcError):
@@ -40,8 +40,8 @@ class CountCheck:
     """Belongs to one task."""
 
     def __init__(self, client: ChainClient) -> None:
-        frequencies = _frequencies.setdefault(client.transport, defaultdict(CountFrequencies))
-        self.ledger = CountLedger([frequencies[endpoint] for endpoint in client.chain.endpoints])
+        histories = _histories.setdefault(client.transport, defaultdict(CountHistory))
+        self.ledger = CountLedger([histories[endpoint] for endpoint in client.chain.endpoints])
         self._client = client
         self._lock = asyncio.Lock()
         self._change = asyncio.Event()
@@ -49,9 +49,8 @@ class CountCheck:
         self._is_fetching = True
 
     def record_response(self, context: RequestContext, log_count: int) -> None:
-        self.ledger.record_response(
-            context.permit.endpoint_index, log_count, context.start_time, context.limits
-        )
+        history = self.ledger.histories[context.permit.endpoint_index]
+        history.record_response(log_count, context.start_time, context.limits)
         self._awaited_response_count -= 1
         self._change.set()
 

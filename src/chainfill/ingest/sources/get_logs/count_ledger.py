@@ -13,9 +13,9 @@ See journal/caps-that-begin-late.md.
 """
 
 import math
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 from chainfill.ingest.sources.get_logs.range_response import RangeResponse
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.validation import MAX_UNREQUESTED_LOG_COUNT, MIN_HIDDEN_CAP
+from chainfill.rpc.validation import MAX_UNREQUESTED_LOG_COUNT
 
 REPEATED_TIE_COUNT = 3
 """Of the responses with one count. Most of those that have a cap's count are cut."""
@@ -34,8 +34,7 @@ MAX_RESPONSE_COUNT = 512
 """The frequencies then start anew, so that a long history does not hide a new cap."""
 
 
-@dataclass(eq=False, slots=True)
-class AcceptedResponse:
+class AcceptedResponse(NamedTuple):
     endpoint_index: int
     log_filter: LogFilter
     blocks: range
@@ -43,7 +42,6 @@ class AcceptedResponse:
     log_count: int
     raw_log_count: int
     arrival_time: float
-    is_exceeded: bool = False
 
 
 class Excerpt(NamedTuple):
@@ -66,8 +64,8 @@ class _Count(NamedTuple):
     log_count: int
 
 
-class CountFrequencies:
-    """Of the recent accepted responses of one endpoint, in all tasks of a worker."""
+class CountHistory:
+    """The log counts of one endpoint, in all tasks of a worker."""
 
     def __init__(self) -> None:
         self.frequent_counts: set[int] = set()
@@ -75,8 +73,22 @@ class CountFrequencies:
         self._frequencies: Counter[int] = Counter()
         self._checked_frequencies: Counter[int] = Counter()
         self._response_count = 0
+        self._maxima: list[tuple[float, int]] = []
+        """The request times and the counts that no later request's count reaches. So the counts fall."""
 
-    def add_count(self, count: int) -> None:
+    def get_max_count(self, start_time: float) -> int:
+        """Return the largest count among the responses that were requested from `start_time` on."""
+        index = bisect_left(self._maxima, (start_time, 0))
+        return self._maxima[index][1] if index < len(self._maxima) else 0
+
+    def record_response(self, log_count: int, request_time: float, limits: EndpointLimits) -> None:
+        # Added logs may not count against a cap.
+        log_count -= MAX_UNREQUESTED_LOG_COUNT * limits.has_sent_unrequested_logs
+        if log_count > self.get_max_count(request_time):
+            kept = (entry for entry in self._maxima if entry[0] > request_time or entry[1] > log_count)
+            self._maxima = sorted([*kept, (request_time, log_count)])
+
+    def record_accepted_count(self, count: int) -> None:
         self._response_count += 1
         if self._response_count % MAX_RESPONSE_COUNT == 0:
             self._frequencies, self._checked_frequencies = Counter(), Counter()
@@ -106,29 +118,13 @@ class CountFrequencies:
 class CountLedger:
     """Belongs to one task."""
 
-    def __init__(self, frequencies: Sequence[CountFrequencies]) -> None:
-        """`frequencies` are by endpoint index."""
-        self._frequencies = frequencies
-        self._unexceeded: list[AcceptedResponse] = []
+    def __init__(self, histories: Sequence[CountHistory]) -> None:
+        self.histories = histories
+        """By endpoint index."""
         self._excerpts: list[Excerpt] = []
         """Those that are not confirmed."""
         self._repetition_counts: Counter[_Count] = Counter()
-        """Of the counts that have remained unexceeded since."""
-
-    def record_response(
-        self, endpoint_index: int, log_count: int, request_time: float, limits: EndpointLimits
-    ) -> None:
-        """Added logs may not count against a cap."""
-        log_count -= MAX_UNREQUESTED_LOG_COUNT * limits.has_sent_unrequested_logs
-        if log_count <= MIN_HIDDEN_CAP:
-            return
-        for response in self._unexceeded:
-            response.is_exceeded |= (
-                response.raw_log_count < log_count
-                and response.arrival_time <= request_time
-                and response.endpoint_index == endpoint_index
-            )
-        self._unexceeded = [response for response in self._unexceeded if not response.is_exceeded]
+        """Since the last confirmation."""
 
     def add_response(
         self, response: RangeResponse, endpoint_index: int, log_filter: LogFilter, now: float
@@ -137,8 +133,7 @@ class CountLedger:
         accepted = AcceptedResponse(
             endpoint_index, log_filter, blocks, log_count, response.raw_log_count, now
         )
-        self._unexceeded.append(accepted)
-        self._frequencies[endpoint_index].add_count(log_count)
+        self.histories[endpoint_index].record_accepted_count(log_count)
         return accepted
 
     def add_range(
@@ -154,36 +149,41 @@ class CountLedger:
 
     def choose_excerpt(self, last_block: int, limits: Mapping[int, EndpointLimits]) -> Excerpt | None:
         """Return the next one to repeat before the blocks through `last_block` are saved."""
-        due = [excerpt for excerpt in self._excerpts if excerpt.blocks.start <= last_block]
-        if indexes := {item.response.endpoint_index for item in due if not item.response.is_exceeded}:
+        unexceeded = [item for item in reversed(self._excerpts) if not self._is_exceeded(item.response)]
+        if indexes := {
+            item.response.endpoint_index for item in unexceeded if item.blocks.start <= last_block
+        }:
             # The repetition of the largest one exceeds most others, also those of the next records.
-            candidates = (
-                item
-                for item in reversed(self._excerpts)
-                if item.response.endpoint_index in indexes and not item.response.is_exceeded
-            )
+            candidates = (item for item in unexceeded if item.response.endpoint_index in indexes)
             return max(candidates, key=lambda item: (item.response.raw_log_count, len(item.log_blocks)))
-        return next((excerpt for excerpt in due if self._is_cap_like(excerpt.response, limits)), None)
+        due = (item for item in self._excerpts if item.blocks.start <= last_block)
+        return next((item for item in due if self._is_cap_like(item.response, limits)), None)
 
     def record_repetition(self, excerpt: Excerpt) -> None:
         """The repetition has shown the known logs of `excerpt`, and no others."""
-        self._excerpts = [other for other in self._excerpts if other is not excerpt]
         key = _get_key(excerpt.response)
-        self._frequencies[key.endpoint_index].record_repetition(key.log_count)
+        self.histories[key.endpoint_index].record_repetition(key.log_count)
         self._repetition_counts[key] += 1
-        if self._repetition_counts[key] >= REPEATED_TIE_COUNT:
-            del self._repetition_counts[key]
-            for response in self._unexceeded:
-                response.is_exceeded |= _get_key(response) == key
+        is_constant = self._repetition_counts[key] >= REPEATED_TIE_COUNT
+        self._excerpts = [
+            item
+            for item in self._excerpts
+            if item is not excerpt and not (is_constant and _get_key(item.response) == key)
+        ]
 
     def record_confirmation(self, last_block: int) -> None:
-        self._excerpts = [excerpt for excerpt in self._excerpts if excerpt.blocks.start > last_block]
-        self._unexceeded = [response for response in self._unexceeded if response.blocks.stop > last_block]
+        self._excerpts = [item for item in self._excerpts if item.blocks.start > last_block]
         self._repetition_counts.clear()
+
+    def _is_exceeded(self, response: AcceptedResponse) -> bool:
+        return (
+            self.histories[response.endpoint_index].get_max_count(response.arrival_time)
+            > response.raw_log_count
+        )
 
     def _is_cap_like(self, response: AcceptedResponse, limits: Mapping[int, EndpointLimits]) -> bool:
         index, count = _get_key(response)
-        return count == limits[index].truncation_count or count in self._frequencies[index].frequent_counts
+        return count == limits[index].truncation_count or count in self.histories[index].frequent_counts
 
 
 def _get_key(response: AcceptedResponse) -> _Count:
