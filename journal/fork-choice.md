@@ -4,20 +4,20 @@
 so each poll waited for the calls of every other. Four refusals hit honest providers: behind a load balancer with a late backend, beside a hanging endpoint, in a catch-up of unfinalized blocks,
 and behind a provider that is barely faster than the chain.
 
-**Design.** Shown heads are candidates in a `BlockTree`, and `choose_head` drops them by four rules ([architecture](../docs/architecture.md#choosing-the-branch)). Polls, links, reads and commits are separate tasks.
+**Design.** Shown heads are candidates in a `BlockTree`, and `choose_head` drops them by three rules ([architecture](../docs/architecture.md#choosing-the-branch)). Polls, links, reads and commits are separate tasks.
 
 ## Options
 
 | Question | Option | Result |
 |---|---|---|
 | When is a head gone? | After 10 s, as before | Each reorg behind a late backend refuses `latest` for its delay plus 10 s |
-| | After 32 or 128 responses without it, requested at once | Chosen. A reorg costs 32 calls and a round trip on one node, and about 200 behind a late backend. A backend with a tenth of the requests is missed by 128 with a calculated probability of 1 in 700,000 |
+| | After 32 or 128 responses without it, requested at once | Chosen, but with the 10 s where a late backend may replay the new branch. A reorg costs 32 calls and a round trip on one node, and about 200 behind a late backend. A backend with a tenth of the requests is missed by 128 with a calculated probability of 1 in 700,000 |
 | What is served in a conflict? | `latest` falls to the common ancestor | Rejected: `latest` means a head that a provider has reported |
 | | Nothing is committed for 3 s, so the last confirmation stands | Chosen. It was valid for 4 s anyway, and most conflicts end before |
 | A backend that is later than that | Trust the later timestamp | Rejected: many chains derive it from the number, and a chain can return to an older block |
-| | The backend was seen below the old head after a longer branch had appeared | Chosen. It cannot be the source of that branch |
-| A catch-up | Link down from the head first | Safe, but 600 headers take 24 s at 25 calls a second |
-| | Confirm below a block that a read beside the head names | Chosen, from 128 blocks on. See the limits |
+| | The backend was seen below the old head after a longer branch had appeared | Removed: a third backend can be the source of that branch |
+| A catch-up | Link down from the head first | Chosen, with the logs fetched meanwhile. 600 headers take 24 s at 25 calls a second |
+| | Confirm below a block that a read beside the head names | Removed: it served the fork of a stopped backend |
 | A first poll that hangs | Wait 5 s | [Served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md) |
 | | Wait until the chain grows, and not at all if the endpoint was silent under the last leader | Chosen. A node that grows has not stopped, and a running leader would not wait either |
 | The chain id of each new head | Check it once a second | It would save 0.07 calls a block at 0.2 s blocks, and serve the blocks of [another chain](bug-fork-with-other-chain-id.md) for that second. Rejected |
@@ -35,8 +35,8 @@ The old follower cannot run in this harness. An independent tester (a model) had
 | One node, also with failovers, shorter reorgs or a subscription | 100% |
 | One node with 1 s of latency | 96% |
 | A second node that is 1.5 s, or 12 s late, with failovers | 100%, 99% |
-| One of four backends is 1.5 s late, with a reorg every 6 s | 100%. With reorgs at random times, which also fall within its delay, 93% |
-| One of two backends is 12 s late, and the new branch is longer | 99.9% |
+| One of four backends is 1.5 s late, with a reorg every 6 s | 60% with timestamps that follow the clock, and 21% with those that follow the numbers (4 seeds). It was 100% while 128 responses replaced the 10 s |
+| One of two backends is 12 s late, and the new branch is longer | 83% and 72% (4 seeds). It was 99.9% with the removed rule |
 | One of two is 8 s late, batches are split, and half of the reorgs are shorter | 94% |
 | Nine of ten are 12 s late | 26% |
 | A node, or a backend, has stopped on an abandoned branch | 55%, 54%: the first block after 30 s ends it |
@@ -64,6 +64,6 @@ With a subscription and a round trip of 150 ms, a block is committed 225 ms afte
 ## Limits
 
 - **The package is not as small as planned:** about 4,200 lines instead of 2,500. It had 5,236, of which 717 were moved to `record_checks`. The choice itself takes 720. Skipped numbers, broken links, handovers, disputes below finality and polling kept their size.
-- Four faults that were refused now look like an honest provider that has to be served: [cases 6 to 9](undecidable-branches.md#6-all-samples-miss-a-backend).
+- The first version served four faults that 311ec84 refused, since each looks like an honest provider: [cases 6 to 9](undecidable-branches.md#6-all-samples-miss-a-backend). Both are refused again. The other rows of the table with a late backend were measured before that.
 - An empty store still waits for the timeouts of an endpoint that hangs. A wait of 3 s was built and removed: beside a slow endpoint, the store could start on another history for good.
 - A reorg that needs `accept-reorg` names that command only once no endpoint has the stored blocks.

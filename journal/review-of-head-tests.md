@@ -61,3 +61,11 @@ The changes in `test_overruled_forks.py` and `test_deep_reorg_evidence.py` accep
 
 `test_subscription_faults.py` has the first four. No fault was found with anvil (shorter and equal reorgs, one during a downtime, a burst), a silent subscription, a reorg below finality or during a catch-up, A-B-A, or a hanging endpoint.
 With eleven kinds of failing WebSocket server, the URL's key was not in the log, the status or the metrics.
+
+## Since this review
+
+By the author of the fixes, not by the tester. Cases 6 to 9 are refused again, and their expected failures are gone. These assertions were restored:
+
+- `Poller.is_refused` replaces `not poller.poll(...)`, and also fails if a lower block of one branch is confirmed.
+- `test_stopped_endpoint_simulation.py` is back, with returns to abandoned branches and an endpoint that resumes.
+- So are `test_late_backend_replaces_no_finalized_block_after_a_reorg_of_the_tip`, the fork of 2 blocks, and the 10 s of a higher head that does not link.

@@ -90,8 +90,14 @@ A gateway has shown head x, and a backend that is late. From time t on, 128 requ
 - Honest: the chain has reorganized to Y, and every backend has followed within the first round trip, or the late one has just done so.
 - Faulty: the chain is idle at x. Y is abandoned, the late backend replays it, and gets every request from t on.
 
-This is case 1 from t on. Waiting 10 s for x was right if x returned within that time, and refused `latest` for that long after each reorg of the honest gateway, which is the refusal that had to go.
-**chainfill** follows Y after 128 responses, unless a rollback has removed blocks of Y: then it waits 10 s for x, since an independent tester (a model) got such blocks served by a gateway that switched every 2 to 8 s. If requests reach the prompt backend at random with probability 0.1, they all miss it once in 700,000 conflicts. If x does return, Y is refused again, and x stays a candidate for 10 s.
+This is case 1 from t on, but the endpoint has shown that it has such a backend. **chainfill** keeps x as a candidate for 10 s if any of these holds (`_may_replay`):
+
+- the endpoint has several backends, and one has shown a head at or below the fork within 60 s, or x was never stored;
+- it has shown x again after Y, or had shown Y before x;
+- a rollback has removed blocks of Y, and the endpoint is a known gateway or Y grows.
+
+The honest gateway is refused for that time too, unless Y is longer and has later timestamps that do not follow from the block numbers. A gateway that stays with the late backend for over 10 s is case 1.
+Following Y after 128 responses was tried. An independent tester (a model) then got abandoned blocks in 18 of 117 reads, from a gateway that switched every 2 s, where 311ec84 served none.
 
 ## 7. A catch-up behind a gateway that splits batches
 
@@ -101,7 +107,8 @@ The head is over 128 blocks above the tip, and all polls and 16 samples show it.
 - Faulty: a backend has stopped at s on a fork, and gets the reads by number through s, but no poll.
 
 This is case 2 above the tip: only the parent hash of block s + 1 differs, and any block can be s. So either the honest node's blocks are refused until all are linked, as they were for 34 s with 600 blocks at 25 calls a second, or the fork is served meanwhile.
-**chainfill** serves the blocks as it links them, as unfinalized. The fork is rolled back once the links pass s, and never finalized.
+**chainfill** refuses them, as 311ec84 did. It fetches the headers up to 1,024 blocks ahead of the logs, so the refusal ends before the catch-up: after 55 s of 145 s in `test_head_simulation.py`, behind a provider that is barely faster than the chain.
+Serving the blocks as they were linked was tried, and gave abandoned blocks in 7 of 55 reads.
 
 ## 8. A longer branch appears while a backend is still below the old head
 
@@ -109,7 +116,7 @@ This is case 2 above the tip: only the parent hash of block s + 1 differs, and a
 - Faulty: three. The prompt one is idle at X, which has replaced the longer Y before any poll saw Y. The second replays Y, and the third is later still.
 
 The responses are the same until a backend leaves Y or X. Waiting for that refuses `latest` for the whole delay of the honest gateway's backend.
-**chainfill** follows Y, and confirms it only with the first response that shows each new head.
+**chainfill** waits. A rule that followed Y at once was removed, since 311ec84 refused the faulty gateway.
 
 ## 9. An idle chain beside a stopped node
 
@@ -118,7 +125,8 @@ X stays at x. Y grows to at least 32 blocks above x, and then stays there too. B
 - Y is honest: X has stopped, and the chain is idle. The fault campaign does this when it pauses its chain.
 - X is honest: a reorg has shortened the chain by at least 32 blocks, and it has been idle since. Y has replayed the old blocks, and then stopped.
 
-No later response differs, so a refusal is for good. **chainfill** follows Y, which takes one fault instead of two and a rare reorg. It also does so at once if Y's `finalized` tag is above x.
+No later response differs, so a refusal is for good. **chainfill** refuses the blocks above the fork until the chain grows, as 311ec84 did. It follows Y at once if Y's `finalized` tag is above x.
+**Remedy:** remove the stopped node.
 
 ## A first poll that hangs
 

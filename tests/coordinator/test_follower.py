@@ -12,6 +12,7 @@ from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
 from chainfill.metastore.manifest import (
     ActivateDefinition,
     AppendBlocks,
+    BlockId,
     DisputeBlocks,
     FinalityMode,
     ProposeDefinition,
@@ -36,6 +37,8 @@ class Poller:
         self.finalized_header = None
         self.is_tag_unsupported = True
         self.served_blocks = [self.world.chain.blocks] * 2
+        self.shown_branches = []
+        """The last two that were polled."""
         self.backends = None
         """If set, the further requests for `latest` alternate between these."""
         self.unknown_hashes = set()
@@ -86,6 +89,7 @@ class Poller:
         self.loop.seconds += max(0, seconds - 0.05)
         self.served_blocks[endpoint_index] = self.world.chain.blocks = blocks
         self._polled_index, self._is_first_request = endpoint_index, True
+        self.shown_branches = [*(item for item in self.shown_branches if item is not blocks), blocks][-2:]
         self.world.commit([replace(self.state.head_report, confirmed_block=None)])
         sequence, schedule = self.state.sequence, self.leader.driver._pollers[endpoint_index].schedule
         if schedule.answer_time > 0:
@@ -96,6 +100,23 @@ class Poller:
         tip, report = self.state.tip, self.state.confirmation
         is_new = report is not None and report.after_sequence >= sequence
         return is_new and has_block(blocks, tip) and report.confirmed_block == report.head_block == tip.number
+
+    def is_refused(self, endpoint_index, blocks, seconds=0.3):
+        """Poll, and return whether it has confirmed neither the tip nor a lower block that a rival lacks."""
+        shown, sequence = self.shown_branches, self.state.sequence
+        if self.poll(endpoint_index, blocks, seconds):
+            return False
+        report = self.state.confirmation
+        if report is None or report.after_sequence <= sequence:
+            return True
+        block = BlockId(report.confirmed_block, self.get_confirmed_hash())
+        rivals = (
+            item for item in shown if not has_block(blocks, item[min(len(item), len(blocks)) - 1].header)
+        )
+        return not has_block(blocks, block) or all(has_block(item, block) for item in rivals)
+
+    def get_confirmed_hash(self):
+        return self.state.get_block_hash(self.state.confirmation.confirmed_block)
 
     def run_workers(self, blocks):
         """They save the blocks of a handover, unless `blocks` are of another branch."""
@@ -123,8 +144,8 @@ def poller(virtual_time):
 
 def outlast_dispute(poller, blocks, stopped):
     """Return `blocks` with a further one, which is confirmed since it is too late for a lagging backend."""
-    assert not poller.poll(0, blocks)
-    assert not poller.poll(0, stopped, seconds=MAX_LAG_SECONDS)
+    assert poller.is_refused(0, blocks)
+    assert poller.is_refused(0, stopped, seconds=MAX_LAG_SECONDS)
     blocks = poller.fork(blocks, 0, 1)
     assert poller.poll(0, blocks, seconds=1)
     return blocks
@@ -133,7 +154,7 @@ def outlast_dispute(poller, blocks, stopped):
 def test_lower_head_neither_confirms_nor_rolls_back(poller):
     blocks = poller.world.chain.blocks
     for _ in range(20):
-        assert not poller.poll(0, blocks[:-3])
+        assert poller.is_refused(0, blocks[:-3])
     assert poller.is_on(blocks)
     assert poller.poll(0, blocks)
 
@@ -149,15 +170,15 @@ def test_endpoint_stuck_on_a_fork_loses_to_one_that_advances(poller, fork_length
         blocks = poller.fork(blocks, 0, 1)
         poller.poll(0, blocks, seconds=2.1)
         poller.poll(0, blocks, seconds=1.6)
-        assert not poller.poll(1, stuck, seconds=0)
-    assert not poller.poll(0, blocks)
-    assert not poller.poll(0, blocks, seconds=MAX_LAG_SECONDS)
+        assert poller.is_refused(1, stuck, seconds=0)
+    assert poller.is_refused(0, blocks)
+    assert poller.is_refused(0, blocks, seconds=MAX_LAG_SECONDS)
     blocks = poller.fork(blocks, 0, 1)
     assert poller.poll(0, blocks)
     epoch = poller.state.branch_epoch
 
     for _ in range(10):
-        assert not poller.poll(1, stuck)
+        assert poller.is_refused(1, stuck)
         blocks = poller.fork(blocks, 0, 1)
         assert poller.poll(0, blocks)
     assert (poller.is_on(blocks), poller.state.branch_epoch) == (True, epoch)
@@ -167,7 +188,7 @@ def test_stopped_endpoint_cannot_confirm_a_branch_that_the_other_has_left(poller
     old = poller.world.chain.blocks
     new = poller.fork(old, 3, 2)
     assert poller.poll(0, new, seconds=3)
-    assert not poller.poll(1, old)
+    assert poller.is_refused(1, old)
     assert poller.poll(0, new)
     assert poller.is_on(new)
 
@@ -178,8 +199,8 @@ def test_lagging_backend_on_the_abandoned_branch_is_followed_only_if_the_conflic
     poller.poll(0, new)
     poller.poll(0, new)
     for _ in range(10):
-        assert not poller.poll(0, old)
-        assert not poller.poll(0, new)  # Either backend may have stopped.
+        assert poller.is_refused(0, old)
+        assert poller.is_refused(0, new)  # Either backend may have stopped.
         assert poller.is_on(new)
     assert poller.state.branch_epoch == 1
 
@@ -194,7 +215,7 @@ def test_delayed_endpoint_does_not_bring_back_a_block_that_the_other_has_passed_
     orphaned, canonical = poller.fork(blocks, 0, orphan_length), poller.fork(blocks, 0, 1)
     assert poller.poll(0, canonical, seconds=12)
     for seconds in (6, 1, 1):
-        assert not poller.poll(1, orphaned, seconds=seconds)
+        assert poller.is_refused(1, orphaned, seconds=seconds)
     assert poller.poll(1, canonical)
     assert poller.poll(0, canonical)
     assert poller.state.branch_epoch == 0
@@ -207,11 +228,11 @@ def test_tip_is_not_confirmed_while_a_rollback_waits_for_an_endpoint_to_advance(
     poller.poll(0, new)
     poller.poll(1, old)
     for _ in range(10):
-        assert not poller.poll(0, new)
-        assert not poller.poll(1, old)
+        assert poller.is_refused(0, new)
+        assert poller.is_refused(1, old)
     new = poller.fork(new, 0, 1)
     poller.poll(0, new)
-    assert not poller.poll(0, new)  # The first endpoint may lag on an abandoned branch.
+    assert poller.is_refused(0, new)  # The first endpoint may lag on an abandoned branch.
     assert poller.poll(0, poller.fork(new, 0, 1), seconds=MAX_LAG_SECONDS + 1)
 
 
@@ -222,7 +243,7 @@ def test_endpoint_that_froze_just_before_a_shorter_reorg_does_not_confirm_the_ol
     assert poller.poll(1, old)
     for _ in range(10):
         poller.poll(0, new)
-        assert not poller.poll(1, old)
+        assert poller.is_refused(1, old)
     new = poller.fork(new, 0, 1)
     poller.poll(0, new, seconds=6)
     assert poller.poll(0, new)
@@ -236,7 +257,7 @@ def test_delayed_endpoint_does_not_confirm_a_branch_that_the_other_has_returned_
     poller.poll(1, second, seconds=3)
     for _ in range(2):
         poller.poll(0, first, seconds=2)
-    assert not poller.poll(1, second)
+    assert poller.is_refused(1, second)
 
 
 @pytest.mark.parametrize("length", [2, 3])
@@ -251,7 +272,7 @@ def test_return_to_an_abandoned_branch_is_seen_by_the_next_leader(poller, length
         poller.poll(endpoint_index, second)
     for _ in range(2):
         poller.poll(0, first, seconds=2)
-    assert not poller.poll(1, second)
+    assert poller.is_refused(1, second)
     for _ in range(3):
         for endpoint_index in (1, 0):
             poller.poll(endpoint_index, first, seconds=2)
@@ -263,7 +284,7 @@ def test_delayed_endpoint_does_not_bring_back_an_orphaned_branch_that_grows(poll
     orphaned, canonical = poller.fork(blocks, 0, 2), poller.fork(blocks, 0, 2)
     assert poller.poll(0, canonical, seconds=12)
     for branch in orphaned[:-1], orphaned, orphaned:
-        assert not poller.poll(1, branch, seconds=3)
+        assert poller.is_refused(1, branch, seconds=3)
     assert poller.poll(1, canonical)
     assert poller.state.branch_epoch == 0
 
@@ -276,7 +297,7 @@ def test_delayed_endpoint_does_not_bring_back_an_abandoned_branch_that_grows_up_
     for _ in range(4):
         abandoned = poller.fork(abandoned, 0, 1)
         for _ in range(2):
-            assert not poller.poll(1, abandoned, seconds=1.5)
+            assert poller.is_refused(1, abandoned, seconds=1.5)
     assert poller.is_on(canonical)
 
 
@@ -306,7 +327,7 @@ def test_block_at_the_height_of_the_tip_waits_while_another_backend_has_the_tip(
     new = poller.fork(old, 1, 1)
     add_backends(poller, old, new)
     for blocks in (new, old) * 5:
-        assert not poller.poll(0, blocks, seconds=1)
+        assert poller.is_refused(0, blocks, seconds=1)
     assert poller.is_on(old)
 
 
@@ -319,7 +340,7 @@ def test_shorter_reorg_between_two_terms_contests_the_tip_of_a_stopped_endpoint(
     poller.poll(1, old)
     for _ in range(5):
         poller.poll(0, new)
-        assert not poller.poll(1, old)
+        assert poller.is_refused(1, old)
 
 
 @pytest.mark.parametrize("missed_block_count", [0, 2])
@@ -336,15 +357,15 @@ def test_new_leader_confirms_neither_of_two_branches_until_one_grows(
     higher = poller.fork(higher, 0, missed_block_count)
     poller.fail_over()
     for _ in range(20):
-        assert not poller.poll(0, lower)
-        assert not poller.poll(1, higher)
+        assert poller.is_refused(0, lower)
+        assert poller.is_refused(1, higher)
     higher = poller.fork(higher, 0, 1)
-    assert not poller.poll(1, higher)  # The second endpoint may lag behind a shorter reorg.
-    assert not poller.poll(0, lower, seconds=MAX_LAG_SECONDS)
+    assert poller.is_refused(1, higher)  # The second endpoint may lag behind a shorter reorg.
+    assert poller.is_refused(0, lower, seconds=MAX_LAG_SECONDS)
     higher = poller.fork(higher, 0, 1)
     for _ in range(3):
         assert poller.poll(1, higher)
-        assert not poller.poll(0, lower)
+        assert poller.is_refused(0, lower)
 
 
 def test_tip_is_unconfirmed_from_the_first_poll_that_returns_to_an_outgrown_branch(poller):
@@ -354,8 +375,8 @@ def test_tip_is_unconfirmed_from_the_first_poll_that_returns_to_an_outgrown_bran
     for endpoint_index in (0, 0, 1):
         poller.poll(endpoint_index, second)
     poller.poll(0, first)
-    assert not poller.poll(1, second)
-    assert not poller.poll(0, second)
+    assert poller.is_refused(1, second)
+    assert poller.is_refused(0, second)
     outlast_dispute(poller, poller.fork(second, 0, 1), first)
 
 
@@ -366,7 +387,7 @@ def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_pa
     poller.route_read = lambda kind: {"anchored": new, "hash": [*old, new[-1]][-1:]}.get(kind)
     poller.endpoints[0].splits_batches = False
     for _ in range(30):
-        assert not poller.poll(0, [*old, new[-1]], seconds=1)
+        assert poller.is_refused(0, [*old, new[-1]], seconds=1)
 
 
 @pytest.mark.parametrize("fork_length", [FINALITY_DEPTH + RETAINED_HASH_COUNT - 1, 0])
@@ -398,32 +419,35 @@ def test_broken_link_is_not_accepted_if_reads_by_hash_reach_the_stopped_backend(
         poller.unknown_hashes.add(block.header.hash)
     poller.route_read = lambda kind: old if kind == "hash" else None
     for _ in range(30):
-        assert not poller.poll(0, [*old, new[-1]], seconds=1)
+        assert poller.is_refused(0, [*old, new[-1]], seconds=1)
     assert poller.is_on(old)
 
 
-def test_catch_up_confirms_no_block_of_a_stopped_backend(poller):
-    poller.set_finality_depth(1_000)
+@pytest.mark.parametrize(("fork_length", "length"), [(50, 100), (300, 900), (1_500, 2_000)])
+@pytest.mark.parametrize("depth", [0, 2])
+def test_catch_up_confirms_no_block_of_a_stopped_backend(poller, fork_length, length, depth):
+    poller.set_finality_depth(5_000)
+    poller.endpoints[0].rate = 200
     old = poller.world.chain.blocks
-    stopped, new = poller.fork(old, 0, 50), poller.fork(old, 2, 100)
-    poller.unknown_hashes = poller.world.chain.by_hash
-    poller.poll(0, [*stopped, *new[len(stopped) :]])
-    assert poller.is_on(old) and poller.state.confirmation.head_block == len(old) - 1
+    stopped, new = poller.fork(old, 0, fork_length), poller.fork(old, depth, length)
+    poller.unknown_hashes, sequence = poller.world.chain.by_hash, poller.state.sequence
+    for _ in range(15):
+        poller.poll(0, [*stopped, *new[len(stopped) :]])
+        poller.leader.run_for(0.7)
+        if (report := poller.state.confirmation) and report.after_sequence >= sequence:
+            assert poller.get_confirmed_hash() == new[report.confirmed_block].header.hash
 
 
-def test_catch_up_confirms_the_unfinalized_blocks_of_a_single_node(poller):
+def test_catch_up_confirms_the_unfinalized_blocks_of_a_single_node_once_they_link_to_the_head(poller):
     poller.set_finality_depth(1_000)
-    poller.endpoints[0].rate = 25
-    blocks = poller.fork(poller.world.chain.blocks, 0, 600)
-    for _ in range(20):
+    poller.endpoints[0].rate = 50
+    blocks, reports = poller.fork(poller.world.chain.blocks, 0, 600), []
+    for _ in range(50):
         poller.poll(0, blocks)
         poller.leader.run_for(0.5)
-    assert (
-        len(blocks) - 550
-        < poller.state.confirmation.confirmed_block
-        == poller.state.tip.number
-        < len(blocks) - 300
-    )
+        reports.append(poller.state.confirmation)
+    assert any(len(blocks) - 500 < report.confirmed_block < len(blocks) - 100 for report in reports)
+    assert poller.poll(0, blocks)
 
 
 def add_backends(poller, *backends):
@@ -438,7 +462,7 @@ def test_stopped_backend_confirms_nothing_after_one_poll_has_shown_the_new_branc
     add_backends(poller, stopped, new)
     poller.poll(0, new)
     for _ in range(40):
-        assert not poller.poll(0, stopped)
+        assert poller.is_refused(0, stopped)
     poller.poll(0, new)
     new = poller.fork(new, 0, 1)
     add_backends(poller, stopped, new)
@@ -453,7 +477,7 @@ def test_lagging_backend_does_not_bring_the_abandoned_branch_back_block_by_block
     poller.poll(0, new)
     for head_block in range(len(old) - 7, len(old)):
         add_backends(poller, old[: head_block + 1], new)
-        assert not poller.poll(0, old[: head_block + 1])
+        assert poller.is_refused(0, old[: head_block + 1])
     outlast_dispute(poller, poller.fork(new, 0, 1), old)
 
 
@@ -465,10 +489,10 @@ def test_lagging_backend_confirms_no_abandoned_block_before_the_rollback(poller)
     poller.route_read = lambda _: lagging
     for _ in range(3):
         add_backends(poller, lagging, new)
-        assert not poller.poll(0, new)
-        assert not poller.poll(0, lagging)
+        assert poller.is_refused(0, new)
+        assert poller.is_refused(0, lagging)
         lagging, new = poller.fork(lagging, 0, 1), poller.fork(new, 0, 1)
-        assert not poller.poll(0, lagging)
+        assert poller.is_refused(0, lagging)
 
 
 def poll_without_ancestors(poller, blocks):
@@ -477,14 +501,14 @@ def poll_without_ancestors(poller, blocks):
     poller.route_read = lambda kind: (
         poller.served_blocks[0] if poller.served_blocks[0] is not blocks else lagging
     )
-    assert not poller.poll(0, blocks)
+    assert poller.is_refused(0, blocks)
 
 
 def test_blocks_of_a_lagging_backend_are_confirmed_once_they_link_to_the_higher_head(poller):
     leading = poller.fork(poller.world.chain.blocks, 0, 8)
     poll_without_ancestors(poller, leading)
     poller.poll(0, leading[:-8])
-    assert not poller.poll(0, leading[:-7])
+    assert poller.is_refused(0, leading[:-7])
     route_headers_at_random(poller, leading[:-7], leading)
     assert any(poller.poll(0, leading[:-7]) or poller.is_on(leading) for _ in range(3))
 
@@ -501,12 +525,19 @@ def test_growth_beside_a_higher_head_that_does_not_link_is_confirmed_only_after_
     assert poller.poll(0, poller.fork(blocks, 0, 1), seconds) == is_confirmed
 
 
-def test_higher_head_that_does_not_link_is_dropped_once_samples_lack_it(poller):
+@pytest.mark.parametrize("has_several_backends", [False, True])
+def test_higher_head_that_no_sample_finds_is_a_rival_for_10_seconds_behind_a_gateway(
+    poller, has_several_backends
+):
     blocks = poller.world.chain.blocks
+    if has_several_backends:
+        poller.poll(0, blocks[:-1])
+        poller.poll(0, blocks)
     poll_without_ancestors(poller, poller.fork(blocks, 0, 8))
     lower = poller.fork(blocks, 0, 1)
-    assert not poller.poll(0, lower)
-    assert poller.poll(0, lower, seconds=2)
+    assert poller.is_refused(0, lower)
+    assert poller.poll(0, lower, seconds=2) != has_several_backends
+    assert poller.poll(0, lower, seconds=8)
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
@@ -519,12 +550,12 @@ def test_longer_branch_is_confirmed_beside_the_abandoned_head_only_once_it_grows
         poller.fail_over(1)
     assert poller.poll(0, longer)
     for _ in range(5):
-        assert not poller.poll(0, old)
-        assert not poller.poll(0, longer)
+        assert poller.is_refused(0, old)
+        assert poller.is_refused(0, longer)
     longer = outlast_dispute(poller, poller.fork(longer, 0, 2), old)
     for _ in range(5):
         assert poller.poll(0, longer)
-        assert not poller.poll(0, old)
+        assert poller.is_refused(0, old)
 
 
 def test_abandoned_branch_that_grows_above_an_idle_one_is_not_confirmed(poller):
@@ -533,7 +564,7 @@ def test_abandoned_branch_that_grows_above_an_idle_one_is_not_confirmed(poller):
     add_backends(poller, canonical, abandoned)
     for blocks in (abandoned[:-2], abandoned[:-2], canonical, abandoned[:-1], canonical):
         poller.poll(0, blocks)
-    assert not poller.poll(0, abandoned)
+    assert poller.is_refused(0, abandoned)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its blocks may be on an abandoned branch")
@@ -626,7 +657,7 @@ def test_endpoint_that_lags_by_over_30_seconds_confirms_no_abandoned_block(polle
     for _ in range(12):
         poller.poll(0, current, seconds=4)
         abandoned = poller.fork(abandoned, 0, 1)
-        assert not poller.poll(1, abandoned)
+        assert poller.is_refused(1, abandoned)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a node that stopped long ago")
@@ -645,9 +676,9 @@ def test_neither_of_two_growing_branches_is_confirmed_until_the_endpoints_agree(
     first, second = (poller.fork(poller.world.chain.blocks, 0, 1) for _ in range(2))
     poller.poll(0, first)
     for _ in range(10):
-        assert not poller.poll(1, second)
+        assert poller.is_refused(1, second)
         first, second = poller.fork(first, 0, 1), poller.fork(second, 0, 1)
-        assert not poller.poll(0, first, seconds=5)
+        assert poller.is_refused(0, first, seconds=5)
     assert poller.poll(1, first) and poller.poll(0, first)
 
 
@@ -686,7 +717,7 @@ def test_slow_fork_below_finality_disputes_blocks_only_if_its_ancestor_changes(p
         assert poller.state.first_disputed_block == MAX_BLOCK
     replaced = poller.fork(shared, 2, 3)
     for _ in range(2):
-        poller.poll(1, replaced, seconds=10)
+        poller.poll(1, replaced, seconds=1.6)
     assert poller.state.first_disputed_block == len(shared) - 2
 
 
@@ -701,7 +732,7 @@ def test_endpoint_disputes_the_tip_right_after_its_reorg_below_finality(poller):
     for _ in range(6):
         poller.poll(0, current, seconds=1)
         abandoned = poller.fork(abandoned, 0, 1)
-        assert not poller.poll(1, abandoned)
+        assert poller.is_refused(1, abandoned)
 
 
 def test_new_leader_confirms_nothing_beside_an_endpoint_that_has_returned_to_an_abandoned_head(poller):
@@ -713,28 +744,38 @@ def test_new_leader_confirms_nothing_beside_an_endpoint_that_has_returned_to_an_
     for _ in range(5):
         poller.poll(0, first, seconds=3)
         second = poller.fork(second, 0, 1)
-        assert not poller.poll(1, second)
+        assert poller.is_refused(1, second)
 
 
-def replace_tip_beside_late_backend(poller):
+def replace_tip_beside_late_backend(poller, earlier_seconds=1):
     """Return the old branch, which a backend still shows, and the new one."""
     shared = poller.world.chain.blocks
     old, new = poller.fork(shared, 0, 1), poller.fork(shared, 0, 3)
+    header = replace(old[-1].header, timestamp=old[-1].header.timestamp - earlier_seconds)
+    old[-1] = Block(header, old[-1].logs)
     for blocks in (old, shared, old):
         poller.poll(0, blocks)
     add_backends(poller, old, new)
-    assert not poller.poll(0, new)
+    assert poller.is_refused(0, new)
     return old, new
 
 
 def test_longer_branch_is_confirmed_once_samples_find_no_backend_with_the_abandoned_head(poller):
-    """The timestamps follow from the block numbers."""
     old, new = replace_tip_beside_late_backend(poller)
-    assert not poller.poll(0, new, seconds=2)
+    assert poller.is_refused(0, new, seconds=2)
     add_backends(poller, new)
-    assert poller.poll(0, new)
+    poller.poll(0, new)
+    assert poller.poll(0, new, seconds=1.6)
     poller.poll(0, old)
-    assert not poller.poll(0, new, seconds=2)  # The samples have missed a backend.
+    assert poller.is_refused(0, new, seconds=2)  # The samples have missed a backend.
+
+
+def test_longer_branch_is_confirmed_only_after_10_seconds_if_timestamps_follow_from_block_numbers(poller):
+    _, new = replace_tip_beside_late_backend(poller, earlier_seconds=0)
+    add_backends(poller, new)
+    for _ in range(9):
+        assert poller.is_refused(0, new, seconds=1)
+    assert poller.poll(0, new, seconds=1.5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The remaining endpoint may lag behind a reorg")
@@ -757,7 +798,7 @@ def test_failed_probes_do_not_shorten_a_dispute(poller):
 
     poller.endpoints[0].route = fail_samples
     for _ in range(4):
-        assert not poller.poll(0, new, seconds=2)
+        assert poller.is_refused(0, new, seconds=2)
 
 
 def test_rollback_above_the_fork_ends_no_dispute_of_finalized_blocks(poller):
@@ -775,7 +816,7 @@ def test_head_that_only_a_search_has_shown_disputes_the_branch_of_a_stopped_back
     poller.loop.seconds += 1
     poller.leader.driver._pollers[0].record_head(new[-1].header, poller.loop.seconds)
     for _ in range(20):
-        assert not poller.poll(0, stopped, seconds=5)
+        assert poller.is_refused(0, stopped, seconds=5)
 
 
 @pytest.mark.parametrize("is_polled", [False, True])
@@ -814,7 +855,7 @@ def test_reported_head_disputes_the_tip_only_while_a_backend_has_it(poller):
     add_backends(poller, stopped, new)
     poller.leader.report_head(0, new[-1].header)
     for _ in range(5):
-        assert not poller.poll(0, stopped, seconds=5)
+        assert poller.is_refused(0, stopped, seconds=5)
     add_backends(poller, stopped)
     poller.poll(0, stopped, seconds=11)
     assert poller.poll(0, stopped, seconds=2)
@@ -835,14 +876,11 @@ def test_node_that_unwinds_during_each_reorg_is_confirmed_at_once(poller, endpoi
         assert poller.poll(0, blocks) and poller.is_on(blocks)
 
 
-MISSED_BY_ALL_SAMPLES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It looks like a reorg that every backend has followed"
+@pytest.mark.parametrize(
+    ("evidence", "prompt_count"), [("probe", 1), *itertools.product(["recurrence", "growth"], [0, 1])]
 )
-
-
-@pytest.mark.parametrize("prompt_count", [1, pytest.param(0, marks=MISSED_BY_ALL_SAMPLES)])
-@pytest.mark.parametrize("evidence", ["probe", "recurrence", "growth"])
 def test_lagging_backend_is_not_taken_for_a_node_that_unwinds(poller, evidence, prompt_count):
+    """Unless a sample finds the prompt backend, "probe" has the responses of the node that unwinds."""
     shared = poller.world.chain.blocks
     current, abandoned = poller.fork(shared, 0, 2), poller.fork(shared, 0, 5)
     polls = {"probe": [current, shared], "recurrence": [current, shared, current]}
@@ -850,7 +888,22 @@ def test_lagging_backend_is_not_taken_for_a_node_that_unwinds(poller, evidence, 
         poller.poll(0, blocks)
     add_backends(poller, *[current] * prompt_count, *[abandoned] * 99)
     for _ in range(8):
-        assert not poller.poll(0, abandoned, seconds=1)
+        assert poller.is_refused(0, abandoned, seconds=1)
+
+
+def test_late_backend_replaces_no_finalized_block_after_a_reorg_of_the_tip(poller):
+    abandoned = poller.fork(poller.world.chain.blocks, 0, 10)
+    blocks = poller.fork(abandoned, 6, 20)
+    for _ in range(10):
+        poller.poll(0, blocks, seconds=1)
+    finalized_block = poller.state.finalized_block
+    assert finalized_block > len(abandoned)
+    blocks = poller.fork(blocks, 1, 1)
+    for block_count in range(len(abandoned) - 3, len(abandoned)):
+        add_backends(poller, *[abandoned[:block_count]] * 15, blocks)
+        for _ in range(30):
+            poller.poll(0, abandoned[:block_count])
+    assert poller.state.finalized_block == finalized_block
 
 
 def test_growth_ends_a_dispute_of_finalized_blocks_beside_a_backend_on_a_fork(poller):
@@ -870,7 +923,7 @@ def test_growth_ends_a_dispute_of_finalized_blocks_beside_a_backend_on_a_fork(po
 
 @pytest.mark.parametrize(
     ("late_index", "prompt_count", "stored_count"),
-    [(0, 1, 0), pytest.param(0, 0, 0, marks=MISSED_BY_ALL_SAMPLES), (0, 0, 2), (1, 0, 0), (1, 0, 2)],
+    [(0, 1, 0), (0, 0, 0), (0, 0, 2), (1, 0, 0), (1, 0, 2)],
 )
 def test_lagging_node_confirms_nothing_above_an_idle_shorter_branch(
     poller, late_index, prompt_count, stored_count
@@ -882,7 +935,7 @@ def test_lagging_node_confirms_nothing_above_an_idle_shorter_branch(
     for _ in range(5):
         poller.backends = None if late_index else itertools.cycle([*[old] * 99, *[new] * prompt_count])
         for _ in range(2):
-            assert not poller.poll(late_index, old, seconds=1.5)
+            assert poller.is_refused(late_index, old, seconds=1.5)
         poller.poll(0, new)
         old = poller.fork(old, 0, 1)
     poller.backends = None
@@ -910,7 +963,7 @@ def test_delayed_endpoint_causes_no_rollback_to_higher_blocks_of_the_abandoned_b
     for _ in range(3):
         old = poller.fork(old, 0, 1)
         for _ in range(2):
-            assert not poller.poll(1, old, seconds=1.5)
+            assert poller.is_refused(1, old, seconds=1.5)
         assert poller.is_on(new)
     poller.poll(1, new)
     assert poller.poll(0, new)
@@ -919,7 +972,7 @@ def test_delayed_endpoint_causes_no_rollback_to_higher_blocks_of_the_abandoned_b
 def test_abandoned_branch_is_appended_again_once_no_backend_has_the_new_one(poller):
     old = poller.world.chain.blocks
     poller.poll(0, poller.fork(old, 3, 4))
-    assert not poller.poll(0, old, seconds=9)
+    assert poller.is_refused(0, old, seconds=9)
     assert poller.poll(0, old, seconds=2)
     assert poller.is_on(old)
 
@@ -931,7 +984,7 @@ def test_unseen_blocks_of_an_abandoned_branch_cause_no_rollback_while_a_backend_
     add_backends(poller, stopped, new)
     for round_index in range(6):
         for _ in range(5):
-            assert not poller.poll(0, stopped)
+            assert poller.is_refused(0, stopped)
         assert poller.is_on(new)
         poller.poll(0, new)
         new = poller.fork(new, 0, 1)
@@ -957,7 +1010,7 @@ def test_new_branch_is_reached_although_half_of_all_headers_come_from_a_stopped_
     route_headers_at_random(poller, stopped, new)
     for _ in range(30):
         poller.poll(0, new, seconds=1)
-        assert not poller.poll(0, stopped)
+        assert poller.is_refused(0, stopped)
     new = poller.fork(new, 0, 1)
     route_headers_at_random(poller, stopped, new)
     for _ in range(6):
@@ -998,8 +1051,8 @@ def test_stopped_backend_confirms_nothing_while_a_higher_head_does_not_link(poll
     stopped, new = poller.fork(old, 0, unseen_count), poller.fork(old, 2, 8)
     add_backends(poller, stopped, new)
     for _ in range(20):
-        assert not poller.poll(0, [*stopped, *new[len(stopped) :]])
-        assert not poller.poll(0, stopped)
+        assert poller.is_refused(0, [*stopped, *new[len(stopped) :]])
+        assert poller.is_refused(0, stopped)
 
 
 def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):
@@ -1059,7 +1112,7 @@ def test_lagging_endpoint_does_not_displace_one_that_waits_for_a_slow_block(poll
     new = poller.fork(old, 5 * is_on_abandoned_branch, 6)
     poller.poll(0, new)
     for lag in (4, 3, 2, 1):
-        assert not poller.poll(1, old[:-lag], seconds=3)
+        assert poller.is_refused(1, old[:-lag], seconds=3)
         assert poller.poll(0, new)
     assert poller.is_on(new)
 
@@ -1106,7 +1159,7 @@ def test_reorg_below_finality_waits_until_the_disagreeing_endpoint_has_stopped(p
     new = poller.fork(old, 30, 40)
     for _ in range(20):
         old, new = poller.fork(old, 0, 1), poller.fork(new, 0, 1)
-        assert not poller.poll(0, new, seconds=3)
+        assert poller.is_refused(0, new, seconds=3)
         assert poller.poll(1, old)
     assert poller.state.branch_epoch == 0
 
@@ -1121,7 +1174,7 @@ def test_backend_that_serves_an_abandoned_parent_by_number_never_links_two_branc
     old = poller.world.chain.blocks
     new = poller.fork(old, 2, 3)
     for _ in range(30):
-        assert not poller.poll(0, [*old, new[-1]], seconds=1)
+        assert poller.is_refused(0, [*old, new[-1]], seconds=1)
     assert poller.state.tip.number < len(old)
 
 

@@ -11,11 +11,12 @@ from dataclasses import dataclass, field
 import pytest
 from msgspec.structs import replace
 
+from chainfill.coordinator.head import fork_choice
 from chainfill.metastore.manifest import ActivateDefinition, ProposeDefinition
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.model.config.model import MAX_BLOCK
 from tests.coordinator.head_harness import Endpoint, Leader, VirtualLoop, has_block
-from tests.coordinator.model import DEFINITION, World
+from tests.coordinator.model import DEFINITION, Block, World
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
 
@@ -40,6 +41,8 @@ class Scenario:
     min_reorg_seconds: float = 0.0
     failover_seconds: float = 1e9
     seconds: float = 60.0
+    has_own_timestamps: bool = False
+    """They follow the clock, and not the block numbers."""
     options: dict = field(default_factory=dict)
     """Attributes of each endpoint."""
 
@@ -93,6 +96,9 @@ class Simulation:
         chain, old = copy.copy(self.world.chain), self.history[-1]
         chain.blocks = old[: len(old) - depth]
         chain.mine(length)
+        for number in range(len(old) - depth, len(chain.blocks)) if self.scenario.has_own_timestamps else ():
+            header = replace(chain.blocks[number].header, timestamp=int(self.loop.seconds * 4))
+            chain.by_hash[header.hash] = chain.blocks[number] = Block(header, chain.blocks[number].logs)
         self.abandon_times |= {block.header.hash: self.loop.seconds for block in old[len(old) - depth :]}
         self.mine_times[chain.blocks[-1].header.hash] = self.loop.seconds
         self.world.chain.blocks = chain.blocks
@@ -188,11 +194,13 @@ SCENARIOS = {
     "two_nodes": Scenario([[0], [1.5]], 0.95, failover_seconds=20),
     "late_node": Scenario([[0], [12]], 0.5, failover_seconds=40, **SHORTER),
     "stopped_node": Scenario([[0], ["stopped"]], 0.3, failover_seconds=60, **SHORTER),
-    "late_backend": Scenario([[0, 0, 0, 1.5]], 0.99, 2, 0.1, added_counts=(0, 1), min_reorg_seconds=6),
-    "late_backend_and_reorgs_within_its_delay": Scenario(
-        [[0, 0, 0, 1.5]], 0.75, block_seconds=2, reorg_seconds=6, added_counts=(0, 1)
+    "late_backend": Scenario(
+        [[0, 0, 0, 1.5]], 0.5, 2, 0.1, added_counts=(0, 1), min_reorg_seconds=6, has_own_timestamps=True
     ),
-    "very_late_backend": Scenario([[0, 12]], 0.7, reorg_seconds=30, added_counts=(1, 2)),
+    "late_backend_and_reorgs_within_its_delay": Scenario(
+        [[0, 0, 0, 1.5]], 0.35, block_seconds=2, reorg_seconds=6, added_counts=(0, 1)
+    ),
+    "very_late_backend": Scenario([[0, 12]], 0.55, reorg_seconds=30, added_counts=(1, 2)),
     "mostly_late_backends": Scenario([[0, *[12] * 9]], 0, failover_seconds=60, max_depth=16, **SHORTER),
     "late_backend_and_split_batches": Scenario([[0, 8]], 0, options={"splits_batches": True}, **SHORTER),
     "stopped_backend": Scenario([[0, "stopped"]], 0.1, failover_seconds=60, **SHORTER),
@@ -216,7 +224,8 @@ def test_no_abandoned_block_is_readable_and_latest_mostly_is(name):
 
 
 def test_simulation_detects_a_head_that_is_dropped_without_samples(monkeypatch):
-    monkeypatch.setattr("chainfill.coordinator.head.fork_choice._Chooser._has_vanished", lambda *_: True)
+    monkeypatch.setattr(f"{fork_choice.__name__}._Chooser._has_vanished", lambda *_, **__: True)
+    monkeypatch.setattr(fork_choice, "CONTEST_SECONDS", 0)
     with pytest.raises(AssertionError, match="block"):
         for seed in range(20):
             Simulation(Scenario([[0, "stopped", "stopped"]], 0, **SHORTER), seed).run(60)
@@ -244,8 +253,11 @@ def test_hanging_endpoint_delays_a_new_term_by_at_most_a_block(was_hanging):
     assert all(simulation.readable_ticks[2:])
 
 
-def test_catch_up_behind_a_provider_that_is_barely_faster_than_the_chain_stays_readable():
-    """A block costs two calls, so 5 blocks a second leave 4 calls for the polls and the catch-up."""
+def test_catch_up_behind_a_provider_that_is_barely_faster_than_the_chain_becomes_readable():
+    """A block costs two calls, so 5 blocks a second leave 4 calls for the polls and the catch-up.
+
+    Its blocks are confirmed once the headers have reached the head, long before the logs do.
+    """
     scenario = Scenario([[0]], 0, block_seconds=0.2, options={"rate": 14})
     simulation = Simulation(scenario, seed=1, finality_depth=9_000)
     simulation.change_chain(0, 200)
@@ -253,7 +265,7 @@ def test_catch_up_behind_a_provider_that_is_barely_faster_than_the_chain_stays_r
     for _ in range(60):
         simulation.run(5, has_faults=False)
         tips.append(state.tip.number)
-        assert len(tips) < 3 or (
+        assert len(tips) < 13 or (
             simulation.is_fresh(state.confirmation) and state.confirmation.confirmed_block >= tips[-2]
         )
     assert all(earlier < later for earlier, later in itertools.pairwise(tips[1:]))

@@ -89,9 +89,11 @@ def test_unwitnessed_fork_disputes_blocks_once_if_its_head_is_newer_than_the_tip
             assert poller.state.first_disputed_block == expected_block
 
 
-def test_blocks_are_disputed_if_all_endpoints_move_to_an_older_head_without_a_stored_hash(poller):
-    head_block = poller.list_blocks_without_hash()[-1]
-    new = poller.served_blocks[1] = poller.fork(poller.world.chain.blocks[: head_block + 1], 12, 12)
+@pytest.mark.parametrize("depth", [2, 12])
+def test_blocks_are_disputed_if_all_endpoints_move_to_an_older_head_without_a_stored_hash(poller, depth):
+    rows = (row for record in poller.state.records.values() for row in poller.world.read_rows(record))
+    head_block = max({row.block_number for row in rows} & {*poller.list_blocks_without_hash()}) + 1
+    new = poller.served_blocks[1] = poller.fork(poller.world.chain.blocks[: head_block + 1], depth, depth)
     for endpoint_index in (0, 1) * 4:
         poller.poll(endpoint_index, new, seconds=1)
     assert poller.state.first_disputed_block < head_block

@@ -17,7 +17,7 @@ from chainfill.coordinator.head.endpoint_reader import EndpointReader
 from chainfill.coordinator.head.follower import HeadFollower, get_end_block
 from chainfill.coordinator.head.indexer import BlockIndexer
 from chainfill.coordinator.head.link_planner import HEDGE_SECONDS, LinkPlanner, LinkRound
-from chainfill.coordinator.head.linker import MAX_LINKED_BLOCKS, Linker
+from chainfill.coordinator.head.linker import Linker
 from chainfill.coordinator.head.poll_schedule import (
     MAX_LIVE_POLL_SECONDS,
     MIN_BACKFILL_POLL_SECONDS,
@@ -48,6 +48,8 @@ IDLE_POLL_SECONDS = 2.0
 BACKLOG_CHECK_SECONDS = 0.1
 RATE_CHECK_SECONDS = 2.0
 NEAR_HEAD_BLOCKS = 1_024
+MIN_LOOKAHEAD_BLOCKS = 1_024
+"""The headers of a catch-up run this far ahead of its logs, since only links to the head confirm blocks."""
 REPORT_DELAY_SECONDS = 0.5
 """How long a report waits for the entry that appends the new blocks."""
 MAX_ENTRY_AGE_SECONDS = 1.0
@@ -287,7 +289,7 @@ class HeadDriver:
             unchecked = [head for head in heads if head.first_time > head.source.checked_time]
         else:
             lookahead_count = max(
-                MAX_LINKED_BLOCKS, (WINDOW_READ_COUNT + 1) * self._appender.planner.block_count
+                MIN_LOOKAHEAD_BLOCKS, (WINDOW_READ_COUNT + 1) * self._appender.planner.block_count
             )
             for link_round in self._link_planner.start_rounds(lookahead_count, now):
                 self._start_task(self._link_head(link_round))

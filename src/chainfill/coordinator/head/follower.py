@@ -1,8 +1,8 @@
 """Turns the choice of `choose_head` into reads and commits. No I/O and no clock.
 
 - A rollback is committed as soon as its ancestor is known, before any log of the new branch is fetched.
-- A catch-up appends and confirms the blocks below a shortcut. It finalizes them only once parent hashes lead
-  past the head of any backend that may have stopped.
+- A catch-up appends the blocks below a shortcut. It confirms them only once parent hashes lead to the head,
+  and finalizes them once those lead past the head of any backend that may have stopped.
 - Finalized blocks that the follower has not reached go to the workers: it raises the base above them.
   Blocks whose logs it has failed to verify, for any reason, never do: the workers' checks are weaker.
 - While the workers have a backlog nobody can read the head, so the follower only tracks finality.
@@ -290,7 +290,10 @@ class HeadFollower:
         if number > tip_block and lead.branch.hashes.get(number) != new_hashes[number]:
             number = tip_block
         silent_labels = tuple(source.label for source in self.sources if source.is_silent)
-        report = ReportHead(lead.branch.number, number, poll.after_sequence, silent_labels)
+        # A gateway that splits batches can send the read for a shortcut to a backend on a fork.
+        is_linked = not self._is_catching_up(lead) or number >= get_end_block(*state.definitions)
+        confirmed_block = number if is_linked else min(number, state.finalized_block or 0)
+        report = ReportHead(lead.branch.number, confirmed_block, poll.after_sequence, silent_labels)
         operations: list[Operation] = [] if report == state.confirmation else [report]
         if choice.last_shared_block == MAX_BLOCK:
             self._confirming_poll = poll
@@ -346,16 +349,16 @@ class HeadFollower:
         is_fresh = self._now - self._confirming_poll.start_time < HOLD_SECONDS
         return is_fresh and self.choice.last_shared_block < MAX_BLOCK
 
+    def _is_catching_up(self, item: Candidate) -> bool:
+        """Tell whether blocks are to be appended that only a shortcut ties to `item`."""
+        is_complete = self._state.blocks[-1].number >= get_end_block(*self._state.definitions)
+        return item.branch.gap is not None and self.is_following and not is_complete
+
     def _is_past_lagging_backend(self, item: Candidate) -> bool:
-        """A gateway that splits batches can send the read for a shortcut to a backend on a fork."""
-        branch, tip_block = item.branch, self._state.blocks[-1].number
-        if (
-            branch.gap is None
-            or not self.is_following
-            or tip_block >= get_end_block(*self._state.definitions)
-        ):
-            return True
-        return self._find_lagging_block(tip_block + RETAINED_HASH_COUNT) < branch.linked_block
+        max_block = self._state.blocks[-1].number + RETAINED_HASH_COUNT
+        return (
+            not self._is_catching_up(item) or self._find_lagging_block(max_block) < item.branch.linked_block
+        )
 
     def _find_lagging_block(self, max_block: int) -> int:
         return max(source.find_lagging_block(max_block, self._now) for source in self.sources)

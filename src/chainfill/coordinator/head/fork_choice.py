@@ -3,11 +3,11 @@
 Any URL may be a load balancer, and any node may lag or have stopped on an abandoned branch. Neither height
 nor growth alone shows which branch is right. So every shown head is a candidate until
 
-1. it is *gone*: enough later responses of its endpoint have lacked it,
+1. it is *gone*: enough later responses of its endpoint have lacked it, and for `CONTEST_SECONDS` if a late
+   backend may have given all of them,
 2. it is *outgrown*: another branch has grown `MAX_LAG_SECONDS` after it, when a lagging node is past it, or
-   has a finalized block above it,
-3. it is *left*: a node has gone from it to another branch, on which its holders have never been, or
-4. it is *overtaken*: a longer, later branch has appeared while a backend was still on its way to it.
+   has a finalized block above it, or
+3. it is *left*: a node has gone from it to another branch, on which its holders have never been.
 
 While several branches remain, their common ancestor is confirmed. Blocks are rolled back once no remaining
 branch has them. A fork below finality may be another network, so only rules 1 and 2 make it win, and until
@@ -24,13 +24,13 @@ from chainfill.coordinator.head.block_tree import BlockTree, Branch, get_block_i
 from chainfill.coordinator.head.shown_heads import (
     EVIDENCE_SECONDS,
     LONG_SAMPLE_FACTOR,
-    MIN_LAG_BLOCKS,
     HeadSource,
     Poll,
+    Regression,
     ShownHead,
 )
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.manifest import BlockId, RecordKind
 from chainfill.metastore.preconditions.branch import has_declared_finality, is_deep_reorg
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.headers import BlockHeader
@@ -88,7 +88,7 @@ class _Side:
     """The heads on the branch of `leaf` above `fork_block`, the gone ones included."""
 
     def __init__(self, leaf: Candidate, fork_block: int, candidates: Sequence[Candidate]) -> None:
-        self.leaf, self.number = leaf, leaf.branch.number
+        self.leaf, self.number, self.fork_block = leaf, leaf.branch.number, fork_block
         forks = [(head, branch.find_fork(leaf.branch)) for head, branch in candidates]
         self.heads = [head for head, number in forks if number > fork_block]
         self.tops = [head for head, number in forks if number == self.number]
@@ -139,7 +139,6 @@ class _Chooser:
         self._history: list[Candidate] | None = None
         self._sides: dict[tuple[ShownHead, int], _Side] = {}
         self._conflict_time = math.inf
-        self._overtaking: list[Candidate] = []
 
     def _trace_heads(self, heads: list[ShownHead]) -> list[Candidate]:
         """Return them in descending order. Ancestors share the hashes of their descendant."""
@@ -252,22 +251,52 @@ class _Chooser:
             is_replay = is_return and (
                 source.is_gateway(self._now) or any(head.header.number > other.number for head in other.tops)
             )
+            may_replay = self._may_replay(source, side, other)
+            is_replay |= may_replay and not self._is_mined_before(side, other)
             hold_time = last_time if is_unpolled or is_replay or self._is_deep(side.leaf) else hold_time
             # A head that is not linked yet may descend from these.
             if any(head.source is source and head.last_time > last_time for head in self._unlinked):
                 continue
-            is_doubtful = is_return or other.get_first_time(source) < side.get_first_time(source)
+            is_doubtful = is_return or may_replay
+            is_doubtful |= other.get_first_time(source) < side.get_first_time(source)
             if source.last_head is None and all(head.is_assumed for head in heads):
                 gone += heads if other.growth_time > -math.inf else []
             elif self._now - hold_time >= CONTEST_SECONDS:
                 gone += heads * self._has_vanished(source, max(last_time, other.arrival_time), is_doubtful)
         return gone
 
+    def _may_replay(self, source: HeadSource, side: _Side, other: _Side) -> bool:
+        """Tell whether `source` has a backend that may be on `other` because it has not reached `side`."""
+        is_stored = side.leaf.branch.ancestor_block > side.fork_block
+        if not is_stored and other.get_first_time(source) < side.get_first_time(source):
+            return True
+        if source.is_gateway(self._now) and side.get_last_time(source) > other.get_first_time(source):
+            return True
+        regressions = source.list_regressions(self._now)
+        is_below = any(item.header.number <= side.fork_block < item.previous.number for item in regressions)
+        return (is_below or not is_stored) and any(self._shows_backends(source, side, i) for i in regressions)
+
+    def _shows_backends(self, source: HeadSource, side: _Side, regression: Regression) -> bool:
+        """A node also goes back while it unwinds for a reorg, but then does not resume the same branch."""
+        (previous, header, time), hashes = regression, side.leaf.branch.hashes
+        if header.number >= previous.number:
+            return True
+        block_hash = hashes.get(previous.number) or self._state.get_block_hash(previous.number)
+        heads = (head for head in side.heads if head.source is source and head.last_time > time)
+        return block_hash == previous.hash and any(head.header.number > header.number for head in heads)
+
+    def _is_mined_before(self, side: _Side, other: _Side) -> bool:
+        """Timestamps that are equal at one height may follow from the block numbers, and prove nothing."""
+        header, block_hash = side.leaf.head.header, other.leaf.branch.hashes.get(side.number, b"")
+        sibling = self._tree.get_header(BlockId(side.number, block_hash))
+        if sibling is None or sibling.timestamp == header.timestamp or not side.leaf.branch.is_stored:
+            return False
+        return side.number < other.number and 0 < header.timestamp < other.leaf.head.header.timestamp
+
     def _is_beaten(self, leaf: Candidate, other: Candidate) -> bool:
         side, other_side = self._build_sides(leaf, other)
-        for rule in self._is_outgrown, self._is_left, self._is_overtaken:
+        for rule in self._is_outgrown, self._is_left:
             if (result := rule(side, other_side)) != rule(other_side, side):
-                self._overtaking += [other] * (result and rule == self._is_overtaken)
                 return result
         return False
 
@@ -278,10 +307,7 @@ class _Chooser:
         returns = [
             head.return_time for head in side.tops if other.get_last_time(head.source) < head.return_time
         ]
-        start_time = max([side.top_time, *returns])
-        # On a chain that has become idle, it is enough that a far longer branch is still shown by then.
-        is_far_ahead = other.growth_time > start_time and other.number >= side.number + MIN_LAG_BLOCKS
-        return (other.get_last_time() if is_far_ahead else other.growth_time) > start_time + MAX_LAG_SECONDS
+        return other.growth_time > max([side.top_time, *returns]) + MAX_LAG_SECONDS
 
     def _is_left(self, side: _Side, other: _Side) -> bool:
         holders = {head.source for head in side.heads if self._is_live(head)}
@@ -289,20 +315,6 @@ class _Chooser:
         return any(source.last_head in other.heads for source in witnesses) and not any(
             head.source in holders for head in other.heads
         )
-
-    def _is_overtaken(self, side: _Side, other: _Side) -> bool:
-        """A backend that is below a head of `side` cannot be the one that replays `other`."""
-        earlier = [head for head in side.heads if head.first_time < other.first_time and not head.is_assumed]
-        if other.number <= side.number or not earlier or other.top_time < side.top_time:
-            return False
-        highest_block = max(head.header.number for head in earlier)
-        late_sources = {
-            head.source
-            for head, branch in self._list_late_heads(side, other)
-            if branch.number < highest_block and head.last_time > other.first_time + ARRIVAL_SECONDS
-        }
-        holders = {head.source for head in side.heads if self._is_live(head)}
-        return all(item in late_sources and other.get_first_time(item) < math.inf for item in holders)
 
     def _list_late_heads(self, side: _Side, other: _Side) -> list[Candidate]:
         """Return the ancestors of `side` that were shown after `other` had appeared."""
@@ -395,7 +407,8 @@ class _Chooser:
         for head in unlinked:
             source, number, last = head.source, head.header.number, head.source.last_head
             is_highest = last is None or last.header.number < number
-            is_absent = last is not head and now - head.return_time >= CONTEST_SECONDS
+            hold_time = head.last_time if source.is_gateway(now) else head.return_time
+            is_absent = last is not head and now - hold_time >= CONTEST_SECONDS
             is_absent = is_absent and not self._may_have_descendant(head)
             if is_absent and self._has_vanished(source, head.last_time, is_highest):
                 choice.gone_heads.append(head)
@@ -461,9 +474,7 @@ class _Chooser:
         ]
         if heads:
             choice.lead = max(heads, key=lambda item: (item.branch.number, item.head.last_poll))
-            # A backend may repeat the head of an overtaking branch after the chain has returned.
-            head = choice.lead.head
-            choice.poll = head.first_poll if target in self._overtaking else head.last_poll
+            choice.poll = choice.lead.head.last_poll
 
     def _may_roll_back(self, target: Candidate) -> bool:
         state, now, (head, branch) = self._state, self._now, target

@@ -17,6 +17,7 @@ import numpy as np
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.head.recheck_schedule import RecheckSchedule
+from chainfill.coordinator.head.stored_blocks import fetch_stored_headers
 from chainfill.ingest.blocks.system_logs import check_system_logs
 from chainfill.ingest.head.plain_queries import query_range
 from chainfill.ingest.head.reader import HeadLogs
@@ -202,8 +203,7 @@ class HeadRechecker:
         client = self._client.get_head_client(endpoint_index)
         with contextlib.suppress(RpcError, TimeoutError), InvalidLogScope(definition.sources, {}).activate():
             async with asyncio.timeout(QUERY_TIMEOUT):
-                [header] = await client.get_headers([blocks[-1]])
-                if header is not None and self._state.get_block_hash(header.number) in (None, header.hash):
+                if await fetch_stored_headers(self._state, client.get_headers, blocks[-1:]):
                     return await query_range(client, blocks, build_head_filter(definition.sources))
         return None
 

@@ -23,13 +23,20 @@ class Poll(NamedTuple):
     """Of the last entry that was committed at `start_time`."""
 
 
+class Regression(NamedTuple):
+    """An endpoint has gone back to a lower or an earlier head."""
+
+    previous: BlockHeader
+    header: BlockHeader
+    time: float
+
+
 @dataclass(eq=False, slots=True)
 class ShownHead:
     header: BlockHeader
     source: "HeadSource"
     first_time: float
     last_time: float
-    first_poll: Poll | None = None
     last_poll: Poll | None = None
     is_assumed: bool = False
     """It is the stored tip, which every endpoint is taken to have when a term starts."""
@@ -42,7 +49,7 @@ class ShownHead:
     """When it was shown although it was gone."""
 
     def record_poll(self, poll: Poll) -> None:
-        self.first_poll, self.last_poll = self.first_poll or poll, max(self.last_poll or poll, poll)
+        self.last_poll = max(self.last_poll or poll, poll)
 
 
 @dataclass(eq=False)
@@ -61,8 +68,7 @@ class HeadSource:
         default_factory=lambda: deque(maxlen=LONG_SAMPLE_FACTOR * MAX_SAMPLE_COUNT)
     )
     """The start of each answered request."""
-    regression_times: deque[float] = field(default_factory=lambda: deque([-math.inf] * 2, maxlen=2))
-    """When it has last gone back to a lower or an earlier head."""
+    regressions: deque[Regression] = field(default_factory=lambda: deque(maxlen=2 * MAX_HEAD_COUNT))
     is_awaited: bool = True
     """Its first poll of this term has neither failed nor ended."""
     is_silent: bool = False
@@ -106,7 +112,7 @@ class HeadSource:
         is_later = last is None or last.first_time <= request_time
         is_higher = last is None or header.number > last.header.number
         if last and last is not head and is_later and (is_known or header.number < last.header.number):
-            self.regression_times.append(now)
+            self.regressions.append(Regression(last.header, header, now))
         self._ordered_head = head if is_later or is_higher else last
         head.header, head.is_assumed, head.is_reported = header, False, False
         self.request_times.append(request_time)
@@ -128,7 +134,10 @@ class HeadSource:
         self.heads, self.last_head, self._ordered_head = {}, None, None
 
     def is_gateway(self, now: float) -> bool:
-        return now - self.regression_times[0] < EVIDENCE_SECONDS
+        return len(self.regressions) > 1 and now - self.regressions[-2].time < EVIDENCE_SECONDS
+
+    def list_regressions(self, now: float) -> list[Regression]:
+        return [item for item in self.regressions if now - item.time < EVIDENCE_SECONDS]
 
     def count_responses(self, since: float) -> int:
         return sum(request_time >= since for request_time in self.request_times)

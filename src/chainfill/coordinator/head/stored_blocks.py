@@ -1,8 +1,9 @@
 """Reads stored blocks again by their hashes, for rechecks and for repairs of unfinalized records."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
+from functools import partial
 
 from chainfill.ingest.head.reader import HeadLogs, HeadReader, HeadRequest
 from chainfill.metastore.chain_state import ChainState
@@ -26,6 +27,24 @@ def build_request(
     level = max(item.required_level for item in (definition, *state.definitions))
     log_filter = build_head_filter(definition.sources)
     return HeadRequest(headers, log_filter, level, state.finalized_block or 0, MAX_LOG_COUNT)
+
+
+async def fetch_stored_headers(
+    state: ChainState,
+    fetch_headers: Callable[[list[int]], Awaitable[list[BlockHeader | None]]],
+    blocks: range,
+) -> list[BlockHeader] | None:
+    """Return None unless the endpoint has `blocks` on the stored branch. Raises `RpcError`.
+
+    A handover drops the hashes of the blocks below the new base, so the hash of the base stands for them.
+    """
+    hashes = {number: state.get_block_hash(number) for number in blocks}
+    if hashes[blocks[-1]] is None or hashes[blocks[0]] is None:
+        anchor_block = max(blocks[-1], state.backfill_end_block or 0)
+        hashes[anchor_block] = state.get_block_hash(anchor_block) or b""
+    found = zip(await fetch_headers(list(hashes)), hashes.values(), strict=True)
+    headers = [header for header, block_hash in found if header and block_hash in (None, header.hash)]
+    return headers[: len(blocks)] if len(headers) == len(hashes) else None
 
 
 class StoredBlockReader:
@@ -64,11 +83,8 @@ class StoredBlockReader:
         self, definition: ChainDefinition, blocks: range, endpoint_index: int
     ) -> HeadLogs | None:
         """Return None if the endpoint lacks a block, or is on another branch."""
-        found = await self._client.get_headers(blocks, endpoint_index)
-        headers = [
-            item for item in found if item and self._state.get_block_hash(item.number) in (None, item.hash)
-        ]
-        if len(headers) < len(found):
+        fetch_headers = partial(self._client.get_headers, endpoint_index=endpoint_index)
+        if (headers := await fetch_stored_headers(self._state, fetch_headers, blocks)) is None:
             return None
         request = build_request(self._state, definition, headers)
         request = replace(request, max_log_count=float("inf"), waits_for_receipts=True)

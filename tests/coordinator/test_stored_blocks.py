@@ -1,0 +1,68 @@
+"""A handover drops the hashes of blocks that the head follower has yet to read again."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from chainfill.coordinator.head import rechecker
+from chainfill.coordinator.head.stored_blocks import StoredBlockReader
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import AppendBlocks, BlockId, ProposeDefinition, SetBase
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
+from tests.coordinator.model import DEFINITION
+
+BLOCKS = range(11, 16)
+
+
+def get_hash(network, number):
+    return f"{network}{number}".encode()
+
+
+class Client:
+    def __init__(self, *networks):
+        self.chain = SimpleNamespace(endpoints=networks)
+
+    async def get_headers(self, numbers, endpoint_index):
+        network = self.chain.endpoints[endpoint_index]
+        return [
+            BlockHeader(item, get_hash(network, item), get_hash(network, item - 1), 1) for item in numbers
+        ]
+
+    def get_head_client(self, index):
+        return SimpleNamespace(get_headers=lambda numbers: self.get_headers(numbers, index))
+
+    async def fetch_endpoint_logs(self, request, _index):
+        return SimpleNamespace(needs_recheck=False, hashes=[header.hash for header in request.headers])
+
+
+@pytest.fixture(params=[10, 1_000], ids=["with_hashes", "after_handover"])
+def state(request):
+    state = ChainState()
+    hashes = tuple(get_hash("stored", number) for number in range(11, 21))
+    base = SetBase(BlockId(10, get_hash("stored", 10)))
+    state.apply(1, [ProposeDefinition(DEFINITION), base, AppendBlocks(hashes)])
+    state.apply(2, [SetBase(BlockId(request.param, get_hash("stored", request.param)))])
+    return state
+
+
+def read_stored_blocks(state, client):
+    return asyncio.run(StoredBlockReader(state, client, client).fetch_logs(DEFINITION, BLOCKS[0], BLOCKS[-1]))
+
+
+def test_stored_blocks_are_not_read_from_another_network(state):
+    expected = [get_hash("stored", number) for number in BLOCKS]
+    assert read_stored_blocks(state, Client("other", "stored")).hashes == expected
+    with pytest.raises(RpcError, match="no endpoint has blocks 11 to 15"):
+        read_stored_blocks(state, Client("other"))
+
+
+def test_recheck_sends_no_range_query_to_another_network(state, monkeypatch):
+    async def query_range(*_):
+        return "logs"
+
+    monkeypatch.setattr(rechecker, "query_range", query_range)
+    checker = rechecker.HeadRechecker(state, None, Client("other", "stored"), None, None, None)
+    results = [asyncio.run(checker._query_endpoint(DEFINITION, BLOCKS, index)) for index in (0, 1)]
+    assert results == [None, "logs"]
