@@ -23,16 +23,15 @@ from chainfill.query.sql.engine.syntax import Node, Parser, Statement, find_node
 from chainfill.query.sql.messages import Column, QueryRequest, Result
 
 
-def prepare_query(
+def bind_statement(
     database: Database, query: str, api: ApiClient, parameters: bytes | None = None
-) -> PreparedQuery:
+) -> tuple[Statement, Catalog, PreparedQuery]:
     """Raises `InvalidRequestError` or `duckdb.Error`. The query's tables stay in `database`."""
-    parser, connection = database.parser, database.connection
+    parser = database.parser
     if bind_parameters(parser, tree := parse_statement(parser, query), parameters):
         tree = parse_statement(parser, query := parser.format_query(tree))
     statement = Statement(parser, query, tree)
-    references = find_references(tree)
-    catalog = Catalog(database, api, references)
+    catalog = Catalog(database, api, find_references(tree))
     check_no_settings(tree, catalog)
     if is_table_list(tree):
         statement = Statement(parser, TABLE_LIST_QUERY, parser.parse_query(TABLE_LIST_QUERY))
@@ -41,15 +40,23 @@ def prepare_query(
     catalog.create_placeholders()
     prepared = _bind_exact_query(database, statement, catalog)
     catalog.replace_placeholders(statement.text)
+    return statement, catalog, prepared
+
+
+def prepare_query(
+    database: Database, query: str, api: ApiClient, parameters: bytes | None = None
+) -> PreparedQuery:
+    """`bind_statement`, and then move what can run on the storage nodes into fragments."""
+    statement, catalog, prepared = bind_statement(database, query, api, parameters)
     if (
         catalog.datasets
-        and references.reads_rows
+        and find_references(statement.tree).reads_rows
         and distribute_query(database, catalog, api, statement.tree)
     ):
         statement.mark_edited()
         # This fails for a column that is qualified by its chain.
         with suppress(duckdb.Error):
-            if connection.sql(statement.text).types == prepared.types:
+            if database.connection.sql(statement.text).types == prepared.types:
                 return prepared._replace(text=statement.text)
     return prepared
 

@@ -68,16 +68,21 @@ class FragmentReader:
         batches = self._read_inputs(names, format_conditions(find_conditions(self.schema, predicate)))
         return filter_batches(batches, columns, predicate)
 
+    def plan_group_scans(self, columns: Sequence[str], condition: str = "true") -> list[Scan]:
+        """Return the scans that yield `columns` of the fragment's results, in any order."""
+        scans = list(self._plan_scans(columns, condition, "any").values())
+        for scan in scans:
+            scan.merge_fragment = self._create_merge_fragment(columns)
+        return scans
+
     def _read_inputs(self, columns: Sequence[str], condition: str) -> Iterator[pa.RecordBatch]:
         split, key = self._split, self._split.sort_column
         if key is None or self.schema.field(key).type != BLOCK_ORDERED_TYPES.get(key):
-            scans = self._plan_scans(columns, condition, split.order).values()
             if split.order == "any":
-                for scan in scans:
-                    scan.merge_fragment = self._create_merge_fragment(columns)
+                scans = self.plan_group_scans(columns, condition)
                 yield from read_batches(self._api.read_scans(scans), self._select_schema(columns))
             else:
-                for scan in scans:
+                for scan in self._plan_scans(columns, condition, split.order).values():
                     yield from self._read_scan(scan, columns, split.limit)
             return
         # Any `limit` rows bound the key of the first ones, and those at one end of the chain do so closely.

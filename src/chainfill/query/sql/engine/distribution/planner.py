@@ -15,6 +15,7 @@ from chainfill.query.sql.engine.distribution.sources import find_source, is_row_
 from chainfill.query.sql.engine.distribution.splits import Split, Splitter
 from chainfill.query.sql.engine.syntax import (
     Node,
+    Parser,
     Scope,
     copy_tree,
     create_table,
@@ -72,31 +73,31 @@ class _Planner:
         except duckdb.Error:
             return  # It is correlated with an enclosing query.
         for split in Splitter(parser, select, source.alias, column_names).list_splits():
-            if reader := self._open_fragment(scans, split):
+            if reader := open_fragment(parser, self._api, scans, split):
                 self._fragment_count += 1
                 name = f"_chainfill_fragment_{self._fragment_count}"
                 connection.register(name, BatchDataset(reader.schema, reader.read_rows))
                 select |= split.remainder | {"from_table": create_table(name, source.alias)}
                 return
 
-    def _open_fragment(self, scans: ScanPlanner, split: Split) -> FragmentReader | None:
-        """Return None if the fragment does not bind by itself, or if Arrow would change one of its types."""
-        parser = self._database.parser
-        clauses = {"from_table": create_table(SOURCE_NAME, scans.source.alias), "cte_map": {"map": []}}
-        try:
-            reader = FragmentReader(self._api, scans, split, parser.format_select(split.fragment | clauses))
-            received_types = scans.connection.from_arrow(pa.Table.from_batches([], reader.schema)).types
-        except duckdb.Error:
-            return None
-        types = dict(zip(split.outputs.values(), map(str, reader.types), strict=True))
-        sums = [item for item in split.fragment["select_list"] if item.get("function_name") == "sum"]
-        # The division repeats the argument, which costs more than it saves if that has a product.
-        sums = [call for call in sums if not any(map(is_costly_call, walk_nodes(call)))]
-        if wide_sums := [call for call in sums if types.get(call["alias"]) == "BIGNUM"]:
-            for call in wide_sums:
-                replace_node(call, divide_wide_sum(parser, call))
-            reader.fragment_query = parser.format_select(split.fragment | clauses)
-        if split.merge is not None:
-            reader.merge_query = parser.format_select(split.merge | clauses)
-        type_pairs = zip(map(str, reader.types), map(str, received_types), strict=True)
-        return reader if all(sent in (received, "AGGREGATE_STATE") for sent, received in type_pairs) else None
+
+def open_fragment(parser: Parser, api: ApiClient, scans: ScanPlanner, split: Split) -> FragmentReader | None:
+    """Return None if the fragment does not bind by itself, or if Arrow would change one of its types."""
+    clauses = {"from_table": create_table(SOURCE_NAME, scans.source.alias), "cte_map": {"map": []}}
+    try:
+        reader = FragmentReader(api, scans, split, parser.format_select(split.fragment | clauses))
+        received_types = scans.connection.from_arrow(pa.Table.from_batches([], reader.schema)).types
+    except duckdb.Error:
+        return None
+    types = dict(zip(split.outputs.values(), map(str, reader.types), strict=True))
+    sums = [item for item in split.fragment["select_list"] if item.get("function_name") == "sum"]
+    # The division repeats the argument, which costs more than it saves if that has a product.
+    sums = [call for call in sums if not any(map(is_costly_call, walk_nodes(call)))]
+    if wide_sums := [call for call in sums if types.get(call["alias"]) == "BIGNUM"]:
+        for call in wide_sums:
+            replace_node(call, divide_wide_sum(parser, call))
+        reader.fragment_query = parser.format_select(split.fragment | clauses)
+    if split.merge is not None:
+        reader.merge_query = parser.format_select(split.merge | clauses)
+    type_pairs = zip(map(str, reader.types), map(str, received_types), strict=True)
+    return reader if all(sent in (received, "AGGREGATE_STATE") for sent, received in type_pairs) else None
