@@ -16,6 +16,7 @@ from chainfill.metastore.storage_nodes import list_storage_nodes
 from chainfill.query.bulk.parallel_scan import ParallelScan
 from chainfill.query.bulk.tasks import ScanTask
 from chainfill.query.filters import build_event_filter
+from chainfill.query.holders import directory, lookup_client
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.scatter import HedgeDelay
 from chainfill.query.positions import ScanRange
@@ -149,6 +150,24 @@ async def test_two_failed_holders_change_no_answer(cluster, chain, entries, faul
                 path.write_bytes(path.read_bytes()[::-1])
     await assert_finds_address(chain, entries)
     await assert_exports_all_logs(cluster, chain, entries)
+
+
+async def test_paused_holder_gets_no_further_lookup_until_it_answers(cluster, chain, entries, monkeypatch):
+    monkeypatch.setattr(directory, "FAILOVER_SECONDS", 0)
+    monkeypatch.setattr(lookup_client, "PROBE_INTERVAL_SECONDS", 0.01)
+    first_blob = chain.snapshot.get_records(RecordKind.EVENTS)[0].logs
+    holder = cluster.holders.list_holders(first_blob)[0]
+    server = cluster.servers[holder.node.name]
+    server.is_running.clear()
+    await assert_finds_address(chain, entries)
+    await asyncio.sleep(0.05)
+    assert holder.is_failing
+
+    server.is_running.set()
+    while holder.is_failing:
+        await asyncio.sleep(0.01)
+    while cluster.holders.list_holders(first_blob)[0] is not holder:
+        await asyncio.sleep(0.01)
 
 
 @pytest.mark.usefixtures("no_hedges")

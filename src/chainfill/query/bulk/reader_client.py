@@ -147,8 +147,7 @@ class ReaderClient:
 
     def _get_excess_load(self, holder: Holder) -> float:
         """The first holder may have the segments in memory, so it keeps its rank until it is full."""
-        is_failing = holder.failover_deadline > time.monotonic()
-        return math.inf if is_failing else max(self.get_load(holder.node) - FULL_LOAD, 0)
+        return math.inf if holder.is_failing else max(self.get_load(holder.node) - FULL_LOAD, 0)
 
     async def split_by_holder(self, task: ScanTask, max_rows: float) -> dict[HolderNodes, list[ScanGroup]]:
         """Divide the range into groups of at most about `max_rows` stored rows, each with the same holders.

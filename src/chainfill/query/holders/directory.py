@@ -28,6 +28,12 @@ class Holder:
         self.node = node
         self.host = node.address.rpartition(":")[0]
         self.failover_deadline = 0.0
+        self.is_silent = False
+        """It has failed, and has not answered a probe since."""
+
+    @property
+    def is_failing(self) -> bool:
+        return self.is_silent or self.failover_deadline > time.monotonic()
 
     def record_failure(self) -> None:
         self.failover_deadline = time.monotonic() + FAILOVER_SECONDS
@@ -79,6 +85,9 @@ class HolderDirectory:
             await self.update(store)
             await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS)
 
+    def has_holder(self, holder: Holder) -> bool:
+        return self._holders.get(holder.node.disk_id) is holder
+
     def list_holders(self, blob: ObjectBlob) -> list[Holder]:
         """Return the nodes to ask, best first. The list is empty if this machine should read the segment."""
         if not self._holders:
@@ -88,9 +97,8 @@ class HolderDirectory:
         disk_ids = sorted(
             known if self._is_bucket else self.get_disk_ids(blob), key=lambda item: hash((item, checksum))
         )
-        now = time.monotonic()
         holders = [known[disk_id] for disk_id in disk_ids if disk_id in known]
-        holders.sort(key=lambda holder: holder.failover_deadline > now)
+        holders.sort(key=attrgetter("is_failing"))
         if holders and holders[0].node.name in self._local_names and self._can_read_locally(blob):
             return []
         return holders[:BUCKET_HOLDER_COUNT] if self._is_bucket else holders
@@ -103,7 +111,7 @@ class HolderDirectory:
         count = self._request_counts[blob.checksum] = self._request_counts[blob.checksum] + 1
         if count > HOT_REQUEST_COUNT and holders:
             index = count % len(holders)
-            if holders[index].failover_deadline < time.monotonic():
+            if not holders[index].is_failing:
                 holders.insert(0, holders.pop(index))
         return holders
 

@@ -1,11 +1,13 @@
 """Has the holders of segments read them, over one multiplexed connection to each."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import ssl
 import time
 from collections.abc import Sequence
+from contextvars import Context
 
 import msgspec
 
@@ -28,6 +30,8 @@ ROWS_PER_WORK_UNIT = 1024
 PROBES_PER_WORK_UNIT = 16
 SILENCE_TIMEOUT_SECONDS = 10.0
 """A connection on which no request is answered for this long is replaced."""
+PROBE_INTERVAL_SECONDS = 0.5
+_EMPTY_QUERY = RowQuery([], 0, False, None, (None, None), 1, 1)
 
 _encoder = msgspec.msgpack.Encoder()
 _reply_decoder = msgspec.msgpack.Decoder(LookupReply | LookupFailure)
@@ -115,12 +119,15 @@ class LookupClient:
         self._directory = directory
         self._connections: dict[tuple[str, int], _Connection] = {}
         self._hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
+        self._probes: dict[Holder, asyncio.Task[None]] = {}
 
     @property
     def has_holders(self) -> bool:
         return self._directory is not None and self._directory.remote_core_count > 0
 
     def close(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
         while self._connections:
             self._connections.popitem()[1].close()
 
@@ -142,13 +149,33 @@ class LookupClient:
 
         probe_count = sum(read.row_group_bitmap is None for read in reads)
         unit_count = 1 + query.max_row_count / ROWS_PER_WORK_UNIT + probe_count / PROBES_PER_WORK_UNIT
-        scatter = Scatter(holder_lists, send_request, read_locally)
+        scatter = Scatter(holder_lists, send_request, read_locally, self._record_failure)
         results, cpu_times = zip(*await scatter.gather_results(self._hedge_delay, unit_count), strict=True)
         charge_cpu(sum(cpu_times))
         return list(results)
 
     async def _read_locally(self, query: RowQuery, reads: Sequence[SegmentRead]) -> ReadResult:
         return await read_segments(self.reader, msgspec.structs.replace(query, row_filter=None), reads)
+
+    def _record_failure(self, holder: Holder) -> None:
+        holder.record_failure()
+        if holder not in self._probes:
+            holder.is_silent = True
+            self._probes[holder] = asyncio.create_task(self._probe_holder(holder), context=Context())
+
+    async def _probe_holder(self, holder: Holder) -> None:
+        """Wait until `holder` answers an empty request, so that no lookup is delayed to find that out."""
+        assert self._directory is not None
+        try:
+            while self._directory.has_holder(holder):
+                with contextlib.suppress(TimeoutError, HolderError, OverloadedError):
+                    async with asyncio.timeout(PROBE_INTERVAL_SECONDS):
+                        await self._get_connection(holder).send_request(_EMPTY_QUERY, [])
+                    return
+                await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+        finally:
+            holder.is_silent = False
+            del self._probes[holder]
 
     def _get_connection(self, holder: Holder) -> _Connection:
         assert self._directory is not None

@@ -50,11 +50,13 @@ class Scatter(Generic[Result]):
         holder_lists: Sequence[list[Holder]],
         send_request: Callable[[Holder, list[int]], asyncio.Future[Result]],
         read_locally: Callable[[list[int]], Awaitable[Result]],
+        record_failure: Callable[[Holder], None] = Holder.record_failure,
     ) -> None:
         """This consumes the lists. The callbacks get ascending indexes."""
         self._holder_lists = holder_lists
         self._send_request = send_request
         self._read_locally = read_locally
+        self._record_failure = record_failure
         self._missing_parts = set(range(len(holder_lists)))
         self._overloaded_parts: set[int] = set()
         self._requests: dict[asyncio.Future[Result], tuple[Holder, list[int]]] = {}
@@ -92,7 +94,7 @@ class Scatter(Generic[Result]):
                     )
                 await self._dispatch_parts(sorted(retried_parts & self._missing_parts))
             for request in overdue.intersection(self._requests):
-                self._requests[request][0].record_failure()
+                self._record_failure(self._requests[request][0])
             delay.record_latency(unit_count, time.monotonic() - start_time)
             return self._results
         finally:
@@ -125,7 +127,7 @@ class Scatter(Generic[Result]):
             self._overloaded_parts.update(parts)
             return parts
         except HolderError:
-            holder.record_failure()
+            self._record_failure(holder)
             return parts
         if not self._missing_parts.isdisjoint(parts):
             self._results.append(result)
