@@ -105,6 +105,8 @@ def format_forecast(forecast: Forecast) -> str:
             _format_row("All calls", portal.calls),
             _format_row("Time", portal.seconds, _format_seconds),
         ]
+    if forecast.contract_calls:
+        lines += ["eth_call for [calls], behind the events", *_format_calls(forecast.contract_calls)]
     if forecast.recheck_calls:
         lines += ["Recheck, afterwards in the background", *_format_calls(forecast.recheck_calls)]
     if forecast.head_calls_per_day:

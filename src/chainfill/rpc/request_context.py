@@ -22,6 +22,7 @@ from chainfill.rpc.endpoints.permits import (
     ProbedLimit,
     build_release_report,
 )
+from chainfill.rpc.execution_errors import read_execution_error
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_error, classify_http_error
 from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.limit_probe import NO_RESPONSE, FailedRequest, measure_shape
@@ -312,6 +313,9 @@ def match_replies(response: Response, calls: Sequence[Call], sources: Sequence[S
 def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequence[Source]) -> CallResult:
     envelope = reply.envelope
     if envelope.get("error") is not None:
+        # A contract chooses the words of its revert, so they must not be classified.
+        if call.method == "eth_call" and (execution_error := read_execution_error(envelope["error"])):
+            return CallResult(execution_error)
         return CallResult(failure=classify_error(envelope["error"], response.status, response.retry_after))
     if "result" not in envelope:
         failure = classify_http_error(response.status, "a reply has no result", response.retry_after)

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from chainfill.ingest.forecast.contract_calls import estimate_key_count
 from chainfill.ingest.forecast.survey import Survey
 from chainfill.ingest.sources.portal.admission import explain_unused_portal
 from chainfill.model.assurance import AssuranceLevel
@@ -95,6 +96,8 @@ class Forecast(Struct):
     rate_origin: str | None
     backfill_seconds: Estimate
     recheck_calls: Calls
+    contract_calls: Calls
+    """Of `eth_call` for the finalized blocks, by the name of their table."""
     head_calls_per_day: Calls
     portal: PortalForecast | None
     notes: list[str]
@@ -242,6 +245,18 @@ def _estimate_head_calls(survey: Survey) -> Calls:
     return {method: estimate * HEAD_VARIATION * SECONDS_PER_DAY for method, estimate in calls.items()}
 
 
+def _estimate_contract_calls(definition: ChainDefinition, survey: Survey, history: _History) -> Calls:
+    calls = {}
+    for index, call in enumerate(definition.calls or () if survey.windows else ()):
+        samples = [counts.call_keys[index] for _, counts in survey.windows]
+        if call.timing == "every_event":
+            counts = np.array(list(map(len, samples))) * history.scales / survey.listed_share
+            calls[call.name] = estimate_total(counts, history.scales)
+        else:
+            calls[call.name] = Estimate(*estimate_key_count(samples, history.scales.tolist()))
+    return calls
+
+
 def _choose_rate(
     chain: ChainConfig, survey: Survey, given_rate: float | None
 ) -> tuple[float | None, str | None]:
@@ -360,6 +375,7 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
         rate_origin=rate_origin,
         backfill_seconds=seconds + START_SECONDS,
         recheck_calls=_add_calls(recheck),
+        contract_calls=_estimate_contract_calls(definition, survey, history),
         head_calls_per_day={} if definition.end_block is not None else _estimate_head_calls(survey),
         portal=None if unused_reason else _forecast_portal(survey, history, fixed_calls, rate, cpu_seconds),
         notes=_list_notes(chain, survey, lacks_timestamps, unused_reason),

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from chainfill.ingest.forecast.contract_calls import CallKeys, list_call_keys
 from chainfill.ingest.forecast.portal_survey import PortalSurvey, survey_portal
 from chainfill.ingest.forecast.sampler import Sampler
 from chainfill.ingest.forecast.windows import Caps, Window, WindowSampler
@@ -51,6 +52,7 @@ class LogCounts(NamedTuple):
     block_count: int
     """The blocks of the candidates."""
     has_timestamps: bool
+    call_keys: CallKeys = ()
 
 
 @dataclass
@@ -195,7 +197,8 @@ async def _survey_history(sampler: Sampler, windows: WindowSampler, survey: Surv
         if sum(map(len, encoded_batches)) < MAX_ENCODED_ROWS:
             encoded_batches.append(rows)
         block_count = len(np.unique(rows.block_number))
-        return LogCounts(len(logs), event_count, len(rows), block_count, bool(rows.block_timestamp.all()))
+        has_timestamps, call_keys = bool(rows.block_timestamp.all()), list_call_keys(definition, rows)
+        return LogCounts(len(logs), event_count, len(rows), block_count, has_timestamps, call_keys)
 
     sampler.reserved_count = 0 if caps.max_results else CAP_CALL_COUNT * CAP_SEARCH_COUNT
     stratum_count = max(1, int((1 - RETRY_SHARE) * sampler.remaining_count))

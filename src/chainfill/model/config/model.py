@@ -7,6 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.model.abi.model import Event
 from chainfill.model.assurance import AssuranceLevel, AssuranceName
+from chainfill.model.config.derived import CallDefinition
 from chainfill.model.config.method_weights import WeightSetting, get_method_weight
 
 MAX_BLOCK = 2**63 - 2
@@ -82,6 +83,7 @@ class ChainDefinition(Struct, frozen=True):
     """Both are unset at their defaults, "fetched" and true, for the same reason."""
     receipts_root: bool | UnsetType = UNSET
     """False if the chain's headers no longer commit to its receipts, which damage would look like."""
+    calls: tuple[CallDefinition, ...] | UnsetType = UNSET
 
     @property
     def required_level(self) -> AssuranceLevel:
