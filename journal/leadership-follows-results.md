@@ -38,3 +38,19 @@ When all links are slow, an idle peer still looks fast, because only the leader'
   which restarted two coordinators' chains.
 - **Peers probed during backfills.** A chain near the end of its backfill has no backlog, but no fresh head either. A chain with any work for the workers is now exempt, unless it was fresh within a minute,
   and so is one that waits for its own rate limit.
+
+## A slow link on the Raft leader
+
+An independent tester (a model) put etcd's leader behind 10 Mbit/s at 2,000 events a second. The leadership moved after 17 s in one run, and not within 60 s in another.
+A full link delays packets in bursts: commits took 4 to 60 ms, and now and then 700 ms. Two commits in a row above 120 ms were rare, and the median of three round trips missed the bursts.
+
+Now two of six commits above 50 ms start a comparison, and the probes are 0.2 s apart after the first. It uses the upper quartile of 12 round trips, and two of three comparisons decide.
+
+| Run, shared machine | First commit above 50 ms | Raft moves | Longest gap of `latest` |
+|---|---|---|---|
+| 1 | Not logged | 13 s after the fault | 1.0 s |
+| 2 | 8 s after the fault | 11 s, and again at 17 s since the transfer failed | 7.9 s |
+| 3 | 9 s | 12 s | 8.9 s |
+
+**The target of 10 s is missed.** In runs 2 and 3 commits stayed below 50 ms for the first 8 s, and the decision then took 3 s. A lower threshold would move the leadership on busy machines too.
+In run 3 no member answered reads for 3 s after the transfer. The probable cause is the dropped ReadIndex request of etcd 3.4, which a client with a raised hedge delay does not check for. That was not traced, and etcd 3.6 was not tried.

@@ -6,7 +6,7 @@ import pytest
 
 from chainfill.coordinator.leadership.handover import HandoverPolicy, HeadFreshness, list_faster_peers
 from chainfill.metastore.manifest import ReportHead
-from chainfill.supervisor.etcd_handover import MemberSpeed, choose_successor
+from chainfill.supervisor.etcd_handover import MemberSpeed, choose_successor, estimate_round_trips
 
 FAST, SLOW, FAILED = (0.07, 0.06, 0.08), (0.5, 0.9, 0.4), (math.inf,) * 3
 
@@ -36,6 +36,16 @@ def test_comparison_of_probes(own, peer, is_faster):
 def test_raft_leadership_moves_only_to_a_much_faster_member(own_seconds, peer_seconds, expected):
     peers = {f"n{index}": MemberSpeed(index, seconds) for index, seconds in enumerate(peer_seconds)}
     assert choose_successor(MemberSpeed(9, own_seconds), peers) == (expected and f"n{expected}")
+
+
+@pytest.mark.parametrize(
+    ("local_count", "peer_counts", "expected"),
+    [(0, (4, 4), 0.061), (0, (1, 1), 0.002), (0, (0, 12), 0.002), (4, (4, 4), 0.002)],
+    ids=["full_link", "one_slow_sample", "one_slow_peer", "stalled_process"],
+)
+def test_bursts_of_delay_count_only_on_the_links_to_a_quorum(local_count, peer_counts, expected):
+    local, *peers = ([0.06] * count + [0.001] * (12 - count) for count in (local_count, *peer_counts))
+    assert estimate_round_trips(local, peers) == pytest.approx(expected)
 
 
 def run_policy(policy, stale_loads, own, peer, start_time, seconds, cpu_share=0.1):

@@ -12,7 +12,8 @@ import math
 import re
 import statistics
 import time
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import aiohttp
@@ -30,15 +31,21 @@ logger = logging.getLogger(__name__)
 
 SPEED_REPORT = "speed"
 PROBE_INTERVAL_SECONDS = 1.0
-SLOW_COMMIT_SECONDS = 0.12
+SUSPECT_INTERVAL_SECONDS = 0.2
+SLOW_COMMIT_SECONDS = 0.05
 SLOW_PROBE_COUNT = 2
+PROBE_WINDOW_COUNT = 6
 VERDICT_COUNT = 2
-"""Consecutive comparisons that must find a successor."""
-SAMPLE_COUNT = 3
-SAMPLE_SECONDS = 0.25
+COMPARISON_COUNT = 3
+"""`VERDICT_COUNT` of these must find a successor."""
+SAMPLE_COUNT = 12
+SAMPLE_INTERVAL_SECONDS = 0.06
+SAMPLE_TIMEOUT_SECONDS = 0.4
 MIN_SPEEDUP = 3.0
 MIN_GAIN_SECONDS = 0.04
-COMPARISON_PAUSE_SECONDS = 3.0
+MIN_PAUSE_SECONDS = 0.5
+MAX_PAUSE_SECONDS = 8.0
+"""After comparisons that have found no successor."""
 MIN_BACKOFF_SECONDS = 20.0
 MAX_BACKOFF_SECONDS = 1800.0
 
@@ -57,6 +64,20 @@ def choose_successor(own: MemberSpeed, peers: Mapping[str, MemberSpeed]) -> str 
     return name if is_faster else None
 
 
+def estimate_round_trips(local: Sequence[float], peers: Sequence[Sequence[float]]) -> float:
+    """Return the seconds of a round trip to the own member and of one to a quorum, from concurrent samples.
+
+    A full link queues packets only in bursts, which the median misses. A stall of this process delays the
+    `local` samples as well, and so does not count.
+    """
+    local_median, local_quartile = statistics.quantiles(local)[1:]
+    seconds = [
+        max(median, quartile - (local_quartile - local_median))
+        for _, median, quartile in map(statistics.quantiles, peers)
+    ]
+    return local_median + sorted(seconds)[get_quorum(len(peers) + 1) - 2]
+
+
 class RaftHandover:
     def __init__(self, plan: NodePlan, client: EtcdClient, reports: PeerReports) -> None:
         self._name = plan.name
@@ -66,17 +87,22 @@ class RaftHandover:
         self._local_url = f"https://{plan.get_local_address(Service.ETCD_CLIENT)}"
         self._backoff_seconds = MIN_BACKOFF_SECONDS
         self._handover_time = -math.inf
+        self._pause_seconds = MIN_PAUSE_SECONDS
         reports.reporters[SPEED_REPORT] = self._measure_speed
 
     async def run(self) -> None:
         """Run until cancelled."""
-        slow_count = 0
+        results = deque[bool](maxlen=PROBE_WINDOW_COUNT)
         while self._others:
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            await asyncio.sleep(SUSPECT_INTERVAL_SECONDS if any(results) else PROBE_INTERVAL_SECONDS)
             with contextlib.suppress(ChainfillError):
-                slow_count = slow_count + 1 if await self._is_slow_leader() else 0
-                if slow_count >= SLOW_PROBE_COUNT:
+                results.append(False)
+                results[-1] = await self._is_slow_leader()
+                if sum(results) >= SLOW_PROBE_COUNT:
+                    results.clear()
                     await self._hand_over()
+                elif len(results) == PROBE_WINDOW_COUNT and not any(results):
+                    self._pause_seconds = MIN_PAUSE_SECONDS
 
     async def _is_slow_leader(self) -> bool:
         status = await self._client.call(self._local_url, StatusRequest(), CALL_TIMEOUT_SECONDS)
@@ -90,21 +116,32 @@ class RaftHandover:
             await self._client.call(self._local_url, request, CALL_TIMEOUT_SECONDS)
         return time.monotonic() - start_time > SLOW_COMMIT_SECONDS
 
-    async def _hand_over(self) -> None:
-        for _ in range(VERDICT_COUNT):
+    async def _find_successor(self) -> tuple[str, MemberSpeed, MemberSpeed] | None:
+        """Return its name, its speed, and that of this member."""
+        verdict_count = 0
+        for index in range(COMPARISON_COUNT):
             own, (peers, _) = await asyncio.gather(
                 self._measure_speed(), self._reports.collect(SPEED_REPORT, self._others, MemberSpeed)
             )
-            if (name := choose_successor(own, peers)) is None:
-                await asyncio.sleep(COMPARISON_PAUSE_SECONDS)
-                return
-        assert name is not None
+            verdict_count += (name := choose_successor(own, peers)) is not None
+            if name is not None and verdict_count >= VERDICT_COUNT:
+                return name, peers[name], own
+            if index + 1 - verdict_count > COMPARISON_COUNT - VERDICT_COUNT:
+                break
+        return None
+
+    async def _hand_over(self) -> None:
+        if (successor := await self._find_successor()) is None:
+            await asyncio.sleep(self._pause_seconds)
+            self._pause_seconds = min(2 * self._pause_seconds, MAX_PAUSE_SECONDS)
+            return
+        name, speed, own = successor
         logger.warning(
             "etcd on %s takes %.0f ms for a commit, and on %s %.0f ms; moving the Raft leadership",
-            self._name, 1000 * own.commit_seconds, name, 1000 * peers[name].commit_seconds,
+            self._name, 1000 * own.commit_seconds, name, 1000 * speed.commit_seconds,
         )  # fmt: skip
         await self._client.call(
-            self._local_url, MoveLeaderRequest(uint(peers[name].member_id)), CALL_TIMEOUT_SECONDS
+            self._local_url, MoveLeaderRequest(uint(speed.member_id)), CALL_TIMEOUT_SECONDS
         )
         # A link may be slow only because its member leads, and then the leadership would go round.
         is_repeated = time.monotonic() - self._handover_time < 3 * self._backoff_seconds
@@ -123,7 +160,7 @@ class RaftHandover:
             self._local_url,
             *(f"https://{peer.get_address(Service.ETCD_CLIENT)}" for peer in self._others),
         ]
-        local_seconds, *peer_seconds = await asyncio.gather(*map(self._time_round_trips, urls))
+        local, *peers = await asyncio.gather(*map(self._time_round_trips, urls))
         seconds, count = await self._read_fsync_totals()
         # The probe of the leader or a coordinator's heartbeat has been written meanwhile, unless it hangs.
         fsync_seconds = (
@@ -131,20 +168,18 @@ class RaftHandover:
             if count > start_count
             else time.monotonic() - start_time
         )
-        quorum_seconds = sorted(peer_seconds)[get_quorum(len(urls)) - 2]
-        return MemberSpeed(status.header.member_id, fsync_seconds + local_seconds + quorum_seconds)
+        return MemberSpeed(status.header.member_id, fsync_seconds + estimate_round_trips(local, peers))
 
-    async def _time_round_trips(self, url: str) -> float:
-        durations = []
-        for _ in range(SAMPLE_COUNT):
+    async def _time_round_trips(self, url: str) -> list[float]:
+        async def time_call(index: int) -> float:
+            await asyncio.sleep(index * SAMPLE_INTERVAL_SECONDS)
             start_time = time.monotonic()
-            try:
-                await self._client.call(url, StatusRequest(), SAMPLE_SECONDS)
-                durations.append(time.monotonic() - start_time)
-            except EtcdCallError:
-                durations.append(2 * SAMPLE_SECONDS)
-            await asyncio.sleep(start_time + SAMPLE_SECONDS - time.monotonic())
-        return statistics.median(durations)
+            with contextlib.suppress(EtcdCallError):
+                await self._client.call(url, StatusRequest(), SAMPLE_TIMEOUT_SECONDS)
+                return time.monotonic() - start_time
+            return SAMPLE_TIMEOUT_SECONDS
+
+        return await asyncio.gather(*map(time_call, range(SAMPLE_COUNT)))
 
     async def _read_fsync_totals(self) -> tuple[float, float]:
         """Return the seconds and the number of the fsyncs of the member's write-ahead log."""
