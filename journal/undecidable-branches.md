@@ -94,7 +94,10 @@ This is case 1 from t on, but the endpoint has shown that it has such a backend.
 
 - the endpoint has several backends, and one has shown a head at or below the fork within 60 s, or x was never stored;
 - it has shown x again after Y, or had shown Y before x;
-- a rollback has removed blocks of Y, and the endpoint is a known gateway or Y grows.
+- a rollback has removed blocks of Y, and the endpoint has several backends or has shown a higher block of Y before.
+
+An endpoint has several backends if it has resumed a branch after showing an ancestor, or has switched branches twice within 60 s in a way that one reorg does not explain.
+At first every lower head counted, so a few shorter reorgs made one honest node wait 10 s at its next A-B-A reorg. Two such returns within a minute still do: they answer like a gateway that alternates.
 
 The honest gateway is refused for that time too, unless Y is longer and has later timestamps that do not follow from the block numbers. A gateway that stays with the late backend for over 10 s is case 1.
 Following Y after 128 responses was tried. An independent tester (a model) then got abandoned blocks in 18 of 117 reads, from a gateway that switched every 2 s, where 311ec84 served none.

@@ -891,6 +891,36 @@ def test_lagging_backend_is_not_taken_for_a_node_that_unwinds(poller, evidence, 
         assert poller.is_refused(0, abandoned, seconds=1)
 
 
+@pytest.mark.parametrize("has_shorter_reorgs", [False, True])
+def test_single_return_of_one_node_is_followed_within_2_seconds(poller, has_shorter_reorgs):
+    blocks = poller.world.chain.blocks
+    for _ in range(3 * has_shorter_reorgs):
+        for depth, length in (0, 3), (2, 1):
+            blocks = poller.fork(blocks, depth, length)
+            assert poller.poll(0, blocks)
+    assert poller.poll(0, poller.fork(blocks, 1, 1))
+    poller.poll(0, blocks)
+    assert poller.poll(0, blocks, seconds=1.6)
+
+
+def test_repeated_returns_of_one_node_are_followed_once_a_later_block_is_mined(poller):
+    blocks, timestamps = poller.world.chain.blocks, itertools.count(1_000)
+
+    def mine_block(depth):
+        *ancestors, last = poller.fork(blocks, depth, 1)
+        block = Block(replace(last.header, timestamp=next(timestamps)), last.logs)
+        poller.world.chain.by_hash[block.header.hash] = block
+        return [*ancestors, block]
+
+    for _ in range(5):
+        blocks = mine_block(0)
+        assert poller.poll(0, blocks)
+        assert poller.poll(0, mine_block(1))
+        poller.poll(0, blocks)
+        poller.poll(0, blocks := mine_block(0))
+        assert poller.poll(0, blocks, seconds=1.6)
+
+
 def test_late_backend_replaces_no_finalized_block_after_a_reorg_of_the_tip(poller):
     abandoned = poller.fork(poller.world.chain.blocks, 0, 10)
     blocks = poller.fork(abandoned, 6, 20)

@@ -47,6 +47,9 @@ class Branch(NamedTuple):
     def is_stored(self) -> bool:
         return self.ancestor_block == self.number
 
+    def get_hash(self, number: int, stored: HeaderChain) -> bytes | None:
+        return self.hashes.get(number) if number > self.ancestor_block else stored.get_hash(number)
+
     def find_fork(self, other: "Branch") -> int:
         """Return the highest block that both have. Where a shortcut hides blocks, they count as shared."""
         if self.ancestor != other.ancestor or self.is_stored or other.is_stored:

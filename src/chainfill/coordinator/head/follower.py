@@ -98,7 +98,14 @@ class HeadFollower:
                 [header]
             )  # A polled header lists the transactions, unlike an announced one.
         self.has_changed = True
-        return source.record_head(header, request_time, now)
+        return source.record_head(header, request_time, now, self._is_ancestor)
+
+    def _is_ancestor(self, header: BlockHeader, head: BlockHeader) -> bool:
+        """A head whose links are missing is taken to descend from any lower one."""
+        if header.number >= head.number or self._state.tip is None:
+            return header.number < head.number
+        branch = self.tree.trace_branch(get_block_id(head), self._state.header_chain)
+        return branch.get_hash(header.number, self._state.header_chain) in (None, header.hash)
 
     def update_choice(self, now: float) -> ForkChoice:
         """Call before any decision. Without a change, a recent choice stands."""

@@ -26,7 +26,6 @@ from chainfill.coordinator.head.shown_heads import (
     LONG_SAMPLE_FACTOR,
     HeadSource,
     Poll,
-    Regression,
     ShownHead,
 )
 from chainfill.metastore.chain_state import ChainState
@@ -244,20 +243,21 @@ class _Chooser:
             # A head that reappears shows that samples miss a backend, unless that was still below it.
             is_late = any(item.head.source is source for item in self._list_late_heads(side, other))
             return_time = max(head.return_time for head in heads)
-            hold_time = last_time if source.is_gateway(self._now) else return_time
+            has_backends = self._has_backends(source, side, other)
+            hold_time = last_time if has_backends else return_time
             hold_time = -math.inf if is_late or return_time < other.first_time else hold_time
             is_unpolled = side.first_time > other.first_time and all(head.is_reported for head in heads)
             # A gateway may stay with a late backend for seconds, which replays the abandoned blocks.
             is_replay = is_return and (
-                source.is_gateway(self._now) or any(head.header.number > other.number for head in other.tops)
+                has_backends or any(i.header.number > other.number for i in other.tops)
             )
-            may_replay = self._may_replay(source, side, other)
-            is_replay |= may_replay and not self._is_mined_before(side, other)
-            hold_time = last_time if is_unpolled or is_replay or self._is_deep(side.leaf) else hold_time
+            is_replay = is_replay or self._may_replay(source, side, other, has_backends)
+            is_held = is_unpolled or (is_replay and not self._is_mined_before(side, other))
+            hold_time = last_time if is_held or self._is_deep(side.leaf) else hold_time
             # A head that is not linked yet may descend from these.
             if any(head.source is source and head.last_time > last_time for head in self._unlinked):
                 continue
-            is_doubtful = is_return or may_replay
+            is_doubtful = is_return or is_replay
             is_doubtful |= other.get_first_time(source) < side.get_first_time(source)
             if source.last_head is None and all(head.is_assumed for head in heads):
                 gone += heads if other.growth_time > -math.inf else []
@@ -265,25 +265,33 @@ class _Chooser:
                 gone += heads * self._has_vanished(source, max(last_time, other.arrival_time), is_doubtful)
         return gone
 
-    def _may_replay(self, source: HeadSource, side: _Side, other: _Side) -> bool:
+    def _may_replay(self, source: HeadSource, side: _Side, other: _Side, has_backends: bool) -> bool:
         """Tell whether `source` has a backend that may be on `other` because it has not reached `side`."""
-        is_stored = side.leaf.branch.ancestor_block > side.fork_block
-        if not is_stored and other.get_first_time(source) < side.get_first_time(source):
-            return True
-        if source.is_gateway(self._now) and side.get_last_time(source) > other.get_first_time(source):
-            return True
+        if side.leaf.branch.ancestor_block <= side.fork_block:
+            return has_backends or other.get_first_time(source) < side.get_first_time(source)
         regressions = source.list_regressions(self._now)
         is_below = any(item.header.number <= side.fork_block < item.previous.number for item in regressions)
-        return (is_below or not is_stored) and any(self._shows_backends(source, side, i) for i in regressions)
+        return has_backends and (is_below or side.get_last_time(source) > other.get_first_time(source))
 
-    def _shows_backends(self, source: HeadSource, side: _Side, regression: Regression) -> bool:
-        """A node also goes back while it unwinds for a reorg, but then does not resume the same branch."""
-        (previous, header, time), hashes = regression, side.leaf.branch.hashes
-        if header.number >= previous.number:
+    def _has_backends(self, source: HeadSource, *sides: _Side) -> bool:
+        """One node also goes back: in a shorter reorg, in a single return, and while it unwinds."""
+        regressions = source.list_regressions(self._now)
+        switch_count = sum(
+            item.is_recurrence or any(self._has_block(side, item.previous) for side in sides)
+            for item in regressions
+            if not item.is_recession
+        )
+        if switch_count > 1 or self._now - source.resume_time < EVIDENCE_SECONDS:
             return True
-        block_hash = hashes.get(previous.number) or self._state.get_block_hash(previous.number)
-        heads = (head for head in side.heads if head.source is source and head.last_time > time)
-        return block_hash == previous.hash and any(head.header.number > header.number for head in heads)
+        return any(
+            head.source is source and head.last_time > item.time and head.header.number > item.header.number
+            for item, side in product(regressions, sides)
+            if item.is_recession and self._has_block(side, item.previous)
+            for head in side.heads
+        )
+
+    def _has_block(self, side: _Side, header: BlockHeader) -> bool:
+        return side.leaf.branch.get_hash(header.number, self._state.header_chain) == header.hash
 
     def _is_mined_before(self, side: _Side, other: _Side) -> bool:
         """Timestamps that are equal at one height may follow from the block numbers, and prove nothing."""

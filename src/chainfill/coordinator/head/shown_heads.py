@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -29,6 +30,10 @@ class Regression(NamedTuple):
     previous: BlockHeader
     header: BlockHeader
     time: float
+    is_recurrence: bool
+    """It had shown `header` before."""
+    is_recession: bool
+    """`header` is an ancestor of `previous`."""
 
 
 @dataclass(eq=False, slots=True)
@@ -69,6 +74,8 @@ class HeadSource:
     )
     """The start of each answered request."""
     regressions: deque[Regression] = field(default_factory=lambda: deque(maxlen=2 * MAX_HEAD_COUNT))
+    resume_time: float = -math.inf
+    """When it has last gone on with a head from which it had receded, as only several backends do."""
     is_awaited: bool = True
     """Its first poll of this term has neither failed nor ended."""
     is_silent: bool = False
@@ -98,7 +105,13 @@ class HeadSource:
         """The calls that a stage may queue, since a poll waits for their permits."""
         return int(min(max(MIN_CALL_BUDGET, self.rate / 2), MAX_CALL_BUDGET))
 
-    def record_head(self, header: BlockHeader, request_time: float, now: float) -> ShownHead:
+    def record_head(
+        self,
+        header: BlockHeader,
+        request_time: float,
+        now: float,
+        is_ancestor: Callable[[BlockHeader, BlockHeader], bool],
+    ) -> ShownHead:
         last, known = self._ordered_head, self.heads.get(header.hash)
         is_known = known is not None and known.first_time <= request_time
         head = self.last_head = self._add_head(header, now)
@@ -108,11 +121,15 @@ class HeadSource:
                 False,
                 now if request_time >= head.gone_time else head.return_time,
             )
+        if self.regressions and (item := self.regressions[-1]).is_recession and item.time <= request_time:
+            is_resumed = item.previous.hash in (header.hash, header.parent_hash) and last is not head
+            self.resume_time = now if is_resumed else self.resume_time
         # Requests overlap, so only a head from before `request_time` is known to be the earlier one.
         is_later = last is None or last.first_time <= request_time
         is_higher = last is None or header.number > last.header.number
         if last and last is not head and is_later and (is_known or header.number < last.header.number):
-            self.regressions.append(Regression(last.header, header, now))
+            is_recession = is_ancestor(header, last.header)
+            self.regressions.append(Regression(last.header, header, now, is_known, is_recession))
         self._ordered_head = head if is_later or is_higher else last
         head.header, head.is_assumed, head.is_reported = header, False, False
         self.request_times.append(request_time)
