@@ -31,7 +31,8 @@ CHECKED_POOL_COUNT = 3
 """Each takes the simulator a pass over the chain. All pools' totals are checked as well."""
 ANALYST_QUERIES = {
     "swaps and pools by day": """
-        SELECT block_timestamp::DATE, count(*), count(DISTINCT address) FROM V3Pool_Swap GROUP BY 1 ORDER BY 1""",
+        SELECT block_timestamp::DATE, count(*), count(DISTINCT address) FROM V3Pool_Swap
+        GROUP BY 1 ORDER BY 1""",
     "top recipients": """
         SELECT "to", count(*), sum(amount1Out) FROM V2Pair_Swap GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20""",
     "hourly volume in tokens": """

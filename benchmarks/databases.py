@@ -8,6 +8,7 @@ import http.client
 import json
 import subprocess
 from contextlib import closing
+from itertools import chain
 from urllib.parse import urlsplit
 
 import psycopg
@@ -29,8 +30,9 @@ EXPORT_QUERY = f"""
     UNION ALL SELECT {SHARED_COLUMNS}, 0, 0, 0 FROM events WHERE event <> 'Swap'"""
 CLICKHOUSE_TABLE = """
     CREATE TABLE chain.events (
-        block_number UInt32, log_index UInt32, block_timestamp DateTime('UTC'), transaction_hash FixedString(32),
-        address FixedString(20), kind UInt8, amount Int256, amount_out Int256,
+        block_number UInt32, log_index UInt32, block_timestamp DateTime('UTC'),
+        transaction_hash FixedString(32), address FixedString(20), kind UInt8,
+        amount Int256, amount_out Int256,
         PROJECTION by_hash (SELECT transaction_hash, block_number, log_index ORDER BY transaction_hash)
     ) ENGINE = MergeTree ORDER BY (address, block_number, log_index) SETTINGS index_granularity = 1024"""
 POSTGRES_TABLE = """
@@ -63,8 +65,9 @@ def load_clickhouse(workload, directory, thread_count):
     session = Session(str(directory / "clickhouse"))
     for statement in (
         *(f"SET max_threads = {thread_count}", "CREATE DATABASE chain", "USE chain", CLICKHOUSE_TABLE),
-        f"""INSERT INTO events SELECT block_number, log_index, block_timestamp, unhex(substr(transaction_hash, 3)),
-            unhex(substr(address, 3)), kind, toInt256(amount), toInt256(amount_out) FROM file('{path}')""",
+        f"""INSERT INTO events SELECT block_number, log_index, block_timestamp,
+            unhex(substr(transaction_hash, 3)), unhex(substr(address, 3)),
+            kind, toInt256(amount), toInt256(amount_out) FROM file('{path}')""",
         "OPTIMIZE TABLE events FINAL",
     ):
         session.query(statement)
@@ -87,8 +90,8 @@ def start_postgres(directory, port, thread_count):
 def load_postgres(connection, clickhouse, directory):
     """The rows are in the order of the chain, as an indexer would write them."""
     clickhouse.query(rf"""
-        SELECT block_number, log_index, block_timestamp, '\\x' || hex(transaction_hash), '\\x' || hex(address),
-            kind, amount, amount_out
+        SELECT block_number, log_index, block_timestamp, '\\x' || hex(transaction_hash),
+            '\\x' || hex(address), kind, amount, amount_out
         FROM events ORDER BY block_number, log_index INTO OUTFILE '{directory}/events.csv.gz'
         COMPRESSION 'gzip' LEVEL 1 FORMAT CSV""")
     connection.execute(POSTGRES_TABLE)
@@ -134,9 +137,9 @@ def measure_database(workload, lookups, pid, run_query, key_format, address):
     with CpuMeter(pid) as meter:
         for (kind, name), lists in key_lists.items():
             queries = [[format_query(kind, key) for key in keys] for keys in lists]
-            list(map(run_query, sum(queries, [])))  # chainfill's segments are in memory too.
+            list(map(run_query, chain(*queries)))  # chainfill's segments are in memory too.
             results = measure_runs(meter, f"{kind}, {name}", run_query, queries)
-            for key, (_, rows) in zip(sum(lists, []), results, strict=True):
+            for key, (_, rows) in zip(chain(*lists), results, strict=True):
                 if kind == "daily volume":
                     workload.check_daily_rows(key, rows)
                 else:
