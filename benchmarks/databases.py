@@ -77,7 +77,9 @@ def load_clickhouse(workload, directory, thread_count):
 def start_postgres(directory, port, thread_count):
     programs, data_directory = asyncio.run(install_package("postgresql 17.*")), directory / "postgres"
     command = [programs / "initdb", "--username=postgres", "--auth=trust", "--no-locale", data_directory]
-    subprocess.run([*ORDINARY_USER_PREFIX, *command], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(
+        [*ORDINARY_USER_PREFIX, *command, "--encoding=UTF8"], check=True, stdout=subprocess.DEVNULL
+    )
     command = [programs / "postgres", "-D", data_directory, f"--port={port}", "--unix_socket_directories="]
     command += ["--shared_buffers=4GB", "--maintenance_work_mem=1GB", "--work_mem=256MB", "--autovacuum=off"]
     command += [f"--max_parallel_workers_per_gather={thread_count - 1}"]
