@@ -36,7 +36,7 @@ A repetition that shows a new log discards the task's unsaved blocks, and has al
 
 ## What stays undecidable
 
-A cap that cuts one or two responses and then rises or ends is an omission of inner logs by chance. An honest provider whose range has just those logs sends the same responses to every call
+A cap that cuts a few responses and then rises or ends is an omission of inner logs by chance. An honest provider whose range has just those logs sends the same responses to every call
 that does not read these blocks again. The recheck repairs it (`caps/late_inner_cuts_one_response`). Likewise, the first responses of a cap that later ends may be served until its count has become frequent.
 
 Of many unexceeded responses with one count, three are repeated, since a constant log rate would otherwise double the calls. `chainfill verify` makes no repetitions.

@@ -1,6 +1,7 @@
 """Repeats a request that takes far longer than similar ones, and takes the first answer."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine
@@ -17,6 +18,31 @@ MIN_UNMEASURED_DELAY_SECONDS = 2.0
 """With fewer than `MIN_SAMPLE_COUNT` latencies."""
 MAX_BACKOFF_SECONDS = 1.0
 """Requests that were sent into an outage never answer, so only a new one can find its end."""
+HANG_WEIGHT, MIN_HANG_SHARE = 1 / 32, 0.05
+"""One hang alone stays below that share."""
+MIN_HANG_DELAY_SECONDS, HANG_LATENCY_FACTOR = 0.25, 5
+LATENCY_DECAY = 0.9
+
+
+class RandomHangs:
+    """Of requests whose latency varies with their size. A hang is random if a repetition is answered."""
+
+    def __init__(self) -> None:
+        self._share = 0.0
+        self._latency = 0.0
+        """A decaying maximum."""
+
+    def record_response(self, latency: float, hang_count: int) -> None:
+        self._share += HANG_WEIGHT * (hang_count - self._share)
+        self._latency = max(latency, LATENCY_DECAY * self._latency)
+
+    @property
+    def are_frequent(self) -> bool:
+        return self._share > MIN_HANG_SHARE
+
+    @property
+    def hedge_delay(self) -> float:
+        return max(MIN_HANG_DELAY_SECONDS, HANG_LATENCY_FACTOR * self._latency) if self._latency else math.inf
 
 
 class HedgedAttempts:

@@ -31,7 +31,7 @@ from chainfill.rpc.transport.connection import Connection
 from chainfill.rpc.transport.pool import ConnectionPool
 from chainfill.runtime.budget import Budget
 from chainfill.runtime.heap import Heap
-from chainfill.runtime.hedging import Hedger
+from chainfill.runtime.hedging import Hedger, RandomHangs
 from chainfill.runtime.offloading import run_kernels
 from chainfill.runtime.thread_clock import read_idle_seconds
 
@@ -261,6 +261,7 @@ class RpcTransport:
         self._links: dict[Endpoint, _Link] = {}
         self._buffer = ReceiveBuffer()
         self._background_tasks: set[asyncio.Task[None]] = set()
+        self.range_hangs: defaultdict[Endpoint, RandomHangs] = defaultdict(RandomHangs)
         self.hedgers = defaultdict[tuple[Endpoint, object], Hedger](Hedger)
         """By endpoint and kind of request."""
         self.limit_probes = defaultdict[Endpoint, LimitProbe](lambda: LimitProbe(self.start_background_task))

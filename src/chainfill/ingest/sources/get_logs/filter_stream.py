@@ -25,6 +25,7 @@ from chainfill.ingest.sources.get_logs.count_ledger import AcceptedResponse
 from chainfill.ingest.sources.get_logs.cross_check import CrossCheck, UndecidedBlockError, apply_corrections
 from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor
 from chainfill.ingest.sources.get_logs.gap_checks import Check
+from chainfill.ingest.sources.get_logs.hedge_delays import HedgeDelays
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion
 from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds, TaskBounds
@@ -55,7 +56,6 @@ LAG_RETRY_SECONDS = 0.5
 MAX_INDEX_FAILURES = 16
 """After this many batches in a row without its known log, an endpoint's index is searched again."""
 MAX_CONCURRENT_ATTEMPTS = 3
-MAX_HEDGE_GROWTH = 8
 CONCURRENT_BLOCK_COUNT = 64
 MIN_SAMPLED_RANGES = 6
 """A task with fewer ranges left gains less from sentinel events than their sample costs."""
@@ -120,8 +120,7 @@ class FilterStream:
         """The highest block whose header has been the check above a gap."""
         self._retries = RetryState()
         self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
-        self._hedge_count = 0
-        self._is_hedge_early = False
+        self._hedges = HedgeDelays()
         self._endpoint_index = 0
         """Of the last response."""
         self._failed_endpoints = 0
@@ -186,7 +185,7 @@ class FilterStream:
             if not limits.has_omitted_logs:
                 self._client.report(index, unconfirmed_blocks=(blocks[0], blocks[-1]))
         proof.has_weak_gap &= blocks.stop < proof.next_block
-        self._failed_endpoints, self._hedge_count, self._retries = 0, 0, RetryState()
+        self._failed_endpoints, self._hedges.overdue_count, self._retries = 0, 0, RetryState()
         self._intact_blocks -= {number for number in self._intact_blocks if number < blocks.start}
         self.next_block = blocks.stop
         return logs
@@ -343,12 +342,9 @@ class FilterStream:
         return self._cursor.proof.next_block > self.next_block
 
     def _record_overdue_request(self) -> None:
-        if self._is_hedge_early:
-            return
-        self._hedge_count += 1
-        if self._in_flight is not None:
+        if self._hedges.record_hedge() and self._in_flight is not None:
             context, batch = self._in_flight
-            self._cursor.record_overdue_batch(batch, self._hedge_count)
+            self._cursor.record_overdue_batch(batch, self._hedges.overdue_count)
             self._record_failure(context, batch, "no response")
 
     async def _update_sentinels(self) -> None:
@@ -463,13 +459,11 @@ class FilterStream:
         for query in batch.queries[:1]:
             report.query = QueryShape(*query[:2], query_filter.address_count, query_filter.checksum)
         self._in_flight = context, batch
-        hedge_delay = context.limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
-        early_delay = context.limits.early_hedge_delay or hedge_delay
         is_only_attempt = self._attempts.running_count == 1
-        self._is_hedge_early = (
-            early_delay < hedge_delay and is_only_attempt and batch.is_forward and not batch.checks
+        hangs = self._client.transport.range_hangs[context.endpoint]
+        self._attempts.set_hedge_delay(
+            self._hedges.choose_delay(context.limits, hangs, batch, is_only_attempt)
         )
-        self._attempts.set_hedge_delay(early_delay if self._is_hedge_early else hedge_delay)
         calls = batch.build_calls(
             query_filter, context.limits, self._bounds.lowest_block, self._skipped_blocks
         )
@@ -498,7 +492,8 @@ class FilterStream:
                     cursor.exclude_blocks(skipped)
                     return True
             return cursor is not self._cursor or self._handle_failure(context, batch, results[0].failure)
-        self._hedge_count = 0  # Otherwise the hedges of a gap's many confirmations would shrink its range.
+        # Otherwise the hedges of a gap's many confirmations would shrink its range.
+        self._hedges.record_response(report.latency, hangs)
         for query, result in zip(batch.queries, results, strict=False):
             if result.failure is not None and _may_be_size_refusal(result.failure, context.limits):
                 cursor.record_refusal(query, result.failure)
