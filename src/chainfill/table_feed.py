@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 ColumnType = Literal["bigint", "numeric", "boolean", "text", "timestamptz", "jsonb"]
 
@@ -26,6 +26,10 @@ class TableUpdate(Struct):
     """Those of `format=copy`, in its order."""
     changed_blocks: list[ChangedBlocks]
     """Ascending and disjoint. The rows that a consumer has read from these blocks are void."""
+    last_block: int | UnsetType = UNSET
+    """Set if the table's derived data ends below `to_block`. It is -1 if there is none."""
+    is_call: bool | UnsetType = UNSET
+    """True for a `[calls]` table. Its rows come from `/calls/{name}`, and are not logs."""
 
 
 class ChainUpdate(Struct):

@@ -63,3 +63,13 @@ def test_table_that_has_reached_the_head_keeps_following_once_finality_overtakes
     update = build_update(dict.fromkeys(watermarks, ()), 50_000, 49_999)
     loads = plan_loads(update, watermarks, has_reached_head=True)
     assert summarize_loads(loads) == [("a", 49_999, 50_000), ("b", 0, 49_999)]
+
+
+def test_table_is_loaded_through_its_own_last_block_and_a_calls_table_alone():
+    update = build_update(dict.fromkeys("abcdef", ()))
+    update.tables[2].last_block, update.tables[3].last_block = 995, 990
+    update.tables[4].is_call = update.tables[5].is_call = True
+
+    loads = plan_loads(update, dict.fromkeys("abcdef", 990))
+
+    assert summarize_loads(loads) == [("c", 991, 995), ("ab", 991, 1000), ("e", 991, 1000), ("f", 991, 1000)]

@@ -69,11 +69,15 @@ class FeedClient:
             "source": sorted({table.source for table in tables}),
             "event": sorted({table.event for table in tables}),
         }
-        if len(tables) == len(update.tables) or len(urlencode(parameters, doseq=True)) > MAX_FILTER_BYTES:
+        has_all_tables = len(tables) == sum(not table.is_call for table in update.tables)
+        if has_all_tables or len(urlencode(parameters, doseq=True)) > MAX_FILTER_BYTES:
             parameters = {}
-        parameters |= {"format": "copy", "from_block": first_block, "to_block": last_block}
+        resource, parameters = "events", parameters | {"format": "copy"}
+        if tables[0].is_call:
+            resource, parameters = f"calls/{quote(tables[0].name, safe='')}", {}
+        parameters |= {"from_block": first_block, "to_block": last_block}
         parameters |= {"branch_epoch": update.branch_epoch, "anchor_block": last_block}
-        path = self._build_path("events", urlencode(parameters, doseq=True))
+        path = self._build_path(resource, urlencode(parameters, doseq=True))
         with open_response(*self._access, path, timeout=EXPORT_SILENCE_TIMEOUT_SECONDS) as response:
             if response.headers["Chainfill-Config-Version"] != update.config_version:
                 raise ApiRequestError("The config has changed.", "reorg")

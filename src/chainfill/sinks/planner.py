@@ -3,10 +3,12 @@
 Each table has its own watermark, so the others follow the head while one is loaded again.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from operator import attrgetter
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from chainfill.table_feed import ChainUpdate, ChangedBlocks, TableUpdate
@@ -109,15 +111,22 @@ def plan_loads(
     """Return what the tables in `watermarks` lack, the most urgent first. Each is one transaction."""
     shared: list[Load] = []
     separate: list[Load] = []
-    for watermark in sorted(set(watermarks.values())):
-        if (last_block := update.to_block) is None or last_block <= watermark:
-            break
-        tables = [table for table in update.tables if watermarks.get(table.name) == watermark]
+    groups: defaultdict[tuple[int, int, str], list[TableUpdate]] = defaultdict(list)
+    for table in update.tables:
+        if table.name in watermarks and update.to_block is not None:
+            last_block = (
+                update.to_block if table.last_block is UNSET else min(update.to_block, table.last_block)
+            )
+            # One request has the rows of several event tables, or of one `[calls]` table.
+            groups[watermarks[table.name], last_block, table.name if table.is_call else ""].append(table)
+    for (watermark, last_block, _), tables in sorted(groups.items()):
+        if last_block <= watermark:
+            continue
         if last_block - watermark <= MAX_SHARED_BLOCKS:
             shared.append(Load(tables, watermark + 1, last_block))
             continue
         if update.finalized_block is not None and update.finalized_block - watermark > MAX_SHARED_BLOCKS:
-            last_block = update.finalized_block  # A reorg of its end would void a long load.
+            last_block = min(last_block, update.finalized_block)  # A reorg of its end would void a long load.
         separate += [Load([table], watermark + 1, last_block) for table in tables]
     return (
         shared + separate if has_reached_head or is_following_head(update, watermarks) else separate or shared

@@ -1,13 +1,14 @@
 """`format=copy`: the rows of all tables in one scan, as the CSV that PostgreSQL's `COPY` reads."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from chainfill.model.abi.model import Parameter
 from chainfill.model.abi.types import get_integer_format, is_hashed, split_array
@@ -36,7 +37,7 @@ _FIXED_COLUMN_TYPES: dict[str, ColumnType] = {
 _JSON_NUL_ESCAPE = re.compile(rb"(?<!\\)((?:\\\\)*)\\u0000")
 
 
-def _get_argument_type(parameter: Parameter) -> ColumnType:
+def get_argument_type(parameter: Parameter) -> ColumnType:
     if is_hashed(parameter):
         return "text"
     if parameter.components or split_array(parameter):
@@ -48,7 +49,7 @@ def _get_argument_type(parameter: Parameter) -> ColumnType:
 
 
 def list_copy_columns(table: EventTable) -> list[TableColumn]:
-    argument_types = zip(table.argument_names, map(_get_argument_type, table.event.parameters), strict=True)
+    argument_types = zip(table.argument_names, map(get_argument_type, table.event.parameters), strict=True)
     types = _FIXED_COLUMN_TYPES | dict(argument_types)
     return [TableColumn(name, types[name]) for name in table.column_names if name in types]
 
@@ -62,33 +63,43 @@ class _TableEncoder:
 
     def encode_rows(self, logs: LogBatch) -> pa.Buffer:
         import pyarrow.compute
-        import pyarrow.csv  # Only API processes that serve a sink pay for these.
 
-        batch = self._decoder.build_batch(logs, -1)
-        columns, has_nul = {}, np.zeros(len(batch), np.bool_)
-        for name, column in zip(batch.column_names, batch.columns, strict=True):
-            text = _encode_json(column) if pa.types.is_nested(column.type) else column
-            # PostgreSQL can store U+0000 in neither text nor jsonb.
-            if name in self._string_columns:
-                columns[name] = pyarrow.compute.replace_substring(text, "\0", "\ufffd")
-            elif text is not column and text.null_count < len(text):
-                items = (
-                    item and _JSON_NUL_ESCAPE.sub("\\1\ufffd".encode(), item) for item in text.to_pylist()
-                )
-                columns[name] = pa.array(items, text.type)
-            else:
-                columns[name] = text
-                continue
-            has_nul |= np.asarray(pyarrow.compute.not_equal(text, columns[name]).fill_null(False))
+        columns, has_nul = convert_columns(self._decoder.build_batch(logs, -1), self._string_columns)
         if has_nul.any():
             raw = self._raw_decoder.build_batch(logs, -1)
             for name, values in ("raw_topics", _encode_json(raw[0])), ("raw_data", raw[1]):
                 columns[name] = pyarrow.compute.if_else(has_nul, values, columns[name])
-        output = pa.BufferOutputStream()
-        pyarrow.csv.write_csv(
-            pa.record_batch(columns), output, pyarrow.csv.WriteOptions(include_header=False)
-        )
-        return output.getvalue()
+        return write_rows(columns)
+
+
+def convert_columns(
+    batch: pa.RecordBatch, string_columns: Collection[str]
+) -> tuple[dict[str, pa.Array], NDArray[np.bool_]]:
+    """Return the columns as PostgreSQL can read them, and which rows have lost a U+0000."""
+    import pyarrow.compute  # Only API processes that serve a sink pay for this.
+
+    columns, has_nul = {}, np.zeros(len(batch), np.bool_)
+    for name, column in zip(batch.column_names, batch.columns, strict=True):
+        text = _encode_json(column) if pa.types.is_nested(column.type) else column
+        # PostgreSQL can store U+0000 in neither text nor jsonb.
+        if name in string_columns:
+            columns[name] = pyarrow.compute.replace_substring(text, "\0", "\ufffd")
+        elif text is not column and text.null_count < len(text):
+            items = (item and _JSON_NUL_ESCAPE.sub("\\1\ufffd".encode(), item) for item in text.to_pylist())
+            columns[name] = pa.array(items, text.type)
+        else:
+            columns[name] = text
+            continue
+        has_nul |= np.asarray(pyarrow.compute.not_equal(text, columns[name]).fill_null(False))
+    return columns, has_nul
+
+
+def write_rows(columns: dict[str, pa.Array]) -> pa.Buffer:
+    import pyarrow.csv
+
+    output = pa.BufferOutputStream()
+    pyarrow.csv.write_csv(pa.record_batch(columns), output, pyarrow.csv.WriteOptions(include_header=False))
+    return output.getvalue()
 
 
 def _encode_json(column: pa.Array) -> pa.Array:

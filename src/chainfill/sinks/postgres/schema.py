@@ -395,7 +395,13 @@ class ChainSchema:
             self._connection.execute(statement, [self._chain, name])
 
     def _create_table(self, table: TableUpdate) -> None:
-        statement = SQL("CREATE TABLE {} ({}, PRIMARY KEY ({}))")
+        statement = SQL("CREATE TABLE {0} ({1}, PRIMARY KEY ({2}))")
+        if table.is_call:
+            # The key would include the arguments, which `apply` may add or remove.
+            statement = SQL(
+                "CREATE TABLE {0} ({1}); CREATE INDEX ON {0} (block_number); CREATE INDEX ON {0} (address);"
+                " ALTER TABLE {0} REPLICA IDENTITY FULL"
+            )
         columns = SQL(", ").join(map(_define_column, _convert_columns(table.columns)))
         self._connection.execute(
             statement.format(self._identify(table.name), columns, SQL(_POSITION_COLUMNS))
