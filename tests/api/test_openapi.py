@@ -45,25 +45,31 @@ async def test_description_is_valid_and_has_every_route(server):
     assert {(path, method) for path, item in description["paths"].items() for method in item} == served
 
 
-async def test_described_parameters_are_accepted_and_responses_match(server, leader):
-    await leader.reorganize(108, length=2)
-    description = await server.get("/openapi.json")
+async def check_get_routes(server, description, is_selected):
     for path, item in description["paths"].items():
-        if "200" not in item.get("get", {}).get("responses", ()):
+        if "200" not in item.get("get", {}).get("responses", ()) or not is_selected(path):
             continue
         responses = item["get"]["responses"]
         cases = [{}] + [
             {parameter["name"]: parameter["schema"].get("default") or EXAMPLES[parameter["name"]]}
             for parameter in item["get"]["parameters"]
-            if parameter["in"] == "query" and parameter["name"] not in ("cursor", "arguments", *ANCHOR)
+            if parameter["in"] == "query"
+            and parameter["name"] not in ("cursor", "arguments", "groups", *ANCHOR)
         ]
         cases += [ANCHOR] * path.endswith("/events")
         for parameters in cases:
-            async with server.request(path.format(chain="test"), **parameters) as response:
+            async with server.request(path.format(chain="test", view="trades"), **parameters) as response:
                 assert response.status == 200, (path, parameters)
                 assert response.content_type in responses["200"]["content"]
                 if response.content_type == "application/json":
                     check_response(description, responses["200"], json.loads(await response.read()))
+
+
+async def test_described_parameters_are_accepted_and_responses_match(server, leader):
+    await leader.reorganize(108, length=2)
+    description = await server.get("/openapi.json")
+    # test_views.py checks the others, on a chain that has a view.
+    await check_get_routes(server, description, lambda path: "{view}" not in path)
 
     responses = description["paths"]["/v1/chains/{chain}/events"]["get"]["responses"]
     cursor = (await server.get("events", from_block=110))["poll_cursor"]

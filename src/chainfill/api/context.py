@@ -25,14 +25,18 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataStore
 from chainfill.model.abi import EventRenderer
 from chainfill.model.config.model import ApiConfig, ChainDefinition
-from chainfill.query.bulk.launcher import BulkLauncher, count_readers
+from chainfill.query.bulk.launcher import BulkLauncher, count_readers, get_sql_limits
 from chainfill.query.bulk.reader_client import ReaderClient
+from chainfill.query.bulk.sockets import Role
 from chainfill.query.children import ChildLister
 from chainfill.query.errors import UnavailableError, UnknownChainError
 from chainfill.query.event_counter import EventCount, EventCounter, OutdatedSnapshotError
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
+from chainfill.query.views.chain_views import ChainViews, delete_other_directories
+from chainfill.query.views.directory import RETENTION_SECONDS
+from chainfill.query.views.engine_client import EngineClient
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStoreError
@@ -44,6 +48,7 @@ HEAD_INDEX_DELAY_SECONDS = 0.1
 HEAD_INDEX_IDLE_SECONDS = 300.0
 """After this time without a lookup, a chain's new blocks are indexed only by the next one."""
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
+VIEW_DIRECTORY = "views"
 
 
 class Chain:
@@ -55,12 +60,14 @@ class Chain:
         scanner: Scanner,
         reported: ReportedSequences,
         shared_directory: Path,
+        view_engine: EngineClient,
     ) -> None:
         self.name = definition.name
         self.reader = ChainReader(ChainReplica(store, definition.key), definition, scanner)
         self.children = ChildIndex(blobs)
         self.deployments = ShownDeployments(self.reader.replica)
         self.feed = LiveFeed(self.reader, scanner)
+        self.views = ChainViews(self.reader, view_engine, shared_directory / VIEW_DIRECTORY)
         self.reported = reported
         self.boundary = FaultBoundary(f"Chain {self.name} on this API server")
         self._blobs = blobs
@@ -75,6 +82,7 @@ class Chain:
         accelerators: dict[str, Callable[[], Awaitable[None]]] = {
             "head index": self._index_head,
             "event count": self._precount_events,
+            "view maintenance": self.views.run,
         }
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.boundary.run_with_restarts(self.reader.run))
@@ -171,6 +179,9 @@ class Context:
         self.subscription_memory = MemoryBudget()
         self.bulk_launcher = BulkLauncher(settings, config)
         self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config), self.holders)
+        self._view_engine = EngineClient(
+            functools.partial(self.bulk_launcher.connect, Role.VIEW), get_sql_limits(config), self.readers
+        )
 
     @functools.cached_property
     def shared_directory(self) -> Path:
@@ -187,7 +198,22 @@ class Context:
 
     def create_chain(self, definition: ChainDefinition) -> Chain:
         reported = ReportedSequences(self.shared_directory / f"{definition.key}.reported", self.settings.name)
-        return Chain(definition, self.store, self.blobs, self.scanner, reported, self.shared_directory)
+        return Chain(
+            definition,
+            self.store,
+            self.blobs,
+            self.scanner,
+            reported,
+            self.shared_directory,
+            self._view_engine,
+        )
+
+    async def delete_removed_views(self) -> None:
+        """Delete the layers of the chains that the config no longer has, until cancelled."""
+        while True:
+            await asyncio.sleep(RETENTION_SECONDS)
+            keys = [chain.reader.replica.chain_key for chain in self.chains.values()]
+            await asyncio.to_thread(delete_other_directories, self.shared_directory / VIEW_DIRECTORY, keys)
 
     def get_chain(self, request: web.Request) -> Chain:
         name = request.match_info["chain"]

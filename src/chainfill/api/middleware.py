@@ -34,7 +34,7 @@ logger = logging.getLogger(__name__)
 OPEN_ROUTES = frozenset({"/", "/dashboard/{name}", "/openapi.json", "/healthz", "/readyz"})
 """They reveal nothing about the data, so they need no key."""
 QUERY_ROUTES = frozenset(
-    {"/v1/sql", *(f"/v1/chains/{{chain}}/{name}" for name in ("events", "children", "rpc"))}
+    {"/v1/sql", *(f"/v1/chains/{{chain}}/{name}" for name in ("events", "children", "rpc", "views/{view}"))}
 )
 """The others wait under overload: monitoring is needed most then, and `EventSource` gives up at a 503."""
 REJECTION_CODES = (RateLimitedError.code, UnavailableError.code)

@@ -7,6 +7,7 @@ from msgspec import UNSET, Struct, UnsetType
 from chainfill.metastore.manifest import ChangeReason
 from chainfill.metastore.progress import PortalProgress, PortalUse
 from chainfill.query.snapshots import IndexingState
+from chainfill.view_feed import ViewColumn
 
 
 class RollbackSummary(Struct):
@@ -15,6 +16,13 @@ class RollbackSummary(Struct):
     depth: int
     reason: str
     unix_time: float
+
+
+class ViewStatus(Struct):
+    name: str
+    built_block: int | None
+    """This node has the view through it, and computes later blocks when they are read."""
+    error: str | None
 
 
 class ChainStatus(Struct):
@@ -53,6 +61,7 @@ class ChainStatus(Struct):
     source_warnings: list[str] = []
     portal_state: PortalUse | None = None
     portal_warning: str | None = None
+    views: list[ViewStatus] = []
 
 
 class ChainList(Struct):
@@ -97,6 +106,27 @@ class SourceStatus(Struct):
 
 class SourceList(Struct):
     sources: list[SourceStatus]
+    config_version: str
+
+
+class ViewDescription(Struct):
+    name: str
+    table: str
+    sql: str
+    columns: list[ViewColumn]
+
+
+class ViewList(Struct):
+    views: list[ViewDescription]
+    config_version: str
+
+
+class ViewPage(Struct):
+    rows: list[dict[str, Any]]
+    next_cursor: str | None
+    to_block: int
+    watermark: int | None
+    finalized_block: int | None
     config_version: str
 
 

@@ -16,11 +16,13 @@ from chainfill.api.parameters import (
     EVENT_PARAMETERS,
     PARAMETERS,
     STREAM_PARAMETERS,
+    VIEW_PARAMETERS,
 )
 from chainfill.api.responses import create_json_response
 from chainfill.api.routes.sql import SqlRequest, SqlResponse
 from chainfill.query.export.formats import CONTENT_TYPES
 from chainfill.table_feed import ChainUpdate
+from chainfill.view_feed import ViewUpdate, ViewUpdateRequest
 
 Json = dict[str, Any]
 
@@ -32,6 +34,10 @@ MODELS = (
     models.Overview,
     models.EventPage,
     models.ChildPage,
+    models.ViewList,
+    models.ViewPage,
+    ViewUpdateRequest,
+    ViewUpdate,
     models.ErrorBody,
     ChainUpdate,
     SqlRequest,
@@ -40,7 +46,7 @@ MODELS = (
 ERROR_RESPONSES = {
     "400": "`invalid_request`: a bad or unknown parameter, source or event.",
     "401": "`unauthorized`: the API key is missing, unknown or revoked.",
-    "404": "`unknown_chain`.",
+    "404": "`unknown_chain` or `unknown_view`.",
     "409": "`reorg`: events that the cursor has covered have changed. Carries `ancestor_block` and `reason`.",
     "429": "`rate_limited`: the key is over its quota.",
     "503": "`incomplete_range`, `stale_head` or `unavailable`. Retry after `Retry-After` seconds.",
@@ -52,6 +58,10 @@ ARGUMENT_FILTERS = {
     "style": "form",
     "explode": True,
     "schema": {"type": "object", "additionalProperties": True},
+}
+GROUP_FILTERS = ARGUMENT_FILTERS | {
+    "name": "groups",
+    "description": "`NAME=VALUE` filters on a grouping column. Repeat for OR.",
 }
 
 routes = web.RouteTableDef()
@@ -90,11 +100,15 @@ def _describe_path(
     parameters: Sequence[Json] = (),
     body: Json | None = None,
 ) -> tuple[str, Json]:
-    chain = {"name": "chain", "in": "path", "required": True, "schema": {"type": "string"}}
+    path_parameters = [
+        {"name": item, "in": "path", "required": True, "schema": {"type": "string"}}
+        for item in ("chain", "view")
+        if f"{{{item}}}" in path
+    ]
     operation: Json = {
         "operationId": name,
         "summary": summary,
-        "parameters": [*([chain] if "{chain}" in path else []), *parameters],
+        "parameters": [*path_parameters, *parameters],
         "responses": {
             "200": {"description": "Success.", "content": content},
             **_describe_errors(),
@@ -142,6 +156,21 @@ def _describe_paths() -> Json:
             "Contracts that the factories created",
             _describe_json("ChildPage"),
             _describe_filters(CHILD_PARAMETERS),
+        ),
+        _describe_path(f"{chain}/views", "listViews", "Views with their columns", _describe_json("ViewList")),
+        _describe_path(
+            f"{chain}/views/{{view}}",
+            "listViewRows",
+            "Rows of a view at a block, sorted by its grouping columns",
+            _describe_json("ViewPage"),
+            [*_describe_parameters(VIEW_PARAMETERS), GROUP_FILTERS],
+        ),
+        _describe_path(
+            f"{chain}/views/{{view}}/changes",
+            "getViewChanges",
+            "The groups of a view that have changed since a cursor",
+            _describe_json("ViewUpdate"),
+            body={"$ref": "#/components/schemas/ViewUpdateRequest"},
         ),
         _describe_path(
             f"{chain}/stream",

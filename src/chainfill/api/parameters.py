@@ -108,6 +108,7 @@ EVENT_PARAMETERS = (
     *_ANCHOR,
 )
 CHANGE_PARAMETERS = ("to_block", "cursor", "timeout")
+VIEW_PARAMETERS = ("to_block", "order", "limit", "cursor", "timeout")
 CHILD_PARAMETERS = (*_COMMON, "parent", "order", "limit", "cursor")
 
 
@@ -119,13 +120,16 @@ def check_no_parameters(request: web.Request) -> None:
 class Query:
     """The validated parameters of one request."""
 
-    def __init__(self, request: web.Request, allowed_names: Collection[str]) -> None:
+    def __init__(
+        self, request: web.Request, allowed_names: Collection[str], takes_any_filter: bool = False
+    ) -> None:
         self._path = request.path
+        self._allowed_names = allowed_names
         self._values: dict[str, list[str]] = {}
         for name, value in request.query.items():
             values = self._values.setdefault(name, [])
             values.append(value)
-            if name.startswith(ARGUMENT_PREFIX):
+            if name.startswith(ARGUMENT_PREFIX) or (takes_any_filter and name not in allowed_names):
                 continue
             if name not in allowed_names:
                 known_names = ", ".join([*allowed_names, "args.NAME"])
@@ -138,7 +142,7 @@ class Query:
             if name in ("address", "parent", "transaction_hash")
             else (name, sorted(set(values)))
             for name, values in sorted(self._values.items())
-            if name not in PARAMETERS or PARAMETERS[name].is_filter
+            if name not in allowed_names or PARAMETERS[name].is_filter
         ]
         self.filter_key = ascii(filters)
         """Equal for queries with the same filters."""
@@ -149,6 +153,9 @@ class Query:
 
     def get_values(self, name: str) -> list[str]:
         return self._values.get(name, [])
+
+    def get_other_filters(self) -> dict[str, list[str]]:
+        return {name: values for name, values in self._values.items() if name not in self._allowed_names}
 
     def get_choice(self, name: str) -> str:
         choices = PARAMETERS[name].schema["enum"]

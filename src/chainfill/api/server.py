@@ -26,6 +26,7 @@ from chainfill.api.routes import metrics as metrics_routes
 from chainfill.api.routes import sql as sql_routes
 from chainfill.api.routes import status as status_routes
 from chainfill.api.routes import stream as stream_routes
+from chainfill.api.routes import views as view_routes
 from chainfill.api.status import synchronize_chain
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.connect import open_metadata_store
@@ -54,6 +55,7 @@ def create_application(context: Context) -> web.Application:
     application.cleanup_ctx.append(run_bulk_service)
     application.on_response_prepare.append(add_common_headers)
     application.add_routes(event_routes.routes)
+    application.add_routes(view_routes.routes)
     application.add_routes(change_routes.routes)
     application.add_routes(status_routes.routes)
     application.add_routes(stream_routes.routes)
@@ -169,6 +171,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                 ledger = context.admission.ledger
                 tasks.create_task(run_usage_saver(store, ledger, context.access, context.shared_directory))
                 await is_loaded.wait()
+                tasks.create_task(context.delete_removed_views())
                 assert runner.server is not None
                 await _accept_connections(runner.server, context)
         except* ChainfillError as errors:

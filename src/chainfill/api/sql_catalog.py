@@ -15,6 +15,7 @@ from chainfill.query.sql.identifiers import qualify_table_name
 from chainfill.query.sql.messages import References, TableSchema
 from chainfill.query.sql.tables import EventTable, Table, create_chain_table, list_tables
 from chainfill.query.sql.tasks import SchemaTask
+from chainfill.query.views.table import PlanLoader, ViewTable, list_view_tables
 
 _DEFAULT_QUALIFIERS = frozenset({"", "memory", "all chains"})
 """DuckDB resolves a table with one of these like one without a qualifier."""
@@ -34,7 +35,8 @@ def list_all_tables(definition: ChainDefinition) -> list[AnyTable]:
 
 
 class SqlCatalog:
-    def __init__(self, readers: ReaderClient) -> None:
+    def __init__(self, readers: ReaderClient, load_plan: PlanLoader) -> None:
+        self._load_plan = load_plan
         self._readers = readers
         self._tables: dict[tuple[str, str], dict[str, AnyTable]] = {}
         self._schemas: dict[AnyTable, TableSchema] = {}
@@ -75,6 +77,7 @@ class SqlCatalog:
         if not references.reads_rows:
             return
         first_tables: dict[str, EventTable] = {}
+        first_views: dict[str, ViewTable] = {}
         for chain, selection in selections.items():
             for table in selection.get_filter(definitions[chain]).values():
                 if isinstance(table, EventTable) and table.name.lower() in names:
@@ -83,6 +86,13 @@ class SqlCatalog:
                         raise UnavailableError(
                             f"{first.qualified_name} and {table.qualified_name} have different events until "
                             "both chains have the new config. Name the chain of each table, or retry then."
+                        )
+                elif isinstance(table, ViewTable) and table.name.lower() in names:
+                    first_view = first_views.setdefault(table.name.lower(), table).view
+                    if first_view.sql != table.view.sql:
+                        raise UnavailableError(
+                            f"View {table.name} differs between the chains until they all have the new "
+                            "config. Name its chain, or retry then."
                         )
 
     def check_removed_names(
@@ -117,7 +127,8 @@ class SqlCatalog:
     def get_tables(self, definition: ChainDefinition) -> dict[str, AnyTable]:
         key = definition.name, definition.version
         if key not in self._tables:
-            self._tables[key] = {table.name: table for table in list_all_tables(definition)}
+            tables = [*list_all_tables(definition), *list_view_tables(definition, self._load_plan)]
+            self._tables[key] = {table.name: table for table in tables}
         return self._tables[key]
 
     async def load_schemas(self, tables: Sequence[AnyTable]) -> list[TableSchema]:

@@ -209,6 +209,7 @@ class SqlSession:
             readers=self._context.readers,
             child_lister=self._context.child_lister,
             child_index=chain.children,
+            views=chain.views,
         )
 
     async def _close_scans(self, scan_ids: list[int]) -> None:

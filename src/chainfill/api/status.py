@@ -206,7 +206,15 @@ def _build_chain_status(
         assurance_warning=progress.assurance_warning if progress else None,
         portal_state=progress.portal.state if progress and progress.portal else None,
         portal_warning=progress.portal.warning if progress and progress.portal else None,
+        views=_describe_views(chain, snapshot.definition) if snapshot else [],
     )
+
+
+def _describe_views(chain: Chain, definition: ChainDefinition) -> list[models.ViewStatus]:
+    return [
+        models.ViewStatus(name, chain.views.find_built_block(definition, view), chain.views.errors.get(name))
+        for name, view in chain.views.get_views(definition).items()
+    ]
 
 
 def _describe_rollbacks(state: ChainState) -> list[models.RollbackSummary]:

@@ -24,8 +24,8 @@ def apply_config_file(
     """Change the config of a running deployment. Only what is missing is fetched."""
     from chainfill.metastore.replica import ChainReplica
     from chainfill.metastore.stored_config import apply_config
-    from chainfill.model.config import load_config
     from chainfill.model.config.changes import describe_changes
+    from chainfill.query.views.config import load_config
     from chainfill.rpc.preflight import check_endpoints
     from chainfill.supervisor.data_directory import read_config_key
 

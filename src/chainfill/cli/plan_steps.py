@@ -6,8 +6,8 @@ from pathlib import Path
 
 from chainfill.ingest.forecast.costs import Calls, Estimate, Forecast, build_forecast, sum_estimates
 from chainfill.ingest.forecast.survey import survey_chain
-from chainfill.model.config import load_config
 from chainfill.model.config.model import ChainConfig
+from chainfill.query.views.config import load_config
 from chainfill.rpc.transport.http import RpcTransport
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import count_usable_cores

@@ -18,11 +18,11 @@ from chainfill.api_requests import ExactReader, open_response, request_json
 from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.ingest.verification import VerificationReport, Verifier, exclude_children
 from chainfill.model.abi.renderer import restore_logs
-from chainfill.model.config import load_config
 from chainfill.model.config.endpoints import build_endpoints
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Config
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import ChildSet, Matcher
+from chainfill.query.views.config import load_config
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange

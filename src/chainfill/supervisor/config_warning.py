@@ -16,8 +16,9 @@ from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.metastore.stored_config import CONFIG_KEY, decode_config
 from chainfill.model.config.changes import describe_changes
 from chainfill.model.config.errors import ConfigError
-from chainfill.model.config.loader import list_abi_paths, load_config
+from chainfill.model.config.loader import list_abi_paths
 from chainfill.model.config.model import ChainConfig
+from chainfill.query.views.config import load_config
 from chainfill.runtime.files import write_file
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import CONFIG_WARNING_FILE, get_modification_time

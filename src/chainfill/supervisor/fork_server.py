@@ -21,9 +21,9 @@ from typing import Any
 
 import uvloop
 
-from chainfill.model.config import load_config
 from chainfill.model.config.endpoints import build_log_redactions
 from chainfill.model.config.model import Config
+from chainfill.query.views.config import load_config
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import clear_directory, create_directory, raise_open_file_limit
 from chainfill.runtime.parent_exit import exit_with_parent

@@ -17,6 +17,8 @@ from chainfill.query.errors import InvalidRequestError, ReorgError, StaleHeadErr
 from chainfill.query.export.formats import CONTENT_TYPES
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, MAX_READ_ATTEMPTS, BlockTag, RangeRequest
 from chainfill.query.sql import messages
+from chainfill.query.views.definitions import View
+from chainfill.query.views.messages import ViewPlan
 from chainfill.runtime.fairness.accounts import get_ticket
 from chainfill.runtime.fairness.fair_queue import FairQueue
 
@@ -68,7 +70,12 @@ class SqlService:
         self._context = context
         self._queue = FairQueue(messages.MAX_CONCURRENT_QUERIES, config.sql_timeout_seconds)
         self._export_queue = FairQueue(messages.MAX_CONCURRENT_EXPORTS, config.sql_timeout_seconds)
-        self._catalog = SqlCatalog(context.readers)
+        self._catalog = SqlCatalog(context.readers, self._load_plan)
+
+    async def _load_plan(self, chain_name: str, view: View) -> ViewPlan:
+        if (chain := self._context.chains.get(chain_name)) is None:
+            raise UnknownChainError(f"The config no longer has the chain {chain_name!r}.")
+        return (await chain.views.open_view(view)).plan
 
     async def run_query(self, request: web.Request) -> web.StreamResponse:
         check_no_parameters(request)

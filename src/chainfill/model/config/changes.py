@@ -46,13 +46,15 @@ def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[
         name for name in new_sources if name in old_sources
     ]:
         yield "order of the sources changed"
-    old_calls, new_calls = (
-        {call.name: call for call in chain.definition.calls or ()} for chain in (old_chain, new_chain)
-    )
-    for name in old_calls | new_calls:
-        if old_calls.get(name) != new_calls.get(name):
-            verb = "removed" if name not in new_calls else "changed" if name in old_calls else "added"
-            yield f"calls.{name} {verb}"
+    for key in ("calls", "views"):
+        old_items, new_items = (
+            {item.name: item for item in getattr(chain.definition, key) or ()}
+            for chain in (old_chain, new_chain)
+        )
+        for name in old_items | new_items:
+            if old_items.get(name) != new_items.get(name):
+                verb = "removed" if name not in new_items else "changed" if name in old_items else "added"
+                yield f"{key}.{name} {verb}"
     for key in (
         "chain_id",
         "end_block",

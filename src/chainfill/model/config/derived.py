@@ -34,3 +34,5 @@ class ViewDefinition(Struct, frozen=True):
 
     name: str
     sql: str
+    table_names: tuple[str, ...] = ()
+    """The event tables that it reads, in lower case."""

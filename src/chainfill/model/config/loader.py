@@ -14,6 +14,7 @@ from chainfill.model.config.graph import build_definition
 from chainfill.model.config.model import ApiConfig, ChainConfig, Config
 from chainfill.model.config.schema import ChainTable, RootTable, convert_table
 from chainfill.model.config.sources import declare_sources
+from chainfill.model.config.views import declare_views
 
 MAX_CONFIG_FILE_SIZE = 64 << 20
 MAX_STORED_CONFIG_SIZE = 1_000_000
@@ -62,11 +63,11 @@ def parse_config(text: str, base_directory: Path, reads_endpoints: bool = True) 
         )
         for name, table in tables.items()
     }
-    _check_size(chains)
+    check_size(chains)
     api = convert_table(root.api, ApiConfig, "api")
     if api.cors_origins is not None:
         api = replace(api, cors_origins=tuple(map(_normalize_origin, api.cors_origins)))
-    return Config(chains, api)
+    return Config(chains, api, declare_views(root.views))
 
 
 def list_abi_paths(path: Path) -> list[Path]:
@@ -111,7 +112,7 @@ def _describe_character(text: str, message: str) -> str:
     return ""
 
 
-def _check_size(chains: dict[str, ChainConfig]) -> None:
+def check_size(chains: dict[str, ChainConfig]) -> None:
     size = len(msgspec.msgpack.encode(chains))
     if size > MAX_STORED_CONFIG_SIZE:
         sources = (source for chain in chains.values() for source in chain.definition.sources)

@@ -7,7 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.model.abi.model import Event
 from chainfill.model.assurance import AssuranceLevel, AssuranceName
-from chainfill.model.config.derived import CallDefinition
+from chainfill.model.config.derived import CallDefinition, ViewDefinition
 from chainfill.model.config.method_weights import WeightSetting, get_method_weight
 
 MAX_BLOCK = 2**63 - 2
@@ -84,6 +84,7 @@ class ChainDefinition(Struct, frozen=True):
     receipts_root: bool | UnsetType = UNSET
     """False if the chain's headers no longer commit to its receipts, which damage would look like."""
     calls: tuple[CallDefinition, ...] | UnsetType = UNSET
+    views: tuple[ViewDefinition, ...] | UnsetType = UNSET
 
     @property
     def required_level(self) -> AssuranceLevel:
@@ -162,3 +163,5 @@ class ApiConfig:
 class Config:
     chains: dict[str, ChainConfig]
     api: ApiConfig = ApiConfig()
+    views: tuple[ViewDefinition, ...] = ()
+    """Those that `query.views.config.load_config` has yet to move into the chains' definitions."""

@@ -9,6 +9,8 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from chainfill.model.assurance import AssuranceName
 from chainfill.model.config.errors import ConfigError, describe_choices
 
+MAX_VIEW_SQL_LENGTH = 20_000
+
 Table = TypeVar("Table")
 BlockNumber = Annotated[int, Meta(ge=0, le=1 << 62)]
 PositiveInteger = Annotated[int, Meta(ge=1, le=1 << 62)]
@@ -19,6 +21,7 @@ class RootTable(Struct):
     chains: Annotated[dict[str, Any], Meta(min_length=1)]
     sources: Annotated[dict[str, Any], Meta(min_length=1)]
     api: dict[str, Any] = {}
+    views: dict[str, Any] = {}
 
 
 class ChainTable(Struct):
@@ -63,6 +66,10 @@ class DeploymentTable(Struct):
     addresses: list[str] | str = []
     start_block: BlockNumber | None = None
     end_block: BlockNumber | None = None
+
+
+class ViewTable(Struct):
+    sql: Annotated[str, Meta(max_length=MAX_VIEW_SQL_LENGTH)]
 
 
 class FactoryTable(Struct):

@@ -24,6 +24,8 @@ from chainfill.query.sql.sandbox.launcher import Pool, SandboxOptions
 from chainfill.settings import ProcessSettings, count_usable_cores
 
 MAX_DEFAULT_READERS = 16
+MAX_VIEW_ENGINES = 6
+"""Two may have a large build, and the others follow the heads."""
 LARGE_CHAIN_EVENTS = 500_000
 """A node with such a chain starts the service before its first use. Others save its memory until then."""
 
@@ -91,7 +93,7 @@ class BulkLauncher:
         with ExitStack() as stack:
             listeners = {
                 role: stack.enter_context(create_listener(directory, role)).fileno()
-                for role in (Role.READER, Role.ENGINE, Role.EXPORT, Role.FRAGMENT)
+                for role in (Role.READER, Role.ENGINE, Role.EXPORT, Role.VIEW, Role.FRAGMENT)
             }
             # -P keeps the working directory off the module path.
             command = [sys.executable, "-P", "-m", "chainfill.query.bulk"]
@@ -104,6 +106,7 @@ class BulkLauncher:
             get_sql_limits(self._config),
             engines=Pool(listeners[Role.ENGINE], MAX_CONCURRENT_QUERIES * process_count),
             exports=Pool(listeners[Role.EXPORT], MAX_CONCURRENT_EXPORTS * process_count),
+            views=Pool(listeners[Role.VIEW], MAX_VIEW_ENGINES),
             spill_directory=str(get_spill_directory(self._settings)),
             fragments=Pool(listeners[Role.FRAGMENT], count_reader_processes(count_readers(self._config))),
         )

@@ -15,6 +15,8 @@ class Role(StrEnum):
     ENGINE = "engine"
     EXPORT = "export"
     """An engine that may spill to disk."""
+    VIEW = "view"
+    """An engine for the SQL of the config's views. It may spill too."""
     FRAGMENT = "fragment"
     HOLDER_FRAGMENT = "holder-fragment"
     """Of the task process of a storage node."""

@@ -6,7 +6,7 @@ An engine reads such a table whole, as one stream, and applies the query's predi
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.bulk.frames import Buffer
@@ -14,6 +14,9 @@ from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.children import ChildLister
 from chainfill.query.sql.messages import Scan, TableSchema
 from chainfill.storage.child_index import ChildIndex
+
+if TYPE_CHECKING:
+    from chainfill.query.views.chain_views import ChainViews
 
 PartitionStream = AsyncGenerator[Sequence[Buffer]]
 """Each item has Arrow IPC messages of record batches."""
@@ -27,6 +30,7 @@ class TableContext(NamedTuple):
     readers: ReaderClient
     child_lister: ChildLister
     child_index: ChildIndex
+    views: "ChainViews"
 
 
 @dataclass(frozen=True)

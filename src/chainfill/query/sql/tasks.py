@@ -81,6 +81,12 @@ class TableEncoder(Encoder[pa.RecordBatch]):
         return [view_buffer(batch.serialize()) for batch in batches if len(batch)]
 
 
+def describe_table(table: Table) -> TableSchema:
+    batch = table.create_decoder(table.column_names).build_batch(LogBatch.empty(), -1)
+    content = batch.schema.serialize().to_pybytes()
+    return TableSchema(table.chain, table.name, content, tuple(table.list_text_fields()))
+
+
 class SchemaTask(NamedTuple):
     """A schema follows from the decoder's kernels, which an API process does not load."""
 
@@ -90,12 +96,7 @@ class SchemaTask(NamedTuple):
         return []
 
     async def run(self, scanner: Scanner) -> list[TableSchema]:
-        schemas = []
-        for table in self.tables:
-            batch = table.create_decoder(table.column_names).build_batch(LogBatch.empty(), -1)
-            content = batch.schema.serialize().to_pybytes()
-            schemas.append(TableSchema(table.chain, table.name, content, tuple(table.list_text_fields())))
-        return schemas
+        return list(map(describe_table, self.tables))
 
 
 class PartitionTask(NamedTuple):

@@ -24,11 +24,11 @@ from chainfill.query.sql.messages import (
     WideIntegers,
 )
 
-_JSON_TYPES = frozenset(
+JSON_TYPES = frozenset(
     {"boolean", "float", "double", "tinyint", "smallint", "integer", "bigint"}
     | {"utinyint", "usmallint", "uinteger"}
 )
-_PARQUET_TYPES = _JSON_TYPES | {
+_PARQUET_TYPES = JSON_TYPES | {
     *("ubigint", "decimal", "blob", "date", "time"),
     *("timestamp", "timestamp_s", "timestamp_ms", "timestamp_ns", "timestamp with time zone"),
 }
@@ -80,7 +80,7 @@ class PreparedQuery(NamedTuple):
 def fetch_json_rows(query: PreparedQuery, max_rows: int) -> bytes:
     parts = []
     row_count = byte_count = 0
-    query.connection.execute(f"{query.format_select(query.list_casts(_JSON_TYPES))} LIMIT {max_rows + 1}")
+    query.connection.execute(f"{query.format_select(query.list_casts(JSON_TYPES))} LIMIT {max_rows + 1}")
     while rows := query.connection.fetchmany(_FETCH_ROWS):
         parts.append(msgspec.json.encode(rows)[1:-1])
         row_count, byte_count = row_count + len(rows), byte_count + len(parts[-1])
@@ -111,14 +111,14 @@ def encode_file(query: PreparedQuery, file_format: FileFormat) -> Iterator[bytes
 
 def _encode_ndjson(query: PreparedQuery) -> Iterator[bytes]:
     encoder = msgspec.json.Encoder()
-    for batch in query.open_reader(query.list_casts(_JSON_TYPES)):
+    for batch in query.open_reader(query.list_casts(JSON_TYPES)):
         rows = zip(*(column.to_pylist() for column in batch.columns), strict=True)
         yield encoder.encode_lines([dict(zip(query.names, row, strict=True)) for row in rows])
 
 
 def _encode_csv(query: PreparedQuery) -> Iterator[bytes]:
     """DuckDB builds the lines, on all its threads. Its own writer needs a file."""
-    fields = map(_format_csv_field, query.list_casts(_JSON_TYPES), query.types)
+    fields = map(_format_csv_field, query.list_casts(JSON_TYPES), query.types)
     reader = query.open_reader(["concat({}, chr(10))".format(", ',', ".join(fields))])
     csv.writer(header := io.StringIO(), lineterminator="\n").writerow(query.names)
     # The header waits for the first rows, so that an early error precedes the response.

@@ -31,11 +31,12 @@ class SandboxOptions(msgspec.Struct):
     fragments: Pool
     engines: Pool | None = None
     exports: Pool | None = None
+    views: Pool | None = None
     spill_directory: str = ""
 
     @property
     def listeners(self) -> list[int]:
-        return [pool.listener for pool in (self.fragments, self.engines, self.exports) if pool]
+        return [pool.listener for pool in (self.fragments, self.engines, self.exports, self.views) if pool]
 
 
 def start_sandbox(options: SandboxOptions) -> None:

@@ -28,12 +28,15 @@ from chainfill.query.sql.engine.fragments import FilterFragment, run_fragment
 from chainfill.query.sql.engine.queries import run_query
 from chainfill.query.sql.sandbox.confinement import confine_process, confine_to_directory, import_seccomp
 from chainfill.query.sql.sandbox.launcher import SandboxOptions
+from chainfill.query.views.engine.layer_builder import answer_request, decode_request
 
 QUERY_NICENESS = 10
 BULK_NICENESS = 19
 """Lookups and indexing get the CPU first, then short queries."""
 TIMEOUT_MARGIN_SECONDS = 10
 """The client enforces the time limit. If it is paused, the process ends itself this much later."""
+VIEW_TIMEOUT_SECONDS = 600
+"""For a stretch in which a view's engine neither reads nor returns rows."""
 
 Value = TypeVar("Value")
 
@@ -47,6 +50,7 @@ def run_sandbox(options: SandboxOptions) -> None:
     for pool, serve in (
         (options.engines, _serve_queries),
         (options.exports, _serve_exports),
+        (options.views, _serve_views),
         (options.fragments, _serve_fragments),
     ):
         if pool is not None:
@@ -72,8 +76,27 @@ def _serve_queries(options: SandboxOptions, channel: WorkerChannel) -> None:
 
 def _serve_exports(options: SandboxOptions, channel: WorkerChannel) -> None:
     os.nice(BULK_NICENESS)
+    _answer_queries(options.limits, *_confine_to_spill_directory(options), channel)
+
+
+def _confine_to_spill_directory(options: SandboxOptions) -> tuple[bool, Path | None]:
     (directory := Path(options.spill_directory, str(os.getpid()))).mkdir(0o700, parents=True, exist_ok=True)
-    _answer_queries(options.limits, *confine_to_directory(directory), channel)
+    return confine_to_directory(directory)
+
+
+def _serve_views(options: SandboxOptions, channel: WorkerChannel) -> None:
+    os.nice(QUERY_NICENESS)
+    is_confined, spill_directory = _confine_to_spill_directory(options)
+    channel.exit_with_dispatcher()
+    limits = msgspec.structs.replace(options.limits, timeout_seconds=VIEW_TIMEOUT_SECONDS)
+    database = Database(limits, limits.thread_count, spill_directory)
+    while True:
+        with _accept_client(channel, is_confined) as client:
+            request = decode_request(receive_frame(client.connection))
+            _set_alarm(limits)
+            client.send_outcome(
+                _catch_failure(partial(answer_request, database, request, partial(client.call, limits)))
+            )
 
 
 def _answer_queries(

@@ -1,0 +1,162 @@
+"""A chain's views, pages of their rows, and the changes that a copy needs."""
+
+import time
+from dataclasses import replace
+from typing import cast
+
+import msgspec
+import xxhash
+from aiohttp import web
+
+from chainfill.api import models
+from chainfill.api.admission.control import MAX_SMALL_PAGE_ROWS
+from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain
+from chainfill.api.parameters import VIEW_PARAMETERS, Query, check_no_parameters
+from chainfill.api.responses import create_json_response
+from chainfill.api.view_reads import PinnedView, ViewCursor, ViewReader, decode_view_cursor
+from chainfill.query.cursors import Cursor, decode_token, encode_cursor
+from chainfill.query.errors import InvalidRequestError, ReorgError
+from chainfill.query.snapshots import RangeRequest
+from chainfill.query.sql.identifiers import qualify_table_name
+from chainfill.query.views.changes import read_changed_groups, read_groups
+from chainfill.query.views.keys import build_key_filter
+from chainfill.query.views.messages import ViewPlan
+from chainfill.query.views.stack_reads import read_page
+from chainfill.runtime.fairness.accounts import run_in_thread
+from chainfill.view_feed import ViewColumn, ViewUpdate, ViewUpdateRequest
+
+MAX_INLINE_PREFIXES = 16
+
+routes = web.RouteTableDef()
+
+
+def _describe_columns(plan: ViewPlan) -> list[ViewColumn]:
+    return [ViewColumn(column.name, column.type, column.is_key) for column in plan.columns]
+
+
+@routes.get("/v1/chains/{chain}/views")
+async def list_views(request: web.Request) -> web.Response:
+    check_no_parameters(request)
+    chain = request.app[CONTEXT].get_chain(request)
+    await chain.wait_for_reported_state()
+    state = chain.reader.replica.state
+    definition = state.query_definition if chain.reader.is_ready else None
+    definition = definition or chain.reader.configured_definition
+    views = [
+        models.ViewDescription(
+            view.name,
+            qualify_table_name(chain.name, view.name),
+            view.sql,
+            _describe_columns((await chain.views.open_view(view)).plan),
+        )
+        for view in chain.views.get_views(definition).values()
+    ]
+    return create_json_response(models.ViewList(views, definition.version))
+
+
+@routes.get("/v1/chains/{chain}/views/{view}")
+async def get_rows(request: web.Request) -> web.Response:
+    context = request.app[CONTEXT]
+    chain = context.get_chain(request)
+    await chain.wait_for_reported_state()
+    query = Query(request, VIEW_PARAMETERS, takes_any_filter=True)
+    limit, filters = query.get_limit(), query.get_other_filters()
+    cursor = decode_view_cursor(query.get_values("cursor")[0], query.digest) if "cursor" in query else None
+
+    async def read_rows(view: PinnedView) -> web.Response:
+        columns = view.maintained.plan.key_columns
+        for name in filters.keys() - {column.name for column in columns}:
+            known_names = ", ".join([*VIEW_PARAMETERS, *(column.name for column in columns)])
+            raise InvalidRequestError(
+                f"Unknown parameter {name!r}. The parameters are {known_names}. SQL can filter by any column."
+            )
+        key_filter = build_key_filter(columns, filters)
+        arguments = view.stack, key_filter, limit, query.descending, cursor.bound if cursor else None
+        is_small = limit <= MAX_SMALL_PAGE_ROWS and len(key_filter.prefixes) <= MAX_INLINE_PREFIXES
+        if is_small and key_filter.pattern is None:
+            page = read_page(*arguments)
+        else:
+            async with context.admission.admit_lookup() as slot:
+                await slot.acquire()
+                page = await run_in_thread(read_page, *arguments)
+        rows, snapshot = b"[%b]" % b",".join(page.rows), view.pinned.snapshot
+        request[OPEN_REQUEST].hold_response(len(rows))
+        return create_json_response(
+            models.ViewPage(
+                cast("list[dict[str, object]]", msgspec.Raw(rows)),
+                view.encode_page_cursor(query.digest, page.bound),
+                view.pinned.last_block,
+                snapshot.watermark,
+                snapshot.finalized_block,
+                snapshot.definition.version,
+            )
+        )
+
+    reader = ViewReader(chain, request.match_info["view"], cursor, context.api_config.sql_timeout_seconds)
+    range_request = RangeRequest(to_block=query.get_to_block(), timeout=query.get_timeout())
+    return await reader.read_view(range_request, read_rows)
+
+
+@routes.post("/v1/chains/{chain}/views/{view}/changes")
+async def get_changes(request: web.Request) -> web.Response:
+    context = request.app[CONTEXT]
+    chain = context.get_chain(request)
+    check_no_parameters(request)
+    try:
+        body = msgspec.json.decode(await request.read(), type=ViewUpdateRequest)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidRequestError(f'Expected a body such as {{"cursor": null}}: {error}') from None
+    await chain.wait_for_reported_state()
+    query_digest = xxhash.xxh32_intdigest(ascii(request.path).encode())
+    cursor = None if body.cursor is None else decode_view_cursor(body.cursor, query_digest)
+    reader = ViewReader(chain, request.match_info["view"], cursor, context.api_config.sql_timeout_seconds)
+    range_request = RangeRequest(to_block=body.to_block, timeout=body.timeout)
+    is_copy_cursor = cursor is not None and cursor.position.last_block is None
+    after_block = (
+        -1 if cursor is None else cursor.position.covered_block if is_copy_cursor else cursor.after_block
+    )
+
+    async def read_groups_of_page(view: PinnedView) -> web.Response:
+        async with context.admission.admit_lookup() as slot:
+            await slot.acquire()
+            if body.keys is None:
+                start_key = (cursor and cursor.bound) or b""
+                groups, bound = await run_in_thread(read_changed_groups, view.stack, after_block, start_key)
+            else:
+                groups, bound = await run_in_thread(read_groups, view.stack, body.keys), None
+        update = ViewUpdate(
+            _describe_columns(view.maintained.plan),
+            groups,
+            view.encode_page_cursor(query_digest, bound, after_block),
+            view.encode_copy_cursor(query_digest),
+            view.pinned.last_block,
+        )
+        response = create_json_response(update)
+        request[OPEN_REQUEST].hold_response(response.content_length or 0)
+        return response
+
+    try:
+        if is_copy_cursor:
+            assert cursor is not None
+            last_block = (
+                after_block
+                if body.keys is not None
+                else await _wait_for_block(chain, reader, cursor, range_request)
+            )
+            range_request = replace(range_request, to_block=last_block, start_time=time.monotonic())
+        return await reader.read_view(range_request, read_groups_of_page)
+    except ReorgError as error:
+        if cursor is not None and isinstance(text := error.details["resume_cursor"], str):
+            resumed = ViewCursor(decode_token(text, Cursor), cursor.view_digest)
+            error.details["resume_cursor"] = encode_cursor(resumed)
+        raise
+
+
+async def _wait_for_block(chain: Chain, reader: ViewReader, cursor: ViewCursor, request: RangeRequest) -> int:
+    """Return a block above the cursor's, or at the deadline its own. It never lies below."""
+    request, covered_block = replace(request, cursor=cursor.position), cursor.position.covered_block
+    while (last_block := (await chain.reader.pin(request, reader.selection)).last_block) <= covered_block:
+        if (remaining_seconds := request.deadline - time.monotonic()) <= 0:
+            return covered_block
+        await chain.reader.replica.wait_for_change(remaining_seconds)
+    return last_block

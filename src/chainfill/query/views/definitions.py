@@ -1,0 +1,43 @@
+"""The views of a chain's definition, with the tables that they read."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import msgspec
+import xxhash
+
+from chainfill.model.config.model import ChainDefinition
+from chainfill.query.sql.tables import Table, create_chain_table, list_tables
+
+
+@dataclass(frozen=True)
+class View:
+    name: str
+    sql: str
+    tables: tuple[Table, ...]
+
+    @cached_property
+    def digest(self) -> str:
+        """Of all that decides its rows, given the same logs."""
+        return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode([self.sql, self.tables]))
+
+    @cached_property
+    def source_names(self) -> tuple[str, ...] | None:
+        """None for all."""
+        lists = [table.source_names for table in self.tables]
+        return None if None in lists else tuple(sorted({name for names in lists for name in names or ()}))
+
+
+def list_event_tables(definition: ChainDefinition) -> dict[str, Table]:
+    """Return those that a view can read, by name in lower case."""
+    return {table.name.lower(): table for table in (*list_tables(definition), create_chain_table(definition))}
+
+
+def list_views(definition: ChainDefinition) -> dict[str, View]:
+    if not definition.views:
+        return {}
+    tables = list_event_tables(definition)
+    return {
+        item.name: View(item.name, item.sql, tuple(tables[name] for name in item.table_names))
+        for item in definition.views
+    }

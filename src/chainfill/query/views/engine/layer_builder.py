@@ -1,0 +1,48 @@
+"""Computes the new state of the groups that a block range touches."""
+
+from collections.abc import Callable
+
+import msgspec
+import pyarrow as pa
+
+from chainfill.query.bulk.frames import Buffer
+from chainfill.query.sql.engine.api_client import ApiClient
+from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, read_batches
+from chainfill.query.sql.engine.database import Database
+from chainfill.query.sql.messages import Call, Output
+from chainfill.query.views.engine.planner import RESULTS_TABLE, plan_view
+from chainfill.query.views.messages import LayerRequest, LayerResult, PlanRequest, ViewPlan
+
+BATCH_ROWS = 16_384
+
+
+def decode_request(content: Buffer) -> PlanRequest | LayerRequest:
+    request: PlanRequest | LayerRequest = msgspec.msgpack.decode(content, type=PlanRequest | LayerRequest)
+    return request
+
+
+def answer_request(
+    database: Database, request: PlanRequest | LayerRequest, call: Callable[[Call], Buffer]
+) -> ViewPlan | LayerResult:
+    if isinstance(request, PlanRequest):
+        return plan_view(database, request)
+    with database.open_session():
+        _build_layer(database, request.plan, call)
+    return LayerResult()
+
+
+def _build_layer(database: Database, plan: ViewPlan, call: Callable[[Call], Buffer]) -> None:
+    schema = pa.ipc.read_schema(pa.py_buffer(plan.state_schema))
+    results = read_batches(ApiClient(call).read_scans(plan.scans), schema)
+    connection = database.connection
+    connection.register(
+        RESULTS_TABLE,
+        BatchDataset(schema, lambda columns, predicate: filter_batches(results, columns, predicate)),
+    )
+    with connection.cursor() as merger:
+        for batch in connection.sql(plan.layer_query).to_arrow_reader(BATCH_ROWS):
+            if previous := call(Output(batch.serialize().to_pybytes())):
+                states = [batch.select(schema.names), *read_batches([previous], schema)]
+                merger.register(RESULTS_TABLE, pa.Table.from_batches(states, schema))
+                merged = pa.concat_batches(merger.sql(plan.layer_query).to_arrow_table().to_batches())
+                call(Output(merged.serialize().to_pybytes()))

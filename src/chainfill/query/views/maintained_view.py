@@ -1,0 +1,279 @@
+"""One view on one API process: finds the layers that answer for a snapshot, and computes those that lack.
+
+A layer names the events that it covers as a cursor does, and is valid exactly as long as that cursor could
+continue. So a reorg, a repair, a config change or a restore needs no undo logic, and compaction is free.
+"""
+
+import asyncio
+import contextvars
+import time
+from collections.abc import Callable, Sequence
+from contextlib import AsyncExitStack
+from dataclasses import dataclass
+from enum import StrEnum
+from importlib.metadata import version
+from pathlib import Path
+from weakref import WeakKeyDictionary
+
+import pyarrow as pa
+import xxhash
+
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import Change, ManifestEntry, RecordKind
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.query.cursor_checks import find_cursor_change
+from chainfill.query.cursors import Cursor
+from chainfill.query.errors import InvalidRequestError, ReorgError, UnavailableError
+from chainfill.query.positions import ScanRange, get_block_end
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import PinnedRange
+from chainfill.query.views.definitions import View
+from chainfill.query.views.directory import LayerDirectory, hold_lock
+from chainfill.query.views.engine_client import EngineClient, read_schema
+from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, write_layer
+from chainfill.query.views.messages import BLOCK_COLUMN, ViewPlan
+from chainfill.query.views.stack_reads import scan_rows
+from chainfill.query.views.stacks import choose_stack, get_stack_end, plan_merges
+
+LAYER_FORMAT = 1
+"""Raise it when the same plan comes to give other files."""
+LARGE_BUILD_ROWS = 500_000
+"""Stored events. To bound its memory, a node runs one such build for a head and one for history."""
+SMALL_LOCK_SECONDS = 2.0
+LARGE_LOCK_SECONDS = 600.0
+MIN_RETRY_SECONDS = 1.0
+RETRY_FACTOR = 4
+"""A build that its SQL has made fail is not repeated for this many times its duration."""
+MAX_CACHED_STACKS = 64
+
+Stack = tuple[Layer, ...]
+
+
+class Lane(StrEnum):
+    """A build waits only for those of its own lane."""
+
+    HEAD = "head"
+    RECENT = "recent"
+    HISTORY = "history"
+
+
+@dataclass
+class _Build:
+    snapshot: Snapshot
+    last_block: int
+    task: asyncio.Task[None]
+    waiter_count: int = 0
+
+
+@dataclass
+class _Failure:
+    message: str
+    cursor: Cursor
+    retry_time: float
+
+
+class MaintainedView:
+    def __init__(
+        self,
+        view: View,
+        plan: ViewPlan,
+        get_state: Callable[[], ChainState],
+        engine: EngineClient,
+        path: Path,
+        lock_directory: Path,
+    ) -> None:
+        """`lock_directory` is the same for all views of a node."""
+        self.view = view
+        self.plan = plan
+        self.read_time = -float("inf")
+        self._get_state = get_state
+        self._engine = engine
+        schema = read_schema(plan.layer_schema).append(pa.field(BLOCK_COLUMN, pa.int64()))
+        self._directory = LayerDirectory(path, schema)
+        self._lock_directory = lock_directory
+        versions = LAYER_FORMAT, version("chainfill"), plan.engine_version
+        self._plan_digest = xxhash.xxh3_64_hexdigest(
+            repr((versions, plan.layer_query, plan.layer_schema)).encode()
+        )
+        self._selection = Selection(lambda _: None, view.source_names or ())
+        self._valid_layers: WeakKeyDictionary[Layer, tuple[object, Cursor]] = WeakKeyDictionary()
+        """The version of the state in which each was last valid, and a cursor as of then."""
+        self._cached_snapshot: Snapshot | None = None
+        self._cached_stacks: dict[int, Stack] = {}
+        self._builds: dict[Lane, _Build] = {}
+        self._failure: _Failure | None = None
+
+    def get_cached_stack(self, snapshot: Snapshot, last_block: int) -> Stack | None:
+        return self._cached_stacks.get(last_block) if snapshot is self._cached_snapshot else None
+
+    def clear_cache(self) -> None:
+        self._cached_stacks = {}
+
+    async def load_stack(self, snapshot: Snapshot, last_block: int) -> Stack:
+        """Return the layers that have the view through `last_block`, which is at most the watermark.
+
+        Raises `ReorgError` if those events of `snapshot` have changed, and the errors of a scan.
+        """
+        while (stack := self.get_cached_stack(snapshot, last_block)) is None:
+            if change := self._find_change(self._create_cursor(snapshot, last_block), snapshot.definition):
+                raise ReorgError(change)
+            layers = self._list_valid_layers(snapshot.definition)
+            self._directory.mark_used(stack := choose_stack(layers, last_block))
+            if get_stack_end(stack) == last_block:
+                if snapshot is not self._cached_snapshot or len(self._cached_stacks) >= MAX_CACHED_STACKS:
+                    self._cached_snapshot, self._cached_stacks = snapshot, {}
+                self._cached_stacks[last_block] = stack
+                continue
+            self._raise_recent_failure(snapshot, last_block)
+            built_block = get_stack_end(choose_stack(layers, MAX_BLOCK))
+            if last_block > built_block and last_block >= _get_finalized_block(snapshot):
+                lane = Lane.HEAD
+            else:
+                lane = Lane.HISTORY if _is_large(snapshot, stack, last_block) else Lane.RECENT
+            await self._wait_for_build(lane, snapshot, last_block)
+        return stack
+
+    def find_built_block(self, definition: ChainDefinition) -> int | None:
+        stack = choose_stack(self._list_valid_layers(definition), MAX_BLOCK)
+        return get_stack_end(stack) if stack else None
+
+    async def merge_layers(self, definition: ChainDefinition) -> None:
+        """Do nothing while another process does this. Raises `OSError`."""
+        async with hold_lock(self._directory.path / "merge.lock", 0) as is_held:
+            snapshot = self._get_state().get_snapshot(definition)
+            if not is_held or snapshot.watermark is None:
+                return
+            stack = choose_stack(self._list_valid_layers(definition), snapshot.watermark)
+            for run in reversed(plan_merges(stack, _get_finalized_block(snapshot))):
+                footer = self._create_footer(snapshot, run[0].first_block, run[-1].last_block)
+                try:
+                    await asyncio.to_thread(self._write_merged_layer, run, footer)
+                except DamagedLayerError:
+                    return
+                finally:
+                    self.clear_cache()
+
+    async def delete_unused_layers(self, definitions: Sequence[ChainDefinition]) -> None:
+        stacks = [choose_stack(self._list_valid_layers(item), MAX_BLOCK) for item in definitions]
+        kept_layers = [layer for stack in stacks for layer in stack]
+        self._directory.mark_used(kept_layers)
+        await asyncio.to_thread(self._directory.delete_unused_files, kept_layers)
+
+    def close(self) -> None:
+        for build in self._builds.values():
+            build.task.cancel()
+
+    def _create_cursor(self, snapshot: Snapshot, last_block: int) -> Cursor:
+        pinned = PinnedRange(snapshot, ScanRange(0, last_block), self._selection)
+        return pinned.create_cursor(0, get_block_end(last_block))
+
+    def _create_footer(self, snapshot: Snapshot, first_block: int, last_block: int) -> Footer:
+        return Footer(self._plan_digest, first_block, self._create_cursor(snapshot, last_block))
+
+    def _find_change(self, cursor: Cursor, definition: ChainDefinition) -> Change | None:
+        return find_cursor_change(self._get_state(), cursor, self._selection, definition)
+
+    def _list_valid_layers(self, definition: ChainDefinition) -> list[Layer]:
+        """Return those that are right for the current state, under `definition`."""
+        state = self._get_state()
+        feed = state.feed
+        state_version = feed.epoch, feed.log_id, state.history.writer_id, definition.cache_key
+        layers = []
+        for layer in self._directory.list_layers():
+            checked_version, cursor = self._valid_layers.get(layer) or (None, layer.footer.cursor)
+            if checked_version != state_version:
+                # Another process may be further ahead in the log.
+                if layer.footer.plan_digest != self._plan_digest or cursor.branch_epoch > feed.epoch:
+                    continue
+                if self._find_change(cursor, definition):
+                    continue
+                snapshot = state.get_snapshot(definition)
+                if definition is state.query_definition and layer.last_block <= (snapshot.watermark or 0):
+                    cursor = self._create_cursor(snapshot, layer.last_block)  # The next check starts here.
+                self._valid_layers[layer] = state_version, cursor
+            layers.append(layer)
+        return layers
+
+    def _raise_recent_failure(self, snapshot: Snapshot, last_block: int) -> None:
+        failure = self._failure
+        if not failure or time.monotonic() > failure.retry_time or last_block < failure.cursor.covered_block:
+            return
+        if not self._find_change(failure.cursor, snapshot.definition):
+            raise InvalidRequestError(failure.message)
+
+    async def _wait_for_build(self, lane: Lane, snapshot: Snapshot, last_block: int) -> None:
+        """The build may be one for another block. That of the head outlasts its waiters."""
+        if (build := self._builds.get(lane)) is None or build.task.done():
+            context = contextvars.Context() if lane is Lane.HEAD else None  # No client is charged for it.
+            task = asyncio.create_task(self._build_layers(lane, snapshot, last_block), context=context)
+            task.add_done_callback(lambda _: task.cancelled() or task.exception())
+            build = self._builds[lane] = _Build(snapshot, last_block, task)
+        build.waiter_count += 1
+        try:
+            await asyncio.wait([build.task])
+        finally:
+            build.waiter_count -= 1
+            if not build.waiter_count and lane is not Lane.HEAD:
+                build.task.cancel()
+        if not build.task.cancelled() and build.snapshot is snapshot and build.last_block <= last_block:
+            build.task.result()
+
+    async def _build_layers(self, lane: Lane, snapshot: Snapshot, last_block: int) -> None:
+        """Add one layer towards `last_block`, unless another process does."""
+
+        def find_stack() -> Stack:
+            return choose_stack(self._list_valid_layers(snapshot.definition), last_block)
+
+        try:
+            async with AsyncExitStack() as locks:
+                if is_large := _is_large(snapshot, find_stack(), last_block):
+                    lock = hold_lock(self._lock_directory / f"{lane}.lock", LARGE_LOCK_SECONDS)
+                else:
+                    lock = hold_lock(self._directory.path / f"{lane}.lock", SMALL_LOCK_SECONDS)
+                await locks.enter_async_context(lock)
+                cursor, stack = self._create_cursor(snapshot, last_block), find_stack()
+                if get_stack_end(stack) == last_block or self._find_change(cursor, snapshot.definition):
+                    return
+                # Otherwise the next reorg would discard all of this work.
+                if (is_large or not stack) and get_stack_end(stack) < _get_finalized_block(snapshot):
+                    last_block = min(last_block, _get_finalized_block(snapshot))
+                await self._write_layer(snapshot, stack, last_block)
+        except DamagedLayerError:
+            self.clear_cache()
+        except OSError as error:
+            raise UnavailableError(f"View {self.view.name} cannot be stored: {error.strerror}.") from error
+
+    async def _write_layer(self, snapshot: Snapshot, stack: Stack, last_block: int) -> None:
+        footer, start_time = (
+            self._create_footer(snapshot, get_stack_end(stack) + 1, last_block),
+            time.monotonic(),
+        )
+        try:
+            with write_layer(self._directory.path, footer) as writer:
+                # An aggregate without grouping columns has a row even if there is no event.
+                if not stack or any(record.logs for record in _list_records(snapshot, stack, last_block)):
+                    await self._engine.write_layer(self.view, self.plan, snapshot, stack, last_block, writer)
+        except InvalidRequestError as error:
+            message = f"The SQL of view {self.view.name} fails at or below block {last_block}: {error}"
+            retry_seconds = max(MIN_RETRY_SECONDS, RETRY_FACTOR * (time.monotonic() - start_time))
+            self._failure = _Failure(message, footer.cursor, time.monotonic() + retry_seconds)
+            raise InvalidRequestError(message) from None
+
+    def _write_merged_layer(self, layers: Sequence[Layer], footer: Footer) -> None:
+        with write_layer(self._directory.path, footer) as writer:
+            for batch in scan_rows(layers):
+                writer.append_rows(batch)
+
+
+def _list_records(snapshot: Snapshot, stack: Stack, last_block: int) -> list[ManifestEntry]:
+    """Return those with the events between `stack` and `last_block`."""
+    return snapshot.get_records(RecordKind.EVENTS, get_stack_end(stack) + 1, last_block)
+
+
+def _is_large(snapshot: Snapshot, stack: Stack, last_block: int) -> bool:
+    return sum(record.row_count for record in _list_records(snapshot, stack, last_block)) >= LARGE_BUILD_ROWS
+
+
+def _get_finalized_block(snapshot: Snapshot) -> int:
+    return -1 if snapshot.finalized_block is None else snapshot.finalized_block

@@ -1,0 +1,56 @@
+"""What a view engine and its client send each other as MessagePack.
+
+A `PlanRequest` is answered with a `ViewPlan`. During a `LayerRequest` the engine opens the plan's scans, and
+sends the groups that they touch in key order, as `Output`. The answer to each has the previous state of those
+groups. If that is not empty, the next `Output` has the same groups with that state merged in.
+"""
+
+from msgspec import Struct
+
+from chainfill.query.sql.messages import Scan, TableSchema
+
+KEY_COLUMN = "_chainfill_key"
+"""Bytes that sort as the grouping columns do. See `keys`."""
+ROW_COLUMN = "_chainfill_row"
+"""The JSON object of a group, or no text if HAVING excludes it."""
+BLOCK_COLUMN = "_chainfill_block"
+"""No later block of the layer has an event of the group."""
+
+
+class ViewColumn(Struct, frozen=True):
+    name: str
+    type: str
+    stored_name: str
+    """The column of a layer that has its values."""
+    is_key: bool
+    keeps_case: bool
+    """Its text comes from a `string` argument, so a hex value is not changed to lower case for it."""
+
+
+class ViewPlan(Struct, tag=True, frozen=True):
+    columns: tuple[ViewColumn, ...]
+    scans: tuple[Scan, ...]
+    """They yield partial aggregates, in `state_schema`."""
+    state_schema: bytes
+    layer_query: str
+    """Merges the table `results`, in `state_schema`, into rows of `layer_schema`."""
+    layer_schema: bytes
+    """The key, the row, the state and the other outputs."""
+    engine_version: str
+
+    @property
+    def key_columns(self) -> list[ViewColumn]:
+        return [column for column in self.columns if column.is_key]
+
+
+class PlanRequest(Struct, tag=True):
+    sql: str
+    tables: list[TableSchema]
+
+
+class LayerRequest(Struct, tag=True):
+    plan: ViewPlan
+
+
+class LayerResult(Struct, tag=True):
+    pass

@@ -1,0 +1,128 @@
+"""Views through the API, with the real bulk service."""
+
+import json
+
+from chainfill.metastore import manifest as records
+from chainfill.query.views.placement import place_views
+from tests.api.scripted_leader import POOL_A, POOL_B, POOL_C, WALLETS, build_config
+from tests.api.test_openapi import check_get_routes
+from tests.query.views.local_views import format_views
+
+TRADES = (
+    "SELECT address AS pool, sender, count(*) AS swap_count, sum(amount) AS net FROM Pool_Swap GROUP BY ALL"
+)
+TIMEOUT = 120
+
+
+def list_expected_rows(leader, last_block=None):
+    groups = {}
+    for event in leader.list_events(0, last_block, ["Pool"]):
+        groups.setdefault((event["address"], event["args"]["sender"]), []).append(
+            int(event["args"]["amount"])
+        )
+    return [
+        {"pool": pool, "sender": sender, "swap_count": len(amounts), "net": str(sum(amounts))}
+        for (pool, sender), amounts in sorted(groups.items())
+    ]
+
+
+async def list_rows(server, path="views/trades", **parameters):
+    rows = []
+    while True:
+        page = await server.get(path, timeout=TIMEOUT, **parameters)
+        rows += page["rows"]
+        if (cursor := page["next_cursor"]) is None:
+            return rows
+        parameters["cursor"] = cursor
+
+
+async def run_sql(server, query, **fields):
+    body = {"query": query, "timeout": TIMEOUT, **fields}
+    result = await server.get("/v1/sql", method="POST", body=body)
+    return [
+        dict(zip((item["name"] for item in result["columns"]), row, strict=True)) for row in result["rows"]
+    ]
+
+
+async def fetch_changes(server, expected_status=200, **body):
+    return await server.get(
+        "views/trades/changes", expected_status, method="POST", body={"timeout": TIMEOUT} | body
+    )
+
+
+async def check_pages_and_filters(server, leader):
+    rows, pool, sender = list_expected_rows(leader), f"0x{POOL_B.hex()}", f"0x{WALLETS[1].hex()}"
+    assert await list_rows(server, limit=2) == rows
+    assert await list_rows(server, limit=4, order="desc") == rows[::-1]
+    assert await list_rows(server, pool=f"0x{POOL_B.hex().upper()}") == [r for r in rows if r["pool"] == pool]
+    assert await list_rows(server, sender=sender, limit=1) == [r for r in rows if r["sender"] == sender]
+    for to_block, last_block in ((105, 105), (30, 30), (0, 0), ("finalized", 100)):
+        assert await list_rows(server, to_block=to_block) == list_expected_rows(leader, last_block)
+    page = await server.get("views/trades", limit=1)
+    assert (page["to_block"], page["finalized_block"]) == (110, 100)
+    for status, path, parameters, text in (
+        (404, "views/other", {}, "are: trades"),
+        (400, "views/trades", {"net": 1}, "pool, sender"),
+        (400, "views/trades", {"cursor": page["next_cursor"], "pool": pool}, "another query"),
+        (400, "views/trades", {"cursor": page["next_cursor"], "to_block": 7}, "to_block=110"),
+        (503, "views/trades", {"to_block": 111, "timeout": 0}, "above the watermark"),
+    ):
+        assert text in (await server.get_error(path, status, **parameters))["message"]
+
+
+async def check_sql(server, leader):
+    rows = list_expected_rows(leader)
+    assert await run_sql(server, "SELECT * EXCLUDE chain FROM test.trades ORDER BY ALL") == rows
+    query = f"SELECT sum(net) AS net FROM trades WHERE pool = '0x{POOL_A.hex().upper()}'"
+    expected = sum(
+        int(row["net"]) for row in list_expected_rows(leader, 103) if row["pool"][2:] == POOL_A.hex()
+    )
+    assert await run_sql(server, query, to_block=103) == [{"net": str(expected)}]
+    assert await run_sql(server, "SELECT count(*) AS n FROM trades") == [{"n": len(rows)}]
+    assert {"chain": "test", "name": "trades"} in await run_sql(server, "SHOW TABLES")
+    (view,) = (await server.get("views"))["views"]
+    assert (view["table"], view["sql"]) == ("test.trades", TRADES)
+    assert view["columns"][1::2] == [
+        {"name": "sender", "type": "VARCHAR", "is_key": True},
+        {"name": "net", "type": "BIGNUM", "is_key": False},
+    ]
+
+
+async def check_new_blocks_and_reorg(server, leader):
+    rows, page = list_expected_rows(leader), await server.get("views/trades", limit=1)
+    copy = await fetch_changes(server)
+    assert [row for _, _, row in copy["groups"]] == rows
+    await leader.mine_blocks(1)
+    await server.wait_for_status(views=[{"name": "trades", "built_block": 111, "error": None}])
+    assert await list_rows(server, cursor=page["next_cursor"]) == rows[1:]
+    update = await fetch_changes(server, cursor=copy["poll_cursor"])
+    assert [row for _, _, row in update["groups"]] == [r for r in list_expected_rows(leader) if r not in rows]
+
+    await leader.reorganize(103, 9)
+    await server.wait_for_status(watermark=112)
+    assert await list_rows(server) == list_expected_rows(leader)
+    assert POOL_C.hex() not in json.dumps(list_expected_rows(leader))
+    error = await server.get_error("views/trades", 409, cursor=page["next_cursor"], timeout=TIMEOUT)
+    assert (error["ancestor_block"], error["resume_cursor"]) == (103, None)
+    error = (await fetch_changes(server, 409, cursor=update["poll_cursor"]))["error"]
+    reverted = await fetch_changes(
+        server, cursor=error["resume_cursor"], keys=[item[0] for item in copy["groups"]]
+    )
+    assert sorted(map(str, (row for _, _, row in reverted["groups"]))) == list(
+        map(str, list_expected_rows(leader, 103))
+    )
+
+
+async def test_view_equals_its_events_in_every_interface(deployment, leader):
+    config = place_views(build_config(format_views(trades=TRADES)))
+    await leader.propose_config(config)
+    await leader.commit(records.ActivateDefinition())
+    await leader.save_blocks(0, 49)
+    await leader.save_blocks(50, 100)
+    await leader.mine_blocks(10)
+    server = await deployment.start_server(config)
+    await server.wait_for_status(state="live")
+    await check_pages_and_filters(server, leader)
+    await check_sql(server, leader)
+    await check_get_routes(server, await server.get("/openapi.json"), lambda path: "/views" in path)
+    await check_new_blocks_and_reorg(server, leader)
