@@ -26,3 +26,6 @@
 and not changed afterwards. docs/plan.md has the results. The floors are 500 to 4,000 calls, so the fixed calls weigh more than in a real backfill.
 
 Two of the 20 runs made 8 and 12 times the expected calls at the head, with the follower that has since been replaced. Both had 300 unfinalized blocks. I did not trace them.
+
+**The head, with the block tree.** The formula charged `eth_getLogs` on known chains, and polls and chain ids beside a subscription: by its terms, 11 calls a second for 0.25 s blocks where 4.9 were counted.
+It now has both cases and the polls of fast chains. `tests/ingest/test_head_forecast.py` has the 11 measurements, one run each, after the background verification had ended.

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from numpy.typing import NDArray
 
 from chainfill.ingest.forecast.contract_calls import estimate_key_count
@@ -17,6 +17,7 @@ from chainfill.ingest.sources.portal.admission import explain_unused_portal
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
+from chainfill.verification.profiles import get_known_profile, is_known_chain
 
 LOGS, HEADERS, CHAIN_ID = "eth_getLogs", "eth_getBlockByNumber", "eth_chainId"
 BLOCK_RECEIPTS, SINGLE_RECEIPTS = "eth_getBlockReceipts", "eth_getTransactionReceipt"
@@ -47,7 +48,7 @@ RECHECK_OVERHEAD = Estimate(1.0, 1.1, 1.5)
 HEADERS_PER_QUERY = Estimate(0.01, 0.05, 0.25)
 FIXED_CALLS = {LOGS: Estimate(15, 120, 500), HEADERS: Estimate(15, 70, 500), CHAIN_ID: Estimate(2, 9, 30)}
 FIXED_RECEIPTS = Estimate(0, 8, 30)
-HEAD_VARIATION = Estimate(0.65, 0.95, 1.4)
+HEAD_VARIATION = Estimate(0.7, 1, 1.4)
 DISK_VARIATION = Estimate(0.75, 1, 1.3)
 START_SECONDS = Estimate(1, 4, 10)
 CPU_SECONDS_PER_EVENT = Estimate(1 / 700_000, 1 / 300_000, 1 / 100_000)
@@ -58,6 +59,10 @@ PORTAL_CALLS, PORTAL_CALLS_PER_SECOND = Estimate(40, 200, 500), Estimate(2, 6, 1
 LIVE_POLLS_PER_SECOND = 1 / 0.6
 FINALITY_POLLS_PER_SECOND = 1 / 3
 IDLE_POLL_SECONDS = 2.9
+FAST_BLOCK_SECONDS, BLOCKS_PER_FAST_POLL, MIN_POLL_SECONDS = 0.22, 3.75, 0.3
+FAST_FINALITY_POLLS_PER_SECOND = 1 / 8
+SUBSCRIPTION_POLLS_PER_SECOND = 1 / 2
+LOG_SAMPLES_PER_SECOND = 0.1
 
 Calls = dict[str, Estimate]
 """By method."""
@@ -232,16 +237,24 @@ def _estimate_block_reads(survey: Survey, block_count: float) -> Calls:
     return _add_calls({HEADERS: ONE * block_count}, _estimate_receipts(survey, matching))
 
 
-def _estimate_head_calls(survey: Survey) -> Calls:
-    if survey.block_seconds is None:
+def _estimate_head_calls(chain: ChainConfig, survey: Survey) -> Calls:
+    if (seconds := survey.block_seconds) is None:
         return {}
-    blocks = 1 / survey.block_seconds
-    polls = min(LIVE_POLLS_PER_SECOND, 1 / IDLE_POLL_SECONDS + 2.5 * blocks)
-    steps = min(blocks, polls)
-    calls = _estimate_block_reads(survey, blocks)
-    # A poll is the header of its newest block.
-    calls[HEADERS] += ONE * (polls - steps + min(FINALITY_POLLS_PER_SECOND, blocks / 2))
-    calls = _add_calls(calls, {LOGS: ONE * steps, CHAIN_ID: ONE * steps})
+    blocks, chain_id = 1 / seconds, chain.definition.chain_id
+    polls = min(LIVE_POLLS_PER_SECOND, 1 / IDLE_POLL_SECONDS + 2 * blocks)
+    finality_polls = min(FINALITY_POLLS_PER_SECOND, blocks / 2)
+    if seconds < FAST_BLOCK_SECONDS:
+        polls = 1 / max(BLOCKS_PER_FAST_POLL * seconds, MIN_POLL_SECONDS)
+        finality_polls = FAST_FINALITY_POLLS_PER_SECOND
+    calls, steps = _estimate_block_reads(survey, blocks), min(blocks, polls)
+    if any(endpoint.websocket_url is not UNSET for endpoint in chain.endpoints):
+        calls[HEADERS], steps = ONE * (SUBSCRIPTION_POLLS_PER_SECOND + FINALITY_POLLS_PER_SECOND), blocks
+    else:
+        # A poll is the header of its newest block.
+        calls = _add_calls(calls, {HEADERS: ONE * (polls - steps + finality_polls), CHAIN_ID: ONE * steps})
+    profile = get_known_profile(chain_id)
+    is_proven = is_known_chain(chain_id) and not profile.has_logs_outside_root
+    calls = _add_calls(calls, {LOGS: ONE * min(steps, LOG_SAMPLES_PER_SECOND if is_proven else steps)})
     return {method: estimate * HEAD_VARIATION * SECONDS_PER_DAY for method, estimate in calls.items()}
 
 
@@ -376,7 +389,7 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
         backfill_seconds=seconds + START_SECONDS,
         recheck_calls=_add_calls(recheck),
         contract_calls=_estimate_contract_calls(definition, survey, history),
-        head_calls_per_day={} if definition.end_block is not None else _estimate_head_calls(survey),
+        head_calls_per_day={} if definition.end_block is not None else _estimate_head_calls(chain, survey),
         portal=None if unused_reason else _forecast_portal(survey, history, fixed_calls, rate, cpu_seconds),
         notes=_list_notes(chain, survey, lacks_timestamps, unused_reason),
     )
