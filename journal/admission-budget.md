@@ -48,3 +48,17 @@ At first a gap without credit was not tested at all, and `pruning/hole_after_bur
 and 4 to 16 headers, by the median density, if that is empty, which finds a hole of all contracts on a chain with logs in a third of its blocks. On a bursty chain, a hole of only some contracts
 is left to the recheck and the block check, which with a root now refuses such a block anywhere, and not only below a source's first event.
 Without a root and without its receipts, it equals a run of failed transactions on Ethermint and stays wrong. Before, it was found if the filter had a log in at least 1 of 32 blocks.
+
+## The checks are back
+
+Right answers outrank the 200 fixed calls, so that target is **missed** on purpose. The budget now limits only the random samples, and the cheap test of an unfunded gap is gone.
+
+| Check | Wrong without it | With it | Cost |
+|---|---|---|---|
+| The headers after every abrupt stop | `pruning/hole_of_one_contract_after_many_bursts`: for good without a root | Refused, with and without a root | Six times the distance between the logs before it, at most 192 |
+| 192 headers in the gaps of a long history, at any rate limit | Half of the blocks in the newest third, under a rate limit: 8 of 12 runs | None of 12 seeds | Nothing where half of the blocks have a log |
+
+The test of a bursty chain, with 24 bursts and a log in one of 8 blocks of each, took 185 to 195 calls. It now takes 483 with one task and 1,453 to 1,646 with twelve, beside 48 and 306 range queries.
+One task tests fewer gaps, since a range that spans several has only its widest tested.
+A gap counts only from 2% of the chain or 10,000 blocks on, which bounds the cost at about 2% of the blocks of a long history, for each filter.
+No cheaper test has the same power: only a block's own bloom shows a contract that its logs and its receipts both lack.

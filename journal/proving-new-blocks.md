@@ -55,6 +55,19 @@ That leaves a chain that borrows a known id and has logs outside its root. It ge
 If its first such log comes later, the block is served as proven without it until the sample repairs it; a run with three such logs ended exact after wrong reads.
 That is the price of the third call. Agreement so far is no evidence on an unknown chain, since a filter may match a state sync once a week, so there the query stays.
 
+## Both savings are withdrawn
+
+They served wrong blocks that an endpoint could have told from right ones. All 14 such rows of `tests/scenarios/table/late_evidence.py` failed.
+
+- **The query is always sent**, since a chain id is no evidence. That costs the third call of each block again. A query that fails or is slow holds its block back, until an outage has lasted 30 s.
+- **An endpoint that may have receipts is awaited** for 30 s, also if they are `null` or it lags, as long as it answers a header call every 6.5 s. Its pace is judged by the same 30 s.
+
+| Option | Why not |
+|---|---|
+| Serve what two endpoints' queries agree on | Both may have the same upstream, and the late receipts refute it. It is used only where receipts are slower than the chain |
+| Wait for ever | An endpoint that has stopped, or whose receipts hang, would stop a healthy one |
+| Scale the silence by the endpoint's latency | That of a hanging one is its timeout: the head trailed by 5 blocks, and an endpoint that suddenly took 3 s still counted as down |
+
 ## Cost
 
 `python -m benchmarks.head_cost SCENARIO --seconds 30 --seed 7719`, one run each, side by side on a machine with a load of 30 to 40 on 32 cores:

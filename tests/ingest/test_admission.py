@@ -7,11 +7,12 @@ from collections import Counter
 import msgspec
 import pytest
 
+from chainfill.ingest.admission.gap_search import LONG_HISTORY_HEADER_COUNT
 from chainfill.ingest.admission.ranges import RangeAdmission, ServedQuery, ServedRange
 from chainfill.ingest.admission.witnesses import Query
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints import state as endpoint_state
-from chainfill.rpc.endpoints.check_budget import CLAIM_SECONDS, CheckBudget
+from chainfill.rpc.endpoints.check_budget import CLAIM_SECONDS, INITIAL_CREDIT, CheckBudget
 from chainfill.rpc.endpoints.findings import (
     AdmissionReport,
     CheckAllowance,
@@ -63,7 +64,7 @@ async def test_honest_endpoint_of_a_busy_chain_is_admitted_with_at_most_60_calls
 
 
 @pytest.mark.parametrize("task_count", [1, 12])
-async def test_checks_of_an_honest_bursty_chain_stay_within_one_budget(task_count):
+async def test_checks_of_an_honest_bursty_chain_cost_only_the_probe_and_its_gaps(task_count):
     """Each burst ends in a gap that looks like a hole, and every task starts with the same new shape."""
     last_block, generator = 239_999, random.Random(1)
     node = FaultyNode(1, 3, head_block=last_block + 100)
@@ -79,17 +80,19 @@ async def test_checks_of_an_honest_bursty_chain_stay_within_one_budget(task_coun
         for entry in describe_endpoint(permits).calls:
             weights[entry.purpose is CallPurpose.ADMISSION] += entry.weight
     print(weights)
-    assert weights[True] <= 200 + 0.01 * weights[False]
+    # How many gaps end a range, and how many samples are drawn, depends on the order of the responses.
+    probe_weight, gap_weight = 200 + LONG_HISTORY_HEADER_COUNT, 56
+    assert weights[True] <= probe_weight + 24 * gap_weight + INITIAL_CREDIT + 0.01 * weights[False]
 
 
-def test_samples_outlast_the_debt_of_a_gap_and_fetches_repay_it():
+def test_samples_end_with_the_credit_and_fetches_renew_it():
     budget = CheckBudget()
     budget.record_report(AdmissionReport(check_weight=200), 0.0)
-    assert budget.get_allowance() == CheckAllowance(allows_samples=True, allows_gap_tests=False)
+    assert budget.get_allowance() == CheckAllowance(allows_samples=True)
     budget.record_report(AdmissionReport(check_weight=200), 0.0)
-    assert budget.get_allowance() == CheckAllowance(allows_samples=False, allows_gap_tests=False)
+    assert budget.get_allowance() == CheckAllowance(allows_samples=False)
     budget.record_fetch(100 * 400)
-    assert budget.get_allowance() == CheckAllowance(allows_samples=True, allows_gap_tests=True)
+    assert budget.get_allowance() == CheckAllowance(allows_samples=True)
 
 
 def test_claim_passes_to_another_task_once_it_is_released_or_old():

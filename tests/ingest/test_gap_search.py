@@ -52,7 +52,7 @@ async def test_first_fetch_of_a_short_chain_has_a_block_that_range_queries_omit(
     ("own_spacing", "last_block", "has_state_roots", "rate", "max_call_count"),
     [
         pytest.param(0.3, SHORT_LAST_BLOCK, False, 100_000, 4, id="dense"),
-        pytest.param(10, LONG_LAST_BLOCK, False, 100_000, 48, id="long"),
+        pytest.param(10, LONG_LAST_BLOCK, False, 100_000, 193, id="long"),
         pytest.param(10, SHORT_LAST_BLOCK, False, 100_000, SHORT_LAST_BLOCK, id="short"),
         pytest.param(100, SHORT_LAST_BLOCK, True, 100_000, 300, id="idle"),
         pytest.param(10, SHORT_LAST_BLOCK, False, 200, 201, id="rate_limited"),

@@ -8,8 +8,7 @@ import msgspec
 import pytest
 
 from chainfill.ingest.blocks.block_query import fetch_transaction_logs
-from chainfill.ingest.head import block_reader
-from chainfill.ingest.head.block_queries import PROBATION_BLOCK_COUNT
+from chainfill.ingest.head import block_queries, block_reader
 from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.assurance import AssuranceLevel
@@ -66,24 +65,15 @@ async def open_chain(chain, *faults, has_root=True, **chain_options):
         yield provider, read_blocks
 
 
-async def test_block_costs_one_query_and_its_receipts_if_its_bloom_matches():
-    async with open_chain(CHAIN) as (provider, read_blocks):
+@pytest.mark.parametrize("chain", [CHAIN, ETHEREUM], ids=["unknown", "known"])
+async def test_block_costs_one_query_and_its_receipts_if_its_bloom_matches(chain):
+    async with open_chain(chain) as (provider, read_blocks):
         await read_blocks(300)
         provider.call_counts.clear()
         reads = [await read_blocks(number) for number in range(380, 390)]
     assert [len(read.logs) for read in reads] == [2, 0] * 5
     assert {(read.level, read.needs_recheck) for read in reads} == {(AssuranceLevel.PROVEN, False)}
     assert provider.call_counts == {"eth_getBlockByNumber": 10, "eth_getBlockReceipts": 5, "eth_getLogs": 10}
-
-
-async def test_block_of_a_known_chain_costs_its_receipts_or_else_a_query():
-    async with open_chain(ETHEREUM) as (provider, read_blocks):
-        for number in range(300, 300 + PROBATION_BLOCK_COUNT):
-            await read_blocks(number)
-        provider.call_counts.clear()
-        reads = [await read_blocks(number) for number in range(380, 390)]
-    assert [(len(read.logs), read.level) for read in reads[:2]] == [(2, PROVEN), (0, PROVEN)]
-    assert provider.call_counts == {"eth_getBlockByNumber": 10, "eth_getBlockReceipts": 5, "eth_getLogs": 5}
 
 
 @pytest.mark.parametrize(
@@ -147,8 +137,10 @@ async def test_proven_logs_have_the_transaction_hashes_of_their_header(route):
     assert read.level is AssuranceLevel.PROVEN
 
 
-async def test_proven_block_is_served_and_rechecked_while_queries_fail():
-    async with open_chain(CHAIN, Reply(INTERNAL_ERROR, Route.LOGS)) as (_, read_blocks):
+@pytest.mark.parametrize("chain", [CHAIN, ETHEREUM], ids=["unknown", "known"])
+async def test_proven_block_is_served_and_rechecked_after_a_long_outage_of_queries(monkeypatch, chain):
+    monkeypatch.setattr(block_queries, "OUTAGE_SECONDS", 0)
+    async with open_chain(chain, Reply(INTERNAL_ERROR, Route.LOGS)) as (_, read_blocks):
         read = await read_blocks(400)
     assert (len(read.logs), read.level, read.needs_recheck) == (2, AssuranceLevel.PROVEN, True)
 

@@ -406,18 +406,12 @@ ROWS = [
             )
         ],
     ),
-    *(
-        follow(
-            f"fast_endpoint_without_receipts_alters_logs_beside_a_{name}_one",
-            expected,
-            [NO_RECEIPTS, ALTERED_NEW_LOGS],
-            other_endpoints=[Endpoint(fault)],
-            variants=WITH_ROOT,
-        )
-        for name, fault, expected in (
-            ("slower", Delay(0.15, Route.BLOCKS), EXACT),
-            ("much_slower", Delay(1.5, Route.RECEIPTS), RECHECKED),
-        )
+    follow(
+        "fast_endpoint_without_receipts_alters_logs_beside_a_slower_one",
+        EXACT,
+        [NO_RECEIPTS, ALTERED_NEW_LOGS],
+        other_endpoints=[Endpoint(Delay(0.15, Route.BLOCKS))],
+        variants=WITH_ROOT,
     ),
     follow(
         "endpoint_with_receipts_hangs_beside_one_without",

@@ -25,7 +25,7 @@ from tests.scenarios.faults import (
     match_all,
     replace_blooms,
 )
-from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, Endpoint, Scenario
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import SHORT_CHAIN, format_foreign_hash, omit_across, omit_blocks
 
 CHAIN = Chain(3_000, own=Scattered(15))
@@ -102,6 +102,17 @@ ROWS = [
         Chain(4_200, own=Scattered(37), other=Scattered(9)),
         chain_options={"recheck": False},
         is_recheck_possible=False,
+    ),
+    Scenario(
+        "ranges_lack_half_of_the_newest_third_of_a_bursty_history_under_a_rate_limit",
+        EXACT,
+        [Omit(lambda log, _: log.block > 4_000 and log.block % 2, Route.RANGE), cap_range(200)],
+        Chain(6_000, own=[n for n in range(6_000) if n % 2_000 < 100 or n % 37 == 0], other=Scattered(9)),
+        variants=WITHOUT_ROOT,
+        endpoint_options={"max_requests_per_second": 40},
+        chain_options={"recheck": False},
+        is_recheck_possible=False,
+        timeout_seconds=600,
     ),
     Scenario(
         "outage_at_the_start_is_followed_by_empty_responses",

@@ -30,7 +30,6 @@ from tests.scenarios.scenario import (
     RECHECKED,
     STALLED,
     UNDECIDABLE,
-    WITH_ROOT,
     Endpoint,
     Scenario,
 )
@@ -132,17 +131,16 @@ ROWS = [
     ),
     Scenario("hole", STALLED, [lose_logs(lambda log, _: BOUNDARY < log.block < 2_800)]),
     Scenario(
-        "hole_after_bursts_that_have_spent_the_budget",
+        "hole_after_many_bursts",
         STALLED,
         [lose_logs(lambda log, _: 33_500 < log.block < 34_700), cap_range(1_000)],
         Chain(40_000, own=[n for n in range(0, 40_000, 12) if n % 4_000 < 2_800], other=range(1, 40_000, 2)),
     ),
     Scenario(
-        "hole_of_one_contract_after_bursts_that_have_spent_the_budget",
-        DETECTED,
+        "hole_of_one_contract_after_many_bursts",
+        STALLED,
         [lose_logs(lambda log, _: log.address == OWN and 3_300 < log.block < 3_450), cap_range(100)],
         Chain(4_000, own=[n for n in range(0, 4_000, 6) if n % 500 < 400], other=range(1, 4_000, 2)),
-        variants=WITH_ROOT,
     ),
     Scenario("sparse_chain_without_state_roots", STALLED, [prune_silently(10_000)], SPARSE_CHAIN),
     Scenario(

@@ -23,9 +23,9 @@ from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 
 SHORT_HISTORY_BLOCK_COUNT = 2_048
 """In a history of at most this many blocks, every block without a served log is covered."""
-LONG_HISTORY_SPACINGS, MAX_LONG_HISTORY_HEADER_COUNT = 4, 48
-"""Headers cover little of a longer history, but a few times the distance between its logs show a log index
-that lacks many blocks."""
+LONG_HISTORY_HEADER_COUNT = 192
+"""They cover little of a longer history, but show a log index that lacks many blocks. No rate limit reduces
+them."""
 OLD_WINDOW_COUNT = 2
 """The probe samples the headers of the oldest windows itself."""
 MAX_LOG_BLOCK_COUNT, LOG_BLOCK_SHARE = 64, 0.25
@@ -34,7 +34,7 @@ MAX_SPARSE_SHARE = 0.5
 """If more of a window's blocks have logs, an omission is likely to leave a gap in the log indexes."""
 FIRST_STEP, MAX_STEP = 16, 256
 MAX_RATE_LIMITED_SECONDS = 1.0
-"""The search takes at most this much of a configured rate. A learned limit ends it after the current step."""
+"""A short history takes at most this much of a configured rate. A learned limit ends its search early."""
 MIN_BOUNDED_GAP_LENGTH = 8
 """The state roots at both ends of a shorter gap would save too few headers."""
 MAX_SUSPECT_COUNT = 4
@@ -165,10 +165,9 @@ async def search_gaps(reader: WitnessReader, windows: Sequence[Window], blocks: 
         return []
     logs = LogBatch.concatenate([window.logs or LogBatch.empty() for window in windows])
     is_short = len(blocks) <= SHORT_HISTORY_BLOCK_COUNT
-    spacing = sum(len(window.blocks) for window in windows) / max(1, len(list_log_blocks(logs)))
-    long_count = min(math.ceil(LONG_HISTORY_SPACINGS * spacing), MAX_LONG_HISTORY_HEADER_COUNT)
-    header_count = 2 * len(blocks) if is_short else long_count
-    if (rate := reader.client.endpoint.max_requests_per_second) is not None:
+    header_count = 2 * len(blocks) if is_short else LONG_HISTORY_HEADER_COUNT
+    rate = reader.client.endpoint.max_requests_per_second
+    if is_short and rate is not None:
         header_count = int(min(header_count, rate * MAX_RATE_LIMITED_SECONDS))
     plan = SearchPlan(windows, logs, header_count, is_short)
     index_gap_blocks = set(list_index_gap_blocks(logs))
@@ -182,7 +181,7 @@ async def search_gaps(reader: WitnessReader, windows: Sequence[Window], blocks: 
             ):
                 suspects[header] = suspicion
         has_enough = countOf(suspects.values(), Suspicion.SOURCE_IN_BLOOM) >= MAX_SUSPECT_COUNT
-        if has_enough or (rate is None and reader.client.limits.has_rate_limit):
+        if has_enough or (is_short and rate is None and reader.client.limits.has_rate_limit):
             break
     return heapq.nlargest(MAX_SUSPECT_COUNT, suspects, key=suspects.__getitem__)
 

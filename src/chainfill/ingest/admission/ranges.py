@@ -8,7 +8,6 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
-from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -28,7 +27,6 @@ from chainfill.ingest.admission.witnesses import (
     spread_windows,
 )
 from chainfill.ingest.admission.workarounds import check_shape, find_workaround, serves_known_log
-from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -41,7 +39,6 @@ from chainfill.rpc.validation import MIN_HIDDEN_CAP
 MIN_GAP_SHARE = 0.02
 LONG_GAP_BLOCK_COUNT = 10_000
 MAX_GAP_HEADER_COUNT = 192
-UNFUNDED_GAP_BLOCK_COUNT, MIN_UNFUNDED_HEADER_COUNT = 16, 4
 EDGE_BLOCK_COUNT = 32
 CATCH_UP_HEADER_COUNTS = 64, 1_024
 """With and without unfiltered windows."""
@@ -63,10 +60,6 @@ class ServedRange(NamedTuple):
     """It is the first or one of the last ranges of its task, which may be too short for a random sample."""
 
 
-_gap_checks: WeakKeyDictionary[ChainClient, dict[int, tuple[int, int]]] = WeakKeyDictionary()
-"""By task and endpoint index, the first block of the last unfunded gap, and the checksum of its filter."""
-
-
 class RangeAdmission:
     """Belongs to the stream of one filter."""
 
@@ -77,7 +70,6 @@ class RangeAdmission:
         self._log_filter = log_filter
         self._gaps = GapTracker(first_block)
         self._failure_time: float | None = None
-        self._gap_checks = _gap_checks.setdefault(client, {})
         self._retested_endpoints: set[int] = set()
         """Their shape tests were inconclusive even for a range with logs."""
 
@@ -107,10 +99,8 @@ class RangeAdmission:
             return True
         client = self._client.select_endpoint(endpoint_index, 0)
         with WitnessReader(client, self._log_filter) as reader:
-            async with hold_claim(client, lambda limits: plan_test(limits).needs_claim):
+            async with hold_claim(client, lambda limits: plan_test(limits).has_new_shape):
                 plan = plan_test(client.limits)
-                if plan.unfunded_gap:
-                    self._gap_checks[endpoint_index] = plan.unfunded_gap.start, self._log_filter.checksum
                 may_wait = (
                     self._failure_time is None or time.monotonic() - self._failure_time < MAX_LAG_SECONDS
                 )
@@ -135,17 +125,11 @@ class RangeAdmission:
         gap, spacing = self._gaps.find_gap(served.logs, served.blocks, min_gap_length)
         header_count = GAP_SPACINGS * spacing
         gap = gap[: math.ceil(header_count)] if header_count <= MAX_GAP_HEADER_COUNT else range(0)
-        # All filters of a task stop at about the same block, and the check is the same for each.
-        checked_block, checksum = self._gap_checks.get(endpoint_index, (-MAX_BLOCK, 0))
-        is_checked = (
-            checksum != self._log_filter.checksum and abs(checked_block - gap.stop) < MAX_GAP_HEADER_COUNT
-        )
         first_new_block = max(served.blocks.start, limits.admission.admitted_through + 1)
         return _Plan(
             not all(limits.admission.covers(entry.query.shape, not is_due) for entry in served.queries),
             is_sampled and allowance.allows_samples,
-            gap if allowance.allows_gap_tests else range(0),
-            range(0) if allowance.allows_gap_tests or is_checked else gap[-UNFUNDED_GAP_BLOCK_COUNT:],
+            gap,
             range(first_new_block, served.blocks.stop) if served.is_at_edge else range(0),
             _list_omitted_logs(Query(self._log_filter, served.blocks), served.logs, limits),
         )
@@ -210,16 +194,9 @@ class _Plan(NamedTuple):
     is_sampled: bool
     gap: range
     """The first blocks after the filter's logs have stopped abruptly."""
-    unfunded_gap: range
-    """The last of those, if the budget pays for no headers. They show only a hole of all contracts."""
     new_blocks: range
     """Above the admitted history."""
     omitted_logs: list[ReferenceLog]
-
-    @property
-    def needs_claim(self) -> bool:
-        """Concurrent tasks would all test one shape, or all spend the same credit."""
-        return self.has_new_shape or bool(self.gap)
 
 
 class _RangeTest:
@@ -247,13 +224,10 @@ class _RangeTest:
 
     @property
     def check_weight(self) -> float:
-        """Of the calls for samples and gaps. The others are a condition for using the endpoint."""
+        """Of the calls for a random sample. The others are a condition for serving the range."""
         client, plan = self._reader.client, self._plan
-        if _is_distrusted(client.limits):
-            return 0.0
-        if plan.has_new_shape or plan.new_blocks:
-            return len(plan.gap) * client.endpoint.get_weight("eth_getBlockByNumber")
-        return client.call_weight
+        is_required = plan.has_new_shape or plan.new_blocks or plan.gap
+        return 0.0 if is_required or _is_distrusted(client.limits) else client.call_weight
 
     async def run(self) -> AdmissionReport:
         reader, query, plan, unindexed = self._reader, self._query, self._plan, self._witnesses.logs
@@ -264,7 +238,6 @@ class _RangeTest:
             *([shape_test.read_witnesses()] if tests_shape else []),
             *([self._read_random_sample()] if plan.is_sampled else []),
             *([self._read_suspects(plan.gap, 2)] if plan.gap else []),
-            *([self._read_unfunded_gap(plan.unfunded_gap)] if plan.unfunded_gap else []),
             *([self._read_new_blocks(plan.new_blocks)] if plan.new_blocks else []),
             *map(self._read_known_log, plan.omitted_logs),
         )
@@ -311,16 +284,6 @@ class _RangeTest:
             numbers, self._served.logs, self._reader.log_filter, max_count
         )
         await self._add_blocks([header.number for header in suspects])
-
-    async def _read_unfunded_gap(self, blocks: range) -> None:
-        reader, density = self._reader, self._reader.admission.median_log_density
-        width = reader.get_window_width(density, MAX_WINDOW_LOG_COUNT)
-        logs = (await reader.read_window(blocks[:width])).logs
-        self._witnesses.add_logs(logs)
-        if not logs:
-            count = max(MIN_UNFUNDED_HEADER_COUNT, math.ceil(GAP_SPACINGS / max(density, self._own_density)))
-            suspects = await reader.find_suspects(blocks[-count:], LogBatch.empty(), reader.widest_filter)
-            await self._add_blocks([header.number for header in suspects])
 
     async def _read_new_blocks(self, blocks: range) -> None:
         """A fault may have begun since the history was admitted."""

@@ -1,13 +1,15 @@
 """The `eth_getLogs` call beside the receipts of new blocks, and what it adds to them.
 
 For proven blocks it can only add logs of other transactions, show a stale bloom, and decide the numbering, so
-that it is the backfill's. It is left out if the chain is known to have no such logs, and neither of the other
-purposes applies. Where it is the only evidence of some logs, the `CheckedQueries` replace it.
+that it is the backfill's. No chain id rules those out, so it is always sent. Where it is the only evidence of
+some logs, the `CheckedQueries` replace it.
 """
 
 import asyncio
 import contextlib
 import itertools
+import math
+import time
 from collections.abc import Sequence
 
 import numpy as np
@@ -29,16 +31,12 @@ from chainfill.rpc.log_comparison import find_renumbered, match_any_hash, match_
 from chainfill.rpc.log_filter import UNFILTERED
 from chainfill.runtime.offloading import run_kernels
 from chainfill.runtime.tasks import discard_task
-from chainfill.verification.blocks import is_empty_block
-from chainfill.verification.profiles import is_known_chain
 from chainfill.verification.verdicts import Proven
 
-PROBATION_BLOCK_COUNT = 32
-"""A development network may have the id of a known chain, and logs outside its root."""
-MAX_PROBATION_BLOCKS_PER_READ = 4
-"""A longer read counts as one block, so that a catch-up does not end the probation."""
+OUTAGE_SECONDS = 30.0
+"""Proven blocks are served without `eth_getLogs` only once it has been failing for this long."""
 OPTIONAL_QUERY_SECONDS = 1.5
-"""For how long, beyond two round trips, proven blocks wait for `eth_getLogs`."""
+"""For how long, beyond two round trips, they wait for it from then on."""
 
 
 class BlockQueries:
@@ -51,27 +49,12 @@ class BlockQueries:
         self._checked = CheckedQueries(client)
         self._empty_responses = EmptyResponses()
         self._has_compared_numbering = False
-        self._queried_block_count = 0
-        self._has_read_logs = False
+        self._outage_start_time = math.inf
+        """Of the first query since the last one that was answered."""
         self._has_other_numbering = False
         """The receipts and `eth_getLogs` have numbered a block differently."""
 
-    def may_skip_query(self, read: BlockRead) -> bool:
-        """Tell whether proven receipts would leave nothing for `eth_getLogs` to show."""
-        client, request = self._client, read.request
-        self._has_read_logs |= any(block.logs for block in read.blocks.values())
-        is_numbered = self._has_compared_numbering or not self._has_read_logs
-        return (
-            is_known_chain(client.definition.chain_id)
-            and read.profile.receipt_encoding is not None
-            and self.has_receipts
-            and is_numbered
-            and self._queried_block_count >= PROBATION_BLOCK_COUNT
-            and not (self._has_other_numbering or client.has_system_logs or request.waits_for_receipts)
-            and all(item.number in read.blocks or is_empty_block(item) for item in request.headers)
-        )
-
-    async def query_logs(self, read: BlockRead, receipts: asyncio.Task[None] | None) -> None:
+    async def query_logs(self, read: BlockRead, receipts: asyncio.Task[None]) -> None:
         """Send `eth_getLogs` where the receipts may lack logs. Raises `RpcError`."""
         client, request, profile = self._client, read.request, read.profile
         needs_checks = client.has_system_logs or not self.has_receipts
@@ -80,24 +63,26 @@ class BlockQueries:
             return await self.query_with_checks(read)
         if request.log_filter.addresses is None and not is_filter_allowed(client, UNFILTERED):
             return None
+        self._outage_start_time = min(self._outage_start_time, time.monotonic())
+        outage_time = self._outage_start_time + OUTAGE_SECONDS
         query = asyncio.create_task(self._query_without_checks(request))
         try:
             if is_optional:
-                if receipts is not None:
-                    await asyncio.wait([query, receipts], return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait([query, receipts], return_when=asyncio.FIRST_COMPLETED)
                 if not query.done():
-                    await asyncio.wait([query], timeout=OPTIONAL_QUERY_SECONDS + 2 * client.latency)
+                    timeout = max(OPTIONAL_QUERY_SECONDS + 2 * client.latency, outage_time - time.monotonic())
+                    await asyncio.wait([query], timeout=timeout)
             logs = await query if query.done() or not is_optional else None
         finally:
             discard_task(query)
-        if logs is None and is_optional:
-            read.has_failed_query = True
-        elif logs is None:
-            await self.query_with_checks(read)
-        else:
+        if logs is not None:
             read.queried = QueriedLogs(logs, is_checked=False)
-            block_count = len(request.headers)
-            self._queried_block_count += block_count if block_count <= MAX_PROBATION_BLOCKS_PER_READ else 1
+        elif is_optional and time.monotonic() >= outage_time:
+            read.has_failed_query = True
+            return None
+        else:
+            await self.query_with_checks(read)
+        self._outage_start_time = math.inf
         return None
 
     async def repeat_short_query(self, read: BlockRead) -> None:
@@ -139,7 +124,7 @@ class BlockQueries:
         batches = [block.logs for block in blocks]
         byte_count = sum(batch.nbytes for batch in batches)
         reason = read.explain_unproven()
-        may_gain_logs = read.has_failed_query and not is_known_chain(client.definition.chain_id)
+        may_gain_logs = read.has_failed_query
         if read.queried is None:
             logs = await run_kernels(byte_count, LogBatch.concatenate, batches)
         elif await run_kernels(byte_count, _is_concatenation, read.queried.logs, batches):

@@ -23,7 +23,7 @@ from chainfill.ingest.blocks.range_evidence import may_have_logs
 from chainfill.ingest.head.block_queries import BlockQueries
 from chainfill.ingest.head.evidence import UNREAD, BlockEvidence, EvidenceReader
 from chainfill.ingest.head.reads import BlockRead, HeadLogs, HeadRequest
-from chainfill.ingest.head.receipt_pace import ReceiptPace
+from chainfill.ingest.head.receipt_pace import MIN_DELAY_SECONDS, PROOF_WAIT_SECONDS, ReceiptPace
 from chainfill.ingest.head.unproven_blocks import ADVICE, UnprovenBlocks
 from chainfill.ingest.head.waiting_rules import MAX_TRACKED_BLOCKS, Defect, WaitingRules
 from chainfill.ingest.sources.receipts.reader import get_profile, split_by_size
@@ -47,13 +47,13 @@ PROGRESS_CHECK_SECONDS = 0.1
 
 
 class BlockReader:
-    def __init__(self, client: EndpointClient) -> None:
+    def __init__(self, client: EndpointClient, has_other_endpoints: bool) -> None:
         self.rules = WaitingRules()
         self._client = client
         self._evidence = EvidenceReader(client)
         self._unproven = UnprovenBlocks(client, self._evidence, self.rules)
         self._queries = BlockQueries(client)
-        self._pace = ReceiptPace()
+        self._pace = ReceiptPace(PROOF_WAIT_SECONDS if has_other_endpoints else MIN_DELAY_SECONDS)
         self._part_slots = asyncio.Semaphore(MAX_CONCURRENT_PARTS)
         self._mismatches: dict[bytes, str] = {}
         """By block hash. Only verified receipts replace those that have contradicted a header."""
@@ -146,11 +146,7 @@ class BlockReader:
             last_read = (self._evidence.read_log_index(item, request.log_filter) for item in candidates[-1:])
             await asyncio.gather(self._queries.query_with_checks(read), *last_read)
         else:
-            read.has_skipped_query = self._queries.may_skip_query(read)
             await self._read_receipts_and_logs(read, candidates, may_degrade)
-            if read.has_skipped_query and (read.explain_unproven() or not self._queries.may_skip_query(read)):
-                read.has_skipped_query = False
-                await self._queries.query_logs(read, None)
             await self._queries.repeat_short_query(read)
         if read.queried is not None:
             # A block may have logs although its bloom rules them out.
@@ -192,8 +188,7 @@ class BlockReader:
         request, client = read.request, self._client
         receipts = asyncio.create_task(self._evidence.read_receipts(candidates, request.log_filter))
         try:
-            if not read.has_skipped_query:
-                await self._queries.query_logs(read, receipts)
+            await self._queries.query_logs(read, receipts)
             ready_time = max(time.monotonic(), read.start_time + client.latency)
             deadline = self._pace.compute_deadline(request.headers, read.start_time, ready_time)
             while candidates and not read.is_slow:
@@ -283,9 +278,10 @@ class BlockReader:
         defective = [block.header.number for block in blocks if self._unproven.is_rare(block.defect)]
         lacks_receipts = not all(block.is_complete for block in blocks if block.header.has_transactions)
         needed_receipts = any(block.header.has_transactions for block in blocks)
-        needs_sample = read.has_skipped_query or _ends_without_log(read)
+        needs_sample = _ends_without_log(read)
         needs_recheck = may_gain_logs or reason is not None
-        return HeadLogs(logs, reason, needs_recheck, defective, needed_receipts, lacks_receipts, needs_sample)
+        flags = needed_receipts, lacks_receipts, needs_sample, read.is_slow
+        return HeadLogs(logs, reason, needs_recheck, defective, *flags)
 
 
 def _check_log_count(request: HeadRequest, log_count: int) -> None:

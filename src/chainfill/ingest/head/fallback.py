@@ -1,21 +1,23 @@
 """Chooses among the endpoints for a read of new blocks.
 
 The other endpoints join a read that is slow, whose logs are rejected, or that has no receipts. A result
-without receipts is used only if no endpoint that may have them answers in time.
+without receipts is used only once every other endpoint has none either, is silent, or has failed to supply
+them for `PROOF_WAIT_SECONDS`.
 """
 
 import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable, Coroutine, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Any
 
-from chainfill.ingest.head.reads import HeadLogs
+from chainfill.ingest.head.reads import HeadLogs, HeadRequest
+from chainfill.ingest.head.receipt_pace import PROOF_WAIT_SECONDS
+from chainfill.model.logs.content import have_equal_rows
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RejectedLogsError, RpcError
-from chainfill.rpc.headers import BlockHeader
 from chainfill.runtime.tasks import discard_task
 
 LIVE_DELAY_SECONDS = 1.0
@@ -26,12 +28,18 @@ CATCH_UP_DELAY_SECONDS = 3.0
 SHORT_DELAY_SECONDS = 0.25
 """For an endpoint whose last read another one had to finish, and for one that does not have the block yet."""
 ROUND_TRIPS_PER_READ = 3
-LIVE_WAIT_SECONDS = 2.5
-"""For the receipts of another endpoint. The last confirmation lasts a little longer."""
+SILENCE_SECONDS = 6.5
+"""An endpoint that answers no call for this long is down. A first attempt may time out meanwhile."""
+TRIAL_SECONDS = 2.5
+"""The same for one that has been down since. The last confirmation lasts a little longer."""
+PROBE_SECONDS = 0.5
+"""Between the calls that show whether an awaited endpoint still answers."""
 MIN_BACKOFF_SECONDS = 4.0
 MAX_BACKOFF_SECONDS = 120.0
+MAX_WAIT_SHARE = 0.05
+"""Of the time, which the head spends waiting in vain for one endpoint."""
 
-ReadLogs = Callable[[int], Coroutine[Any, Any, HeadLogs]]
+ReadLogs = Callable[[HeadRequest, int], Coroutine[Any, Any, HeadLogs]]
 
 
 @dataclass
@@ -40,104 +48,170 @@ class _ReceiptsBackoff:
 
     seconds: float = 0.0
     end_time: float = -math.inf
+    absent_block: float = math.inf
+    """The endpoint was silent or lagged at this block, so the backoff ends when it is back at the head."""
 
-    def record_result(self, has_receipts: bool, now: float) -> None:
-        if has_receipts:
-            self.seconds, self.end_time = 0.0, -math.inf
-        elif now >= self.end_time:
+    def record_receipts(self) -> None:
+        self.seconds, self.end_time, self.absent_block = 0.0, -math.inf, math.inf
+
+    def record_failure(self, now: float, waited_seconds: float = 0, absent_block: float = math.inf) -> None:
+        self.absent_block = absent_block
+        if now >= self.end_time:
             self.seconds = min(max(2 * self.seconds, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS)
             self.end_time = now + self.seconds
+        self.end_time = max(self.end_time, now + waited_seconds / MAX_WAIT_SHARE)
+
+    def is_awaited(self, head_block: int, first_block: int, now: float) -> bool:
+        return now >= self.end_time or head_block >= max(self.absent_block + 1, first_block - 1)
 
 
 @dataclass
 class _Race:
     endpoint_index: int
-    headers: Sequence[BlockHeader]
-    read_logs: ReadLogs
+    request: HeadRequest
+    reads: dict[int, asyncio.Task[HeadLogs]] = field(default_factory=dict)
+    """Those whose result is not known yet."""
     is_urgent: asyncio.Event = field(default_factory=asyncio.Event)
     """The other endpoints start at once, since the first will not supply receipts."""
+    unverified: dict[int, HeadLogs] = field(default_factory=dict)
+    rejection: RejectedLogsError | None = None
+    rejected_indexes: set[int] = field(default_factory=set)
 
 
 class HeadFallback:
-    def __init__(self, clients: Sequence[EndpointClient]) -> None:
+    def __init__(self, clients: Sequence[EndpointClient], read_logs: ReadLogs) -> None:
         self._clients = clients
+        self._read_logs = read_logs
         self._overtaken_indexes: set[int] = set()
         self._backoffs = [_ReceiptsBackoff() for _ in clients]
 
-    async def fetch_logs(
-        self, endpoint_index: int, headers: Sequence[BlockHeader], read_logs: ReadLogs
-    ) -> HeadLogs:
-        """Return what `read_logs` does for `endpoint_index`, or for a better endpoint that has `headers`."""
+    async def fetch_logs(self, request: HeadRequest, endpoint_index: int) -> HeadLogs:
+        """Return the logs of `endpoint_index`, or of a better endpoint that has the blocks."""
         if len(self._clients) == 1:
-            return await read_logs(endpoint_index)
-        race = _Race(endpoint_index, headers, read_logs)
-        if self._backoffs[endpoint_index].seconds and self._list_candidates():
+            return await self._read_logs(request, endpoint_index)
+        race = _Race(endpoint_index, request)
+        if self._backoffs[endpoint_index].seconds and self._list_awaited(race):
             race.is_urgent.set()
-        tasks = {
-            index: asyncio.create_task(
-                read_logs(index) if index == endpoint_index else self._hedge_read(race, index)
-            )
-            for index in range(len(self._clients))
-        }
+        first_read = race.reads[endpoint_index] = asyncio.create_task(
+            self._read_logs(request, endpoint_index)
+        )
+        for index in set(range(len(self._clients))) - {endpoint_index}:
+            race.reads[index] = asyncio.create_task(self._hedge_read(race, request, index))
         try:
-            return await self._choose_result(race, dict(tasks))
+            return await self._wait_for_first_result(race) or await self._wait_for_receipts(race)
         finally:
-            if tasks[endpoint_index].done():
+            if first_read.done():
                 self._overtaken_indexes.discard(endpoint_index)
             else:
                 self._overtaken_indexes.add(endpoint_index)
-            for task in tasks.values():
+            for task in race.reads.values():
                 discard_task(task)
 
-    async def _choose_result(self, race: _Race, pending: dict[int, asyncio.Task[HeadLogs]]) -> HeadLogs:
-        unverified: HeadLogs | None = None
-        rejection: RejectedLogsError | None = None
+    async def _wait_for_first_result(self, race: _Race) -> HeadLogs | None:
+        """Return it if it has receipts. Otherwise it is left in `race.unverified`."""
         deadline = None
-        while pending.keys() & (pending if unverified is None else self._list_candidates()):
+        while not race.unverified:
             timeout = None if deadline is None else deadline - time.monotonic()
-            done, _ = await asyncio.wait(
-                pending.values(), timeout=timeout, return_when=asyncio.FIRST_COMPLETED
-            )
-            for index in [index for index, task in pending.items() if task in done or not done]:
-                try:
-                    result = pending.pop(index).result() if done else None
-                except RejectedLogsError as error:
-                    result, rejection = None, error
-                except RpcError:
-                    if unverified is None and rejection is None:
-                        raise
-                    result = None
-                has_receipts = result is not None and not result.lacks_receipts
-                if result is None or result.needed_receipts:
-                    self._backoffs[index].record_result(has_receipts, time.monotonic())
-                if result is not None and has_receipts:
-                    return result
-                unverified = unverified or result
-            if not done:
-                break
+            if not (race.reads and await _wait_for_any(race.reads.values(), timeout)):
+                assert race.rejection is not None
+                raise race.rejection
+            if result := self._collect_results(race):
+                return result
             race.is_urgent.set()
-            if deadline is None:
-                deadline = time.monotonic() + self._compute_wait(race, is_required=unverified is None)
-        if unverified is None:
-            assert rejection is not None
-            raise rejection
-        return unverified
+            latency = max(client.latency for client in self._clients)
+            deadline = deadline or time.monotonic() + CATCH_UP_DELAY_SECONDS + ROUND_TRIPS_PER_READ * latency
+        return None
 
-    def _compute_wait(self, race: _Race, is_required: bool) -> float:
-        """Return the seconds that the other endpoints get once the first has answered."""
-        if not is_required and len(race.headers) <= MAX_LIVE_BLOCK_COUNT:
-            return LIVE_WAIT_SECONDS
-        return CATCH_UP_DELAY_SECONDS + ROUND_TRIPS_PER_READ * max(client.latency for client in self._clients)
+    async def _wait_for_receipts(self, race: _Race) -> HeadLogs:
+        """Return a result with receipts, or the first without once no endpoint is awaited."""
+        watches: dict[int, asyncio.Task[None]] = {}
+        try:
+            while True:
+                self._repeat_reads(race)
+                awaited = self._list_awaited(race) & race.reads.keys()
+                for index in awaited - watches.keys():
+                    watches[index] = asyncio.create_task(self._watch_endpoint(race, index))
+                if not (running := [watches[index] for index in awaited if not watches[index].done()]):
+                    return next(iter(race.unverified.values()))
+                await _wait_for_any([*race.reads.values(), *running])
+                if result := self._collect_results(race):
+                    return result
+        finally:
+            for task in watches.values():
+                discard_task(task)
 
-    def _list_candidates(self) -> set[int]:
-        """Return the indexes of the endpoints that may supply receipts."""
+    def _collect_results(self, race: _Race) -> HeadLogs | None:
+        """Return a finished read that has receipts."""
+        for index in [index for index, task in race.reads.items() if task.done()]:
+            try:
+                result = race.reads.pop(index).result()
+            except RpcError as error:
+                if isinstance(error, RejectedLogsError):
+                    race.rejection = error
+                elif not (race.unverified or race.rejection):
+                    raise
+                if index == race.endpoint_index:
+                    race.rejected_indexes.add(index)
+                continue
+            if not result.lacks_receipts:
+                if result.needed_receipts:
+                    self._backoffs[index].record_receipts()
+                return result
+            race.unverified[index] = result
+            if not result.has_skipped_receipts:
+                self._backoffs[index].record_failure(time.monotonic())
+        return None
+
+    def _repeat_reads(self, race: _Race) -> None:
+        """Receipts may only trail their header, and skipped ones decide between results that differ."""
+        request, results = race.request, list(race.unverified.values())
+        indexes, race.rejected_indexes = race.rejected_indexes, set()
+        if not all(have_equal_rows(result.logs, results[0].logs) for result in results[1:]):
+            request = replace(request, waits_for_receipts=True)
+            for index, result in race.unverified.items():
+                if result.has_skipped_receipts:
+                    indexes.add(index)
+                    result.has_skipped_receipts = False
+        for index in indexes:
+            race.reads[index] = asyncio.create_task(self._hedge_read(race, request, index))
+
+    async def _watch_endpoint(self, race: _Race, index: int) -> None:
+        """Return once the endpoint is silent, or has had `PROOF_WAIT_SECONDS` to supply its receipts."""
+        client, backoff, last = self._clients[index], self._backoffs[index], race.request.headers[-1]
+        is_still_absent = client.limits.lowest_head <= backoff.absent_block < math.inf
+        timeout = TRIAL_SECONDS if is_still_absent else SILENCE_SECONDS
+        start_time, loop = time.monotonic(), asyncio.get_running_loop()
+        has_block, silence = False, asyncio.timeout(timeout)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(PROOF_WAIT_SECONDS), silence:
+                while True:
+                    await asyncio.sleep(PROBE_SECONDS)
+                    with contextlib.suppress(RpcError):
+                        block_hash = await _fetch_block_hash(client, last.number)
+                        has_block = block_hash == last.hash
+                        # One that still lags since its last failure has probably stopped.
+                        if has_block or (block_hash is None and not backoff.seconds):
+                            silence.reschedule(loop.time() + timeout)
         now = time.monotonic()
-        return {index for index, backoff in enumerate(self._backoffs) if now >= backoff.end_time}
+        if has_block and not silence.expired():
+            backoff.record_failure(now, now - start_time)
+        else:
+            backoff.record_failure(now, absent_block=last.number)
 
-    async def _hedge_read(self, race: _Race, other_index: int) -> HeadLogs:
-        """Raises `RpcError` only once both endpoints have replaced the last of `headers`."""
-        client, other, last = self._clients[race.endpoint_index], self._clients[other_index], race.headers[-1]
-        delay = LIVE_DELAY_SECONDS if len(race.headers) <= MAX_LIVE_BLOCK_COUNT else CATCH_UP_DELAY_SECONDS
+    def _list_awaited(self, race: _Race) -> set[int]:
+        """Return the indexes of the endpoints that may supply receipts."""
+        first_block, now = race.request.headers[0].number, time.monotonic()
+        return {
+            index
+            for index, backoff in enumerate(self._backoffs)
+            if backoff.is_awaited(self._clients[index].limits.lowest_head, first_block, now)
+        }
+
+    async def _hedge_read(self, race: _Race, request: HeadRequest, other_index: int) -> HeadLogs:
+        """Raises `RpcError` only once both endpoints have replaced the last block of `request`."""
+        client, other = self._clients[race.endpoint_index], self._clients[other_index]
+        last = request.headers[-1]
+        delay = LIVE_DELAY_SECONDS if len(request.headers) <= MAX_LIVE_BLOCK_COUNT else CATCH_UP_DELAY_SECONDS
         if race.endpoint_index in self._overtaken_indexes:
             delay = SHORT_DELAY_SECONDS
         delay = max(delay, min(ROUND_TRIPS_PER_READ * other.latency, CATCH_UP_DELAY_SECONDS))
@@ -147,11 +221,16 @@ class HeadFallback:
             with contextlib.suppress(RpcError):
                 block_hash = await _fetch_block_hash(other, last.number)
                 if block_hash == last.hash:
-                    return await race.read_logs(other_index)
+                    return await self._read_logs(request, other_index)
                 if block_hash is not None and block_hash == await _fetch_block_hash(client, last.number):
                     break
             await asyncio.sleep(SHORT_DELAY_SECONDS * race.is_urgent.is_set())
         raise client.build_error(f"block {last.number} was replaced while its logs were read")
+
+
+async def _wait_for_any(tasks: Iterable[asyncio.Task[Any]], timeout: float | None = None) -> bool:
+    done, _ = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+    return bool(done)
 
 
 async def _fetch_block_hash(client: EndpointClient, number: int) -> bytes | None:

@@ -1,7 +1,5 @@
 """The complete logs of new blocks, for the head follower and for repairs of unfinalized blocks."""
 
-from functools import partial
-
 from chainfill.ingest.head.block_reader import BlockReader
 from chainfill.ingest.head.fallback import HeadFallback
 from chainfill.ingest.head.reads import HeadLogs, HeadRequest
@@ -14,8 +12,8 @@ class HeadReader:
     def __init__(self, client: ChainClient) -> None:
         clients = [client.get_head_client(index) for index in range(len(client.chain.endpoints))]
         self._clients = clients
-        self._readers = list(map(BlockReader, clients))
-        self._fallback = HeadFallback(clients)
+        self._readers = [BlockReader(item, len(clients) > 1) for item in clients]
+        self._fallback = HeadFallback(clients, self.fetch_endpoint_logs)
 
     def forget_heads(self) -> None:
         """Call after a rollback."""
@@ -24,9 +22,7 @@ class HeadReader:
 
     async def fetch_logs(self, request: HeadRequest, endpoint_index: int) -> HeadLogs:
         """Another endpoint takes over if this one is slow or its logs are rejected. Raises `RpcError`."""
-        return await self._fallback.fetch_logs(
-            endpoint_index, request.headers, partial(self.fetch_endpoint_logs, request)
-        )
+        return await self._fallback.fetch_logs(request, endpoint_index)
 
     async def fetch_endpoint_logs(self, request: HeadRequest, endpoint_index: int) -> HeadLogs:
         has_system_logs = any(client.has_system_logs for client in self._clients)

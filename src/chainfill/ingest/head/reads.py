@@ -42,6 +42,8 @@ class HeadLogs:
     """A block that may have logs has no complete receipts."""
     needs_sample: bool = False
     """No response of `eth_getLogs` has shown that the last block has no logs outside its root."""
+    has_skipped_receipts: bool = False
+    """The endpoint supplies them more slowly than the chain grows."""
 
     @property
     def level(self) -> AssuranceLevel:
@@ -57,6 +59,7 @@ class HeadLogs:
             any(part.needed_receipts for part in parts),
             any(part.lacks_receipts for part in parts),
             any(part.needs_sample for part in parts),
+            any(part.has_skipped_receipts for part in parts),
         )
 
 
@@ -69,7 +72,6 @@ class BlockRead:
     """Those that may have logs, by number."""
     queried: QueriedLogs | None = None
     has_failed_query: bool = False
-    has_skipped_query: bool = False
     is_slow: bool = False
     early_blocks: list[BlockHeader] = field(default_factory=list)
     """Nothing vouches for them unless they were read long enough after they were shown."""

@@ -12,6 +12,8 @@ from chainfill.rpc.headers import BlockHeader
 MIN_DELAY_SECONDS = 1.25
 BLOCK_TIME_SHARE = 0.25
 """Receipts are late if they delay their blocks by more than both of these."""
+PROOF_WAIT_SECONDS = 30.0
+"""Replaces `MIN_DELAY_SECONDS` beside other endpoints, whose unproven logs would be served meanwhile."""
 MIN_LONG_STEP_BLOCKS = 16
 MIN_BACKLOG_SECONDS = 3.0
 """With newer blocks of that much time waiting, they are also late if a long read takes as long as its blocks.
@@ -25,7 +27,8 @@ TRIAL_SECONDS = 60.0
 
 
 class ReceiptPace:
-    def __init__(self) -> None:
+    def __init__(self, min_delay_seconds: float = MIN_DELAY_SECONDS) -> None:
+        self._min_delay_seconds = min_delay_seconds
         self._first_header: BlockHeader | None = None
         self._first_head: tuple[int, float] | None = None
         """Its number, and when it was seen."""
@@ -52,7 +55,7 @@ class ReceiptPace:
         block_seconds = (headers[-1].timestamp - first.timestamp) / (headers[-1].number - first.number or 1)
         block_seconds = min(block_seconds, self._head_interval)
         step_seconds = block_seconds * len(headers)
-        deadline = ready_time + max(MIN_DELAY_SECONDS, BLOCK_TIME_SHARE * step_seconds)
+        deadline = ready_time + max(self._min_delay_seconds, BLOCK_TIME_SHARE * step_seconds)
         is_behind = block_seconds * (self._head_block - headers[-1].number) >= MIN_BACKLOG_SECONDS
         is_long = len(headers) >= MIN_LONG_STEP_BLOCKS
         return min(deadline, start_time + step_seconds) if is_long and is_behind else deadline

@@ -1,4 +1,4 @@
-"""Limits the checks that admission repeats on one endpoint. No I/O and no clock.
+"""Limits the random samples that admission takes of one endpoint. No I/O and no clock.
 
 See journal/admission-budget.md.
 """
@@ -7,12 +7,10 @@ import math
 
 from chainfill.rpc.endpoints.findings import AdmissionReport, CheckAllowance
 
-INITIAL_CREDIT = 32.0
+INITIAL_CREDIT = 288.0
 """In units of one `eth_getLogs` call."""
 CHECK_SHARE = 0.01
 """Each call of a range query adds this much credit."""
-MAX_SAMPLE_DEBT = 256.0
-"""Samples continue this far below zero, so that the headers of one gap do not suspend them."""
 CLAIM_SECONDS = 10.0
 """After this long another task gets the claim, since its holder may have died."""
 
@@ -24,7 +22,7 @@ class CheckBudget:
         self._claim_time = -math.inf
 
     def get_allowance(self) -> CheckAllowance:
-        return CheckAllowance(self._credit > -MAX_SAMPLE_DEBT, self._credit > 0, self._claim)
+        return CheckAllowance(self._credit > 0, self._claim)
 
     def record_fetch(self, call_count: int) -> None:
         self._credit += CHECK_SHARE * call_count

@@ -158,7 +158,6 @@ class AdmissionReport(Struct, omit_defaults=True):
 
 class CheckAllowance(Struct, frozen=True, array_like=True):
     allows_samples: bool = True
-    allows_gap_tests: bool = True
     claim: int = 0
     """Of the task that tests a shape or a gap at present."""
 

@@ -18,7 +18,6 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter, unite_filters
 from chainfill.verification.blocks import can_exclude, is_empty_block
-from chainfill.verification.profiles import is_known_chain
 from chainfill.verification.verdicts import Consistent, Proven, Unavailable, VerifiedBlock
 
 AVOIDANCE_SECONDS = 30.0
@@ -176,9 +175,8 @@ class WindowReader:
     async def _read_outside_logs(
         self, index: int, blocks: dict[int, VerifiedBlock], profile: ChainProfile
     ) -> QueriedLogs:
-        """An unknown chain may have such logs too, and only `eth_getLogs` would show it."""
-        is_known = is_known_chain(self._client.chain.definition.chain_id) and profile.receipt_encoding
-        if not self._filters or (is_known and not profile.has_logs_outside_root):
+        """Any chain may have such logs, and only `eth_getLogs` would show it."""
+        if not self._filters:
             return QueriedLogs({}, [])
         return await self._outside_readers[index].query_blocks(blocks, profile)
 
