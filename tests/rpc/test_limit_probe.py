@@ -141,6 +141,16 @@ async def test_an_outage_leaves_the_limits_unchanged(status, message):
         assert get_learned_limits(permits) == {} and not next(refusals, False)
 
 
+async def test_no_retest_outlives_the_stop_of_its_probe():
+    provider = create_provider("max_topics", *ERRORS[0])
+    async with open_client(provider, WIDE_DEFINITION) as (client, _):
+        await fetch_keys(client, 0, 999, WIDE_DEFINITION)
+        names = "_retest_limit", "_run_search"
+        tasks = [task for task in asyncio.all_tasks() if task.get_coro().__name__ in names]
+        await client.transport.stop_limit_probes(client.chain.endpoints)
+        assert tasks and all(task.done() for task in tasks)
+
+
 async def test_a_limit_is_withdrawn_once_the_endpoint_lifts_it():
     provider = create_provider("max_topics", *ERRORS[0])
     async with open_client(provider, WIDE_DEFINITION) as (client, permits):

@@ -89,10 +89,8 @@ class Term:
         endpoint_state = EndpointStateWriter(
             self._store, self.leadership, self.chain_key, partial(permits.export_state, name)
         )
-        with (
-            resources.cache.use_chain(self.chain_key) as (replica, children),
-            contextlib.ExitStack() as stack,
-        ):
+        async with contextlib.AsyncExitStack() as stack:
+            replica, children = stack.enter_context(resources.cache.use_chain(self.chain_key))
             # The election has fenced the previous leader, so this read sees its last commits. A delayed
             # commit of a failed run makes the next one fail on its sequence number, which restarts the term.
             await replica.synchronize()
@@ -102,6 +100,7 @@ class Term:
             )
             permits.add_chain(chain, await endpoint_state.read_state())
             stack.callback(permits.remove_chain, name)
+            stack.push_async_callback(resources.transport.stop_limit_probes, chain.endpoints)
             resources.apply_account_shares()
             leader = ChainLeader(
                 chain,

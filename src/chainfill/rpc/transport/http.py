@@ -7,7 +7,7 @@ incomplete bodies. See journal/receiving-responses.md.
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
@@ -281,6 +281,11 @@ class RpcTransport:
         for link in self._links.values():
             link.connections.close()
         await asyncio.sleep(0)  # The event loop closes the sockets.
+
+    async def stop_limit_probes(self, endpoints: Iterable[Endpoint]) -> None:
+        """Call before the pool forgets the chain of `endpoints`."""
+        probes = [self.limit_probes.pop(endpoint, None) for endpoint in endpoints]
+        await asyncio.gather(*(probe.stop() for probe in probes if probe is not None))
 
     def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `coroutine` until it ends or the transport closes."""
