@@ -39,6 +39,7 @@ ROWS = [
         endpoint_options={"block_check_calls_per_second": 1_000},
         new_block_count=10,
     ),
+    Scenario("sentinels", EXACT, [cap_range(100)], replace(CHAIN, own=Scattered(400)), address_count=None),
     Scenario("portal", EXACT, [], CHAIN, portal_faults=[]),
     Scenario("arguments_give_nothing", EXACT, [Omit(lambda _, call: call.arguments)], CHAIN),
     Scenario(

@@ -11,7 +11,9 @@ from collections.abc import Collection
 import numpy as np
 from msgspec import Struct
 
+from chainfill.model.abi.model import ArgumentFilter
 from chainfill.model.logs import LogBatch
+from chainfill.model.matching.arguments import unite_arguments
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.permits import EndpointLimits
@@ -29,6 +31,8 @@ MAX_TOLERATED_CALLS = 128
 class SentinelEvent(Struct, frozen=True, array_like=True):
     address: bytes | None
     topic: bytes
+    arguments: ArgumentFilter = ()
+    """One value for each list in the `arguments` of the filter for which it was chosen."""
 
 
 class SentinelEvents:
@@ -55,7 +59,7 @@ class SentinelEvents:
         self._set_events(events, limits)
 
     def needs_sample(self) -> bool:
-        return self._wasted_calls > self._tolerated_calls and not self._log_filter.arguments
+        return self._wasted_calls > self._tolerated_calls
 
     def record_sample(self, logs: LogBatch, block_count: int, limits: EndpointLimits) -> None:
         self._wasted_calls, self._tolerated_calls = 0.0, min(4 * self._tolerated_calls, MAX_TOLERATED_CALLS)
@@ -87,10 +91,10 @@ class SentinelEvents:
             addresses = others.address.view("V20").ravel()
             others = others.take(~np.isin(addresses, addresses[LogFilter(shared_topics, None).match(others)]))
         pairs = [
-            SentinelEvent(None if self._log_filter.addresses is None else bytes(others.address[row]), topic)
+            self._build_event(bytes(others.address[row]), topics)
             for row in range(len(others))
-            for topic in others.get_topics(row)[:1]
-            if topic not in self._saved_topics
+            if len(topics := others.get_topics(row)) > len(self._log_filter.arguments)
+            and topics[0] not in self._saved_topics
         ]
         counts = [(event, count) for event, count in Counter(pairs).most_common() if count - 1 <= max_count]
         sufficient = [event for event, count in counts if (count - 1) * scale >= TARGET_LOG_COUNT]
@@ -103,20 +107,26 @@ class SentinelEvents:
                 remaining_count -= count - 1
         return events
 
+    def _build_event(self, address: bytes, topics: list[bytes]) -> SentinelEvent:
+        lists = zip(self._log_filter.arguments, topics[1:], strict=False)
+        arguments = tuple((topic,) if values else () for values, topic in lists)
+        return SentinelEvent(None if self._log_filter.addresses is None else address, topics[0], arguments)
+
     def _set_events(self, events: list[SentinelEvent], limits: EndpointLimits) -> None:
         topics, addresses = self._log_filter.topics, self._log_filter.addresses
         events = [event for event in events if event.topic not in self._saved_topics]
-        # No sentinel would satisfy the filter's `arguments`.
-        if set(events) == set(self._events) or limits.max_range is None or self._log_filter.arguments:
+        if set(events) == set(self._events) or limits.max_range is None:
             return
         added_addresses = [event.address for event in events]
         if topics is not None:
             topics = tuple(sorted({*topics, *(event.topic for event in events)}))
         if addresses is not None:
             addresses = pack_addresses({*map(bytes, addresses), *filter(None, added_addresses)})
-        widened = LogFilter(topics, addresses)
+        lists = self._log_filter.arguments, *(event.arguments for event in events)
+        widened = LogFilter(topics, addresses, unite_arguments(lists))
         # An event that was chosen for a scan has no address, and one for a list may be far busier in a scan.
         is_suitable = all(added_addresses) == (addresses is not None)
+        is_suitable &= len({tuple(map(bool, arguments)) for arguments in lists}) == 1
         if (
             events
             and is_suitable
