@@ -1,6 +1,6 @@
 """The bodies of a view's `/changes`, which API servers and sinks exchange."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 from msgspec import Meta, Raw, Struct
 
@@ -16,13 +16,13 @@ class ViewColumn(Struct, frozen=True):
 
 
 class ViewUpdateRequest(Struct, forbid_unknown_fields=True):
+    to_block: Annotated[int, Meta(ge=0, le=1 << 62)]
+    """At least that of `cursor`."""
     cursor: str | None = None
     """`poll_cursor` or `next_cursor` of an update, or `resume_cursor` of a 409. None asks for all."""
-    to_block: Literal["latest", "watermark", "finalized"] = "latest"
-    timeout: Annotated[float, Meta(ge=0, le=300)] = 2.0
-    """Also the time to wait for a block after that of a `poll_cursor`."""
     keys: Annotated[list[bytes], Meta(max_length=MAX_REQUESTED_KEYS)] | None = None
-    """Send only these groups, as they were at `cursor`."""
+    """Asks for these groups, whether they have changed or not."""
+    timeout: Annotated[float, Meta(ge=0, le=300)] = 2.0
 
 
 class ViewGroup(Struct, array_like=True, gc=False):
@@ -40,3 +40,4 @@ class ViewUpdate(Struct):
     poll_cursor: str
     """For a copy that has applied all pages."""
     to_block: int
+    branch_epoch: int

@@ -44,7 +44,8 @@ async def run_sql(server, query, **fields):
     ]
 
 
-async def fetch_changes(server, expected_status=200, **body):
+async def fetch_changes(server, to_block, expected_status=200, **body):
+    body["to_block"] = to_block
     return await server.get(
         "views/trades/changes", expected_status, method="POST", body={"timeout": TIMEOUT} | body
     )
@@ -90,12 +91,12 @@ async def check_sql(server, leader):
 
 async def check_new_blocks_and_reorg(server, leader):
     rows, page = list_expected_rows(leader), await server.get("views/trades", limit=1)
-    copy = await fetch_changes(server)
+    copy = await fetch_changes(server, 110)
     assert [row for _, _, row in copy["groups"]] == rows
     await leader.mine_blocks(1)
     await server.wait_for_status(views=[{"name": "trades", "built_block": 111, "error": None}])
     assert await list_rows(server, cursor=page["next_cursor"]) == rows[1:]
-    update = await fetch_changes(server, cursor=copy["poll_cursor"])
+    update = await fetch_changes(server, 111, cursor=copy["poll_cursor"])
     assert [row for _, _, row in update["groups"]] == [r for r in list_expected_rows(leader) if r not in rows]
 
     await leader.reorganize(103, 9)
@@ -104,9 +105,9 @@ async def check_new_blocks_and_reorg(server, leader):
     assert POOL_C.hex() not in json.dumps(list_expected_rows(leader))
     error = await server.get_error("views/trades", 409, cursor=page["next_cursor"], timeout=TIMEOUT)
     assert (error["ancestor_block"], error["resume_cursor"]) == (103, None)
-    error = (await fetch_changes(server, 409, cursor=update["poll_cursor"]))["error"]
+    error = (await fetch_changes(server, 112, 409, cursor=update["poll_cursor"]))["error"]
     reverted = await fetch_changes(
-        server, cursor=error["resume_cursor"], keys=[item[0] for item in copy["groups"]]
+        server, 103, cursor=error["resume_cursor"], keys=[item[0] for item in copy["groups"]]
     )
     assert sorted(map(str, (row for _, _, row in reverted["groups"]))) == list(
         map(str, list_expected_rows(leader, 103))

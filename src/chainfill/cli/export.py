@@ -48,6 +48,7 @@ def export_events(
     query: Annotated[
         str | None, typer.Option("--sql", help="Write the result of this query, or of standard input for -.")
     ] = None,
+    view: Annotated[str | None, typer.Option(help="Write the rows of this view.")] = None,
     chain: Annotated[str | None, typer.Option(help="Needed if there are several chains.")] = None,
     sources: Annotated[list[str] | None, typer.Option("--source", help="Repeat for several.")] = None,
     events: Annotated[
@@ -69,7 +70,7 @@ def export_events(
     api_key: ApiKeyOption = None,
     data_directory: LocalNodeOption = None,
 ) -> None:
-    """Write decoded events, or the whole result of a SQL query, to a file."""
+    """Write decoded events, a view, or the whole result of a SQL query, to a file."""
     url, api_key = resolve_api_access(url, api_key, data_directory)
     file_format = file_format or _infer_format(output)
     if output.exists() and not (overwrite and output.is_file()):
@@ -80,6 +81,10 @@ def export_events(
         "address": addresses or [],
         "from_block": from_block,
     }
+    if view is not None:
+        if query is not None or query_parameters or any(filters.values()):
+            raise ChainfillError("--view takes no filter and no query. Use --sql, in which a view is a table.")
+        query = 'FROM "{}"'.format(view.replace('"', '""'))
     if query is not None and any(filters.values()):
         raise ChainfillError("With --sql, write --source, --event, --address and --from-block in the query.")
     if query is None and query_parameters:

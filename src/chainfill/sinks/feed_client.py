@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from chainfill.api_requests import ApiRequestError, ExactReader, open_response, request_json
 from chainfill.table_feed import ChainUpdate, TableUpdate
+from chainfill.view_feed import ViewUpdate, ViewUpdateRequest
 
 POLL_SECONDS = 2
 SILENCE_TIMEOUT_SECONDS = 10
@@ -59,6 +60,11 @@ class FeedClient:
             *self._access, self._build_path("changes", query), timeout=SILENCE_TIMEOUT_SECONDS
         )
         return msgspec.convert(body, ChainUpdate)
+
+    def fetch_view_update(self, name: str, request: ViewUpdateRequest) -> ViewUpdate:
+        path, body = self._build_path(f"views/{name}/changes", ""), msgspec.to_builtins(request)
+        with open_response(*self._access, path, body, EXPORT_SILENCE_TIMEOUT_SECONDS) as response:
+            return msgspec.json.decode(response.read(), type=ViewUpdate)
 
     def stream_rows(
         self, update: ChainUpdate, tables: Sequence[TableUpdate], first_block: int, last_block: int

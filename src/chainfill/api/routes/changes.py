@@ -82,5 +82,6 @@ async def get_changes(request: web.Request) -> web.Response:
             config_version=cursor.config_version,
             is_current=_is_current(reader) and reader.is_latest_block(snapshot, latest_block),
             reorg_block=None if related is None else find_reorg_block(reader.replica.state, related),
+            views=[view.name for view in snapshot.definition.views or ()],
         )
         return create_json_response(update)

@@ -105,16 +105,17 @@ async def get_changes(request: web.Request) -> web.Response:
     try:
         body = msgspec.json.decode(await request.read(), type=ViewUpdateRequest)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InvalidRequestError(f'Expected a body such as {{"cursor": null}}: {error}') from None
+        raise InvalidRequestError(f'Expected a body such as {{"to_block": 100}}: {error}') from None
     await chain.wait_for_reported_state()
     query_digest = xxhash.xxh32_intdigest(ascii(request.path).encode())
     cursor = None if body.cursor is None else decode_view_cursor(body.cursor, query_digest)
     reader = ViewReader(chain, request.match_info["view"], cursor, context.api_config.sql_timeout_seconds)
     range_request = RangeRequest(to_block=body.to_block, timeout=body.timeout)
-    is_copy_cursor = cursor is not None and cursor.position.last_block is None
-    after_block = (
-        -1 if cursor is None else cursor.position.covered_block if is_copy_cursor else cursor.after_block
-    )
+    after_block = -1 if cursor is None else cursor.after_block
+    if cursor is not None and cursor.position.last_block is None:
+        after_block = cursor.position.covered_block
+    if body.to_block < after_block:
+        raise InvalidRequestError(f"to_block must be at least {after_block}, the block of cursor.")
 
     async def read_groups_of_page(view: PinnedView) -> web.Response:
         async with context.admission.admit_lookup() as slot:
@@ -130,33 +131,16 @@ async def get_changes(request: web.Request) -> web.Response:
             view.encode_page_cursor(query_digest, bound, after_block),
             view.encode_copy_cursor(query_digest),
             view.pinned.last_block,
+            view.pinned.snapshot.feed_position.epoch,
         )
         response = create_json_response(update)
         request[OPEN_REQUEST].hold_response(response.content_length or 0)
         return response
 
     try:
-        if is_copy_cursor:
-            assert cursor is not None
-            last_block = (
-                after_block
-                if body.keys is not None
-                else await _wait_for_block(chain, reader, cursor, range_request)
-            )
-            range_request = replace(range_request, to_block=last_block, start_time=time.monotonic())
         return await reader.read_view(range_request, read_groups_of_page)
     except ReorgError as error:
         if cursor is not None and isinstance(text := error.details["resume_cursor"], str):
             resumed = ViewCursor(decode_token(text, Cursor), cursor.view_digest)
             error.details["resume_cursor"] = encode_cursor(resumed)
         raise
-
-
-async def _wait_for_block(chain: Chain, reader: ViewReader, cursor: ViewCursor, request: RangeRequest) -> int:
-    """Return a block above the cursor's, or at the deadline its own. It never lies below."""
-    request, covered_block = replace(request, cursor=cursor.position), cursor.position.covered_block
-    while (last_block := (await chain.reader.pin(request, reader.selection)).last_block) <= covered_block:
-        if (remaining_seconds := request.deadline - time.monotonic()) <= 0:
-            return covered_block
-        await chain.reader.replica.wait_for_change(remaining_seconds)
-    return last_block

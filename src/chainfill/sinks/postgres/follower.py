@@ -25,6 +25,7 @@ from chainfill.sinks.postgres.errors import (
     is_temporary_error,
 )
 from chainfill.sinks.postgres.schema import ChainSchema, Connection, convert_name, extend_primary_key
+from chainfill.sinks.postgres.view_follower import ViewFollower
 from chainfill.sinks.postgres.writer import TableWriter, WriteHistory, list_isolated_tables
 from chainfill.table_feed import ChainUpdate
 
@@ -46,6 +47,7 @@ class ChainFollower:
         self._has_reached_head = False
         """Finality can overtake a table between two updates, so its watermark alone does not tell."""
         self._history = WriteHistory()
+        self._views = ViewFollower(dsn, client)
         self._fencing_token = -1
         self._log_times: dict[str, float] = {}
 
@@ -96,17 +98,19 @@ class ChainFollower:
         is_idle = False
         try:
             while not (is_idle and history.min_timeout_ms and not history.backoff.has_interrupted_table()):
-                is_idle = self._apply_next_update(schema, waits_for_change=is_idle)
+                is_idle = self._apply_next_update(connection, schema, waits_for_change=is_idle)
             history.min_timeout_ms = 0
         except psycopg.errors.UniqueViolation as violation:
             if not extend_primary_key(connection, violation):
                 raise
 
-    def _apply_next_update(self, schema: ChainSchema, waits_for_change: bool) -> bool:
+    def _apply_next_update(self, connection: Connection, schema: ChainSchema, waits_for_change: bool) -> bool:
         """Return whether nothing remains to be done at present."""
         update_time = schema.read_time()  # A later time could follow a pause and a reorg.
         is_first_update = schema.cursor is None
         update = self._client.fetch_update(schema.cursor, waits_for_change=waits_for_change)
+        if update.reorg_block is not None:
+            self._views.leave_branch(connection, update.reorg_block)
         writer = TableWriter(schema, self._client, update, self._history)
         try:
             # At the head, the only load saves the cursor, so that a block waits for one commit.
@@ -121,6 +125,7 @@ class ChainFollower:
                 raise error.cause from None  # A mistake in the set-up, and there is no copy to keep current.
             raise
         self._load_tables(schema, update)
+        self._views.follow_update(connection, update)
         schema.save_update_time(update, update_time)
         watermarks = schema.get_watermarks(update.tables)
         self._has_reached_head |= update.to_block in watermarks.values()

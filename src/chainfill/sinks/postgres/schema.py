@@ -25,7 +25,7 @@ Connection = psycopg.Connection[tuple[Any, ...]]
 MAX_IDENTIFIER_BYTES = 63
 SYSTEM_COLUMNS = frozenset({"tableoid", "xmin", "xmax", "cmin", "cmax", "ctid"})
 _POSITION_COLUMNS = "block_number, transaction_index, log_index"
-_SETUP_LOCK_ID = int.from_bytes(b"chainfil")
+SETUP_LOCK_ID = int.from_bytes(b"chainfil")
 _TRANSACTION_SETTINGS = """
 SET LOCAL TimeZone = 'UTC';
 SET LOCAL DateStyle = 'ISO';
@@ -110,7 +110,7 @@ def _convert_columns(columns: list[TableColumn]) -> list[TableColumn]:
 
 
 @contextlib.contextmanager
-def _begin_transaction(connection: Connection) -> Iterator[None]:
+def begin_transaction(connection: Connection) -> Iterator[None]:
     with connection.transaction():
         connection.execute(_TRANSACTION_SETTINGS)
         yield
@@ -131,7 +131,7 @@ def extend_primary_key(connection: Connection, error: psycopg.errors.UniqueViola
         " AND conrelid = to_regclass(format('%%I.%%I', chain, table_name))"
         " AND pg_get_constraintdef(oid) = %s"
     )
-    with _begin_transaction(connection):
+    with begin_transaction(connection):
         values = [schema, table, name, f"PRIMARY KEY ({_POSITION_COLUMNS})"]
         if not (schema and table and name and connection.execute(query, values).fetchone()):
             return False
@@ -157,15 +157,15 @@ class ChainSchema:
     def __init__(self, connection: Connection, chain: str) -> None:
         self._connection = connection
         self._chain = convert_name(chain)
-        with _begin_transaction(connection):
-            connection.execute("SELECT pg_advisory_xact_lock(%s)", [_SETUP_LOCK_ID])
+        with begin_transaction(connection):
+            connection.execute("SELECT pg_advisory_xact_lock(%s)", [SETUP_LOCK_ID])
             _create_schema(connection, "chainfill")
             _create_schema(connection, self._chain)
             if connection.execute("SELECT to_regclass('chainfill.chains')").fetchone() == (None,):
                 connection.execute(_SETUP_STATEMENTS)
             if connection.execute("SELECT to_regclass('chainfill.backlogs')").fetchone() == (None,):
                 connection.execute(_BACKLOG_SETUP_STATEMENT)
-        with _begin_transaction(connection):
+        with begin_transaction(connection):
             [(cursor, fencing_token)] = connection.execute(
                 "INSERT INTO chainfill.cursors VALUES (%s) ON CONFLICT (chain)"
                 " DO UPDATE SET fencing_token = cursors.fencing_token + 1 RETURNING cursor, fencing_token",
@@ -230,7 +230,7 @@ class ChainSchema:
     @contextlib.contextmanager
     def open_transaction(self, tables: Iterable[TableUpdate]) -> Iterator[None]:
         """Write only if the database has the cached state of `tables`, so no step is repeated or skipped."""
-        with _begin_transaction(self._connection):
+        with begin_transaction(self._connection):
             query = "SELECT fencing_token, cursor FROM chainfill.cursors WHERE chain = %s FOR SHARE"
             if self._connection.execute(query, [self._chain]).fetchone() != (self.fencing_token, self.cursor):
                 raise ConcurrentWriteError(f"another sink is writing to schema {self._chain}")
