@@ -31,7 +31,9 @@ Unlike the final chunk, no proxy can add that to a body that was cut."""
 class ApiRequestError(ChainfillError):
     """The API server cannot be reached, or it refused."""
 
-    def __init__(self, message: str, code: str | None = None, details: Mapping[str, Any] | None = None) -> None:
+    def __init__(
+        self, message: str, code: str | None = None, details: Mapping[str, Any] | None = None
+    ) -> None:
         """`code` is the API's error code, or None if the server sent none."""
         super().__init__(message)
         self.code = code
@@ -117,7 +119,9 @@ def open_response(
                         response.status == HTTPStatus.TOO_MANY_REQUESTS or "missing_timestamp_block" in error
                     )
                     if not is_retryable or time.monotonic() > deadline:
-                        raise ApiRequestError(_describe_refusal(api_url, response, error), error.get("code"), error)
+                        raise ApiRequestError(
+                            _describe_refusal(api_url, response, error), error.get("code"), error
+                        )
             time.sleep(1)
     except TimeoutError:
         raise ApiRequestError(f"The connection to {api_url} timed out.") from None

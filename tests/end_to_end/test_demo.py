@@ -21,6 +21,7 @@ def test_demo_backfills_five_million_events_and_survives_a_reorg(testbed):
     assert int(re.search(r"Exact: all ([\d,]+) events", output)[1].replace(",", "")) >= 5_000_000
     assert re.search(r"Before: [1-9]\d* pools .* with [1-9]\d* unfinalized events", output)
     assert "The pools and their events are gone" in output
+    assert re.search(r"Exact: its [1-9][\d,]* swaps in [1-9][\d,]* days", output)
     assert "Traceback" not in output
     assert is_range_free(ports.first_port)
 

@@ -1,4 +1,4 @@
-"""A real EVM node with the real Uniswap V2 and V3 contracts, installed from npm on first use."""
+"""A real EVM node with the real contracts of Uniswap and Aave, installed from npm on first use."""
 
 import asyncio
 import fcntl
@@ -19,6 +19,7 @@ NPM_PACKAGES = (
     "@foundry-rs/anvil@1.7.1",
     "@uniswap/v2-core@1.0.1",
     "@uniswap/v3-core@1.0.1",
+    "@aave/core-v3@1.19.3",
     "viem@2.58.15",
     "ethers@6.18.0",
     "@subsquid/portal-client@0.10.0",

@@ -27,7 +27,11 @@ from chainfill.testbed.timeline import ChainTimeline
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks, verify_ranges
 
 REORG_DEPTH = 64
+VIEW_TIMEOUT_SECONDS = 120
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+VIEW_SQL = """\
+SELECT address AS pool, block_timestamp::DATE AS day, count(*) AS swap_count, sum(abs(amount0)) AS volume
+FROM V3Pool_Swap GROUP BY ALL"""
 
 console = Console(highlight=False, markup=False, soft_wrap=True)
 
@@ -51,6 +55,8 @@ def run_steps(
                 Simulator(directory, "demo", seed=seed, scale=scale, node_count=2)
             )
         chain = simulator.chain
+        with simulator.config_path.open("a") as file:
+            file.write(f'\n[views.pool_days]\nsql = """\n{VIEW_SQL}"""\n')
         truth = chain.get("truth")
         console.print(
             f"{truth['to_block']:,} blocks with {truth['event_count']:,} matching events from "
@@ -75,7 +81,10 @@ def run_steps(
         chain.run_action("resume")
 
         _print_heading("5. Queries")
-        _show_queries(indexer.api)
+        pool = _show_queries(indexer.api)
+
+        _print_heading("6. A maintained view")
+        _show_view(indexer.api, chain, pool)
 
         if not exit_when_done:
             _print_heading("Following the head")
@@ -161,7 +170,9 @@ def _show_reorg(indexer: Indexer, chain: SimulatorClient) -> None:
     )
 
 
-def _show_queries(client: ApiClient) -> None:
+def _show_queries(client: ApiClient) -> str:
+    """Return the pool of the latest swap."""
+
     def show_query(title: str, resource: str, **parameters: object) -> list[dict[str, str]]:
         start_time = time.monotonic()
         items: list[dict[str, str]] = client.get(resource, **parameters)[resource]
@@ -175,3 +186,20 @@ def _show_queries(client: ApiClient) -> None:
     show_query("The events of its transaction", "events", transaction_hash=swap["transaction_hash"])
     show_query("The first events of its pool", "events", address=swap["address"], limit=100)
     show_query("The creation of that pool", "children", address=swap["address"])
+    return swap["address"]
+
+
+def _show_view(client: ApiClient, chain: SimulatorClient, pool: str) -> None:
+    console.print(f"[views.pool_days] in the config:\n{VIEW_SQL}\n")
+    history = client.get("views/pool_days", pool=pool, limit=10_000, timeout=VIEW_TIMEOUT_SECONDS)
+    days = chain.get("swaps", address=pool, to_block=history["to_block"])["totals"]
+    totals = [(row["swap_count"], row["volume"]) for row in history["rows"]]
+    if totals != [(day["count"], day["volume"]) for day in days]:
+        raise GroundTruthMismatchError(f"pool_days has the totals {totals} for {pool}")
+    parameters, start_time = {"pool": pool, "order": "desc", "limit": 3}, time.monotonic()
+    rows = client.get("views/pool_days", **parameters)["rows"]
+    console.print(f"That pool's latest days: {len(rows)} in {1000 * (time.monotonic() - start_time):.0f} ms")
+    console.print(f"curl '{client.chain_url}/views/pool_days?{urlencode(parameters)}'", style="cyan")
+    console.print("\n".join(map(json.dumps, rows)))
+    swap_count = sum(day["count"] for day in days)
+    console.print(f"Exact: its {swap_count:,} swaps in {len(days):,} days match the ground truth.")

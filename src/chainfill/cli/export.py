@@ -83,7 +83,9 @@ def export_events(
     }
     if view is not None:
         if query is not None or query_parameters or any(filters.values()):
-            raise ChainfillError("--view takes no filter and no query. Use --sql, in which a view is a table.")
+            raise ChainfillError(
+                "--view takes no filter and no query. Use --sql, in which a view is a table."
+            )
         query = 'FROM "{}"'.format(view.replace('"', '""'))
     if query is not None and any(filters.values()):
         raise ChainfillError("With --sql, write --source, --event, --address and --from-block in the query.")

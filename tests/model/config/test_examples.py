@@ -5,10 +5,12 @@ import pytest
 
 from chainfill.model.abi import load_abi
 from chainfill.model.config import load_config, parse_config
+from tests.harness.aave import find_aave_artifact
 
 REPOSITORY = Path(__file__).parents[3]
 EXPECTED_SOURCES = {
-    "aave-v3.toml": (1, ["LendingPool"]),
+    "aave-v3.toml": (1, ["LendingPool", "Configurator", "PositionToken"]),
+    "erc20-balances.toml": (1, ["Token"]),
     "six-chains.toml": (6, ["PoolFactory", "Pool", "LendingPool"]),
     "uniswap-v2.toml": (1, ["PairFactory", "Pair"]),
     "uniswap-v3.toml": (1, ["PoolFactory", "Pool"]),
@@ -45,6 +47,7 @@ def test_optimism_has_the_pools_from_before_its_regenesis_beside_its_factory(exa
 
 def test_example_events_are_those_of_the_deployed_contracts(examples, real_data_directory):
     paths = [*real_data_directory.glob("abi/Uniswap*"), real_data_directory / "abi/AaveV3Pool.json"]
+    paths += map(find_aave_artifact, ("AToken", "PoolConfigurator"))
     layouts = {event.layout for path in paths for event in load_abi(path)}
     for config in examples.values():
         for source in config.chains["ethereum"].definition.sources:

@@ -1,7 +1,5 @@
 """A chain's views, pages of their rows, and the changes that a copy needs."""
 
-import time
-from dataclasses import replace
 from typing import cast
 
 import msgspec
@@ -10,7 +8,7 @@ from aiohttp import web
 
 from chainfill.api import models
 from chainfill.api.admission.control import MAX_SMALL_PAGE_ROWS
-from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain
+from chainfill.api.context import CONTEXT, OPEN_REQUEST
 from chainfill.api.parameters import VIEW_PARAMETERS, Query, check_no_parameters
 from chainfill.api.responses import create_json_response
 from chainfill.api.view_reads import PinnedView, ViewCursor, ViewReader, decode_view_cursor

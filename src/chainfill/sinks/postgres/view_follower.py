@@ -190,7 +190,9 @@ class ViewFollower:
         finalized_block = min(to_block, -1 if update.finalized_block is None else update.finalized_block)
         try:
             with self._branch_lock, table.open_transaction() as stored:
-                is_near = stored.watermark is not None and finalized_block <= stored.watermark + MAX_LOCKED_BLOCKS
+                is_near = (
+                    stored.watermark is not None and finalized_block <= stored.watermark + MAX_LOCKED_BLOCKS
+                )
                 if is_near or finalized_block < 0:
                     copy = _ViewCopy(self._client, table, stored, finalized_block, update.branch_epoch)
                     copy.copy_changes(to_block, may_reload=finalized_block < 0)
@@ -198,7 +200,9 @@ class ViewFollower:
         except _ReloadError:
             pass
         with table.open_transaction() as stored:
-            _ViewCopy(self._client, table, stored, finalized_block).copy_changes(finalized_block, may_reload=True)
+            _ViewCopy(self._client, table, stored, finalized_block).copy_changes(
+                finalized_block, may_reload=True
+            )
         with self._branch_lock, table.open_transaction() as stored:
             copy = _ViewCopy(self._client, table, stored, finalized_block, update.branch_epoch)
             copy.copy_changes(to_block, may_reload=False)
@@ -216,4 +220,6 @@ class ViewFollower:
     def _log_failure(self, subject: str, error: Exception) -> None:
         if time.monotonic() >= self._log_times.get(subject, -math.inf) + LOG_INTERVAL_SECONDS:
             self._log_times[subject] = time.monotonic()
-            logger.warning("%s: cannot update %s: %s (retrying)", self._client.chain, subject, describe_error(error))
+            logger.warning(
+                "%s: cannot update %s: %s (retrying)", self._client.chain, subject, describe_error(error)
+            )

@@ -104,7 +104,7 @@ class ViewTable:
 
     @contextmanager
     def open_transaction(self) -> Iterator[StoredView]:
-        """It locks the view's row, so a second sink is safe. A table that the user has dropped starts again."""
+        """It locks the view's row, so a second sink is safe. A dropped table is loaded again."""
         with begin_transaction(self._connection):
             self._connection.execute("SET LOCAL lock_timeout = 2000")
             [(*fields, columns, table)] = self._execute(
@@ -135,7 +135,9 @@ class ViewTable:
         if not self._columns:
             statement = SQL("CREATE TABLE {} ({} uuid PRIMARY KEY)")
             self._connection.execute(statement.format(self._identifier, Identifier(ID_COLUMN)))
-        actions = [SQL("DROP {}").format(Identifier(item[0])) for item in self._columns if item not in columns]
+        actions = [
+            SQL("DROP {}").format(Identifier(item[0])) for item in self._columns if item not in columns
+        ]
         actions += [
             SQL("ADD {} {}").format(Identifier(name), SQL(type_))
             for name, type_ in columns
@@ -151,7 +153,9 @@ class ViewTable:
         ids = [_get_group_id(group.key) for group in groups]
         self._delete_groups(ids)
         names = SQL(", ").join(map(Identifier, [ID_COLUMN, *(name for name, _ in self._columns)]))
-        with self._connection.cursor().copy(SQL("COPY {} ({}) FROM STDIN").format(self._identifier, names)) as copy:
+        with self._connection.cursor().copy(
+            SQL("COPY {} ({}) FROM STDIN").format(self._identifier, names)
+        ) as copy:
             for group_id, group in zip(ids, groups, strict=True):
                 if (row := msgspec.json.decode(group.row)) is not None:
                     copy.write_row([group_id, *map(_convert_value, row.values())])
@@ -159,7 +163,8 @@ class ViewTable:
             self._execute(
                 "INSERT INTO chainfill.unfinalized_groups SELECT %(chain)s, %(table_name)s, *"
                 " FROM unnest(%(ids)s::uuid[], %(keys)s::bytea[], %(blocks)s::bigint[])"
-                " ON CONFLICT (chain, table_name, group_id) DO UPDATE SET block_number = excluded.block_number",
+                " ON CONFLICT (chain, table_name, group_id)"
+                " DO UPDATE SET block_number = excluded.block_number",
                 ids=[ids[index] for index in indexes],
                 keys=[groups[index].key for index in indexes],
                 blocks=[groups[index].block_number for index in indexes],
