@@ -17,7 +17,6 @@ from chainfill.ingest.sources.portal.admission import explain_unused_portal
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
-from chainfill.verification.profiles import get_known_profile, is_known_chain
 
 LOGS, HEADERS, CHAIN_ID = "eth_getLogs", "eth_getBlockByNumber", "eth_chainId"
 BLOCK_RECEIPTS, SINGLE_RECEIPTS = "eth_getBlockReceipts", "eth_getTransactionReceipt"
@@ -62,7 +61,6 @@ IDLE_POLL_SECONDS = 2.9
 FAST_BLOCK_SECONDS, BLOCKS_PER_FAST_POLL, MIN_POLL_SECONDS = 0.22, 3.75, 0.3
 FAST_FINALITY_POLLS_PER_SECOND = 1 / 8
 SUBSCRIPTION_POLLS_PER_SECOND = 1 / 2
-LOG_SAMPLES_PER_SECOND = 0.1
 
 Calls = dict[str, Estimate]
 """By method."""
@@ -240,7 +238,7 @@ def _estimate_block_reads(survey: Survey, block_count: float) -> Calls:
 def _estimate_head_calls(chain: ChainConfig, survey: Survey) -> Calls:
     if (seconds := survey.block_seconds) is None:
         return {}
-    blocks, chain_id = 1 / seconds, chain.definition.chain_id
+    blocks = 1 / seconds
     polls = min(LIVE_POLLS_PER_SECOND, 1 / IDLE_POLL_SECONDS + 2 * blocks)
     finality_polls = min(FINALITY_POLLS_PER_SECOND, blocks / 2)
     if seconds < FAST_BLOCK_SECONDS:
@@ -252,9 +250,7 @@ def _estimate_head_calls(chain: ChainConfig, survey: Survey) -> Calls:
     else:
         # A poll is the header of its newest block.
         calls = _add_calls(calls, {HEADERS: ONE * (polls - steps + finality_polls), CHAIN_ID: ONE * steps})
-    profile = get_known_profile(chain_id)
-    is_proven = is_known_chain(chain_id) and not profile.has_logs_outside_root
-    calls = _add_calls(calls, {LOGS: ONE * min(steps, LOG_SAMPLES_PER_SECOND if is_proven else steps)})
+    calls = _add_calls(calls, {LOGS: ONE * steps})
     return {method: estimate * HEAD_VARIATION * SECONDS_PER_DAY for method, estimate in calls.items()}
 
 
