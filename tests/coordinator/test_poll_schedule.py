@@ -7,7 +7,7 @@ from itertools import accumulate, pairwise
 
 import pytest
 
-from chainfill.coordinator.head.poll_schedule import PollSchedule
+from chainfill.coordinator.head.poll_schedule import PollPace, PollSchedule
 
 BLOCK_COUNT = 1_000
 ARRIVALS = {
@@ -58,3 +58,12 @@ def test_poll_that_confirms_nothing_is_repeated_at_once_although_no_block_is_due
 def test_polls_overlap_only_on_a_slow_endpoint_that_answers(changes, calls_per_second, expected_time):
     schedule = PollSchedule(**{"pending_count": 1, "start_time": 0, "latency": 1} | changes)
     assert schedule.get_next_time(0.3, True, calls_per_second) == pytest.approx(expected_time)
+
+
+@pytest.mark.parametrize(("chain_count", "expected"), [(1, 0), (16, 0), (26, 0.5), (50, 1.25)])
+def test_overloaded_process_polls_many_chains_less_often_until_it_recovers(chain_count, expected):
+    pace = PollPace()
+    for cpu_share, step_count, interval in (0.8, 8, 0), (1, 8, expected), (0.8, 8, expected), (0.5, 28, 0):
+        for _ in range(step_count):
+            pace.record_load(cpu_share, chain_count, 0.25)
+        assert pace.min_interval == pytest.approx(interval)

@@ -58,6 +58,24 @@ async def test_replicas_share_calls(location, monkeypatch):
     assert len(sizes) <= 4
 
 
+async def test_read_that_expects_no_entry_needs_one_range_and_misses_nothing(location, monkeypatch):
+    async with await open_metadata_store(location) as store:
+        await append_entry(store, "chain0", 1)
+        [replica] = await load_replicas(store, 1)
+        calls, get_ranges = [], store.get_ranges
+        monkeypatch.setattr(store, "get_ranges", lambda ranges: calls.append(ranges) or get_ranges(ranges))
+        await replica.synchronize(is_batched=True, expects_entries=False)
+        assert len(calls) == 1
+
+        await append_entry(store, "chain0", 2)
+        await replica.synchronize(is_batched=True, expects_entries=False)
+        assert replica.state.sequence == 2
+
+        await store.transact({}, {"log/chain0/head": b"1"}, [(f"log/chain0/entry/{2:020d}", "log/chain0/f")])
+        with pytest.raises(StoreReplacedError):
+            await replica.synchronize(is_batched=True, expects_entries=False)
+
+
 async def test_batched_read_applies_no_entry_of_a_replaced_store(location):
     async with await open_metadata_store(location) as store:
         await append_entry(store, "chain0", 1)

@@ -93,6 +93,13 @@ class LiveFeed:
         watermark = self._get_watermark()
         return watermark is None or replica.is_confirmed(watermark)
 
+    def _get_fresh_seconds(self) -> float:
+        """Return how long a confirmed watermark stays so at least, unless an entry arrives."""
+        replica = self._reader.replica
+        return MAX_REPORT_AGE_SECONDS - max(
+            replica.get_read_age(), replica.get_report_age(replica.state.confirmation)
+        )
+
     async def run(self) -> None:
         self.is_closed = False
         try:
@@ -122,8 +129,15 @@ class LiveFeed:
         watermarks: list[int | None] = []
         watermark_sequence = -1
         while True:
-            await reader.replica.wait_for_change(CHECK_INTERVAL_SECONDS)
+            now, seconds = time.monotonic(), CHECK_INTERVAL_SECONDS
+            if reader.replica.state.sequence == watermark_sequence and self._is_confirmed():
+                seconds = max(
+                    seconds, min(heartbeat_time + HEARTBEAT_SECONDS - now, self._get_fresh_seconds())
+                )
+                self._confirmation_time = now + seconds - CHECK_INTERVAL_SECONDS
+            await reader.replica.wait_for_change(seconds)
             now, state = time.monotonic(), reader.replica.state
+            self._confirmation_time = min(self._confirmation_time, now)
             if state.sequence != watermark_sequence:
                 watermark_sequence = state.sequence
                 watermarks = [state.get_watermark(definition) for definition in state.definitions]

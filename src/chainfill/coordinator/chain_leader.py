@@ -13,6 +13,7 @@ from chainfill.coordinator.committer import CommitCallback, Committer, PutsConte
 from chainfill.coordinator.deployment_checker import check_deployments
 from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.coordinator.head.driver import HeadDriver
+from chainfill.coordinator.head.poll_schedule import PollPace
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.numbering.checker import NumberingChecker
@@ -96,6 +97,7 @@ class ChainLeader:
         transport: RpcTransport,
         permits: LocalPermitSource,
         endpoint_state: EndpointStateWriter,
+        poll_pace: PollPace | None = None,
     ) -> None:
         self.name = chain.definition.name
         self.key = chain.definition.key
@@ -136,6 +138,7 @@ class ChainLeader:
             permits,
             self._has_backlog,
             lambda: self.scheduler.sizer.ignores_slow_start,
+            poll_pace,
         )
         self._head.network_guard.restore_mismatches()
         self.collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)

@@ -102,6 +102,7 @@ class Coordinator:
             self._dispatcher,
             active.config.api.sql_timeout_seconds,
             self._monitor.apply_account_shares,
+            self._monitor.poll_pace,
         )
 
     async def run(self, thread: ElectionThread) -> None:

@@ -10,6 +10,7 @@ from chainfill.coordinator.chain_cache import ChainCache
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.endpoint_state import EndpointStateWriter
+from chainfill.coordinator.head.poll_schedule import PollPace
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.pruning import Pruner
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
@@ -47,6 +48,7 @@ class LeaderResources:
     query_timeout: float
     apply_account_shares: Callable[[], None]
     """Called when a chain has joined `permits`."""
+    poll_pace: PollPace | None = None
 
 
 class Term:
@@ -112,6 +114,7 @@ class Term:
                 resources.transport,
                 permits,
                 endpoint_state,
+                resources.poll_pace,
             )
             await leader.resume_repairs()
             pruner = Pruner(

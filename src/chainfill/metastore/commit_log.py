@@ -120,9 +120,11 @@ class CommitLog:
     async def read_last_sequence(self) -> int:
         return int(await self._store.get(self._head_key) or 0)
 
-    async def wait_for_entries(self, after_sequence: int, timeout: float) -> None:
-        """Return when an entry after `after_sequence` is likely to exist, or after `timeout` seconds."""
-        await self._store.wait_for_value(self._head_key, lambda head: int(head) > after_sequence, timeout)
+    async def wait_for_entries(self, after_sequence: int, timeout: float) -> bool:
+        """Return True when an entry after `after_sequence` is likely to exist, or False after `timeout`."""
+        return await self._store.wait_for_value(
+            self._head_key, lambda head: int(head) > after_sequence, timeout
+        )
 
     async def write_checkpoint(self, leadership: Leadership, sequence: int, payload: bytes) -> None:
         """Store `payload` as the state after the committed entry `sequence`, and truncate the log."""

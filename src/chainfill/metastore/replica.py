@@ -57,14 +57,14 @@ class ChainReplica:
 
     async def run(self, watches_log: bool = True) -> None:
         """Follow the log until cancelled. Without `watches_log`, the state lags by up to a read interval."""
-        is_available = True
+        is_available = expects_entries = True
         with self._batched_reads.add_follower():
             while True:
                 try:
-                    await self.synchronize(is_batched=True)
+                    await self.synchronize(is_batched=True, expects_entries=expects_entries)
                     is_available = True
                     if watches_log:
-                        await self.log.wait_for_entries(
+                        expects_entries = await self.log.wait_for_entries(
                             self.state.sequence, get_tick_delay(READ_INTERVAL_SECONDS)
                         )
                     else:
@@ -75,19 +75,23 @@ class ChainReplica:
                     is_available = False
                     await asyncio.sleep(RETRY_SECONDS)
 
-    async def synchronize(self, is_batched: bool = False) -> None:
+    async def synchronize(self, is_batched: bool = False, expects_entries: bool = True) -> None:
         """Apply every entry that was committed before this call. Concurrent calls are safe.
 
         With `is_batched`, the read may wait briefly to share a call with those of other chains.
+        Unless it `expects_entries`, it reads the last sequence number first, which is then all that it needs.
         """
         is_batched &= self._can_share_reads
         store, log = (self._batched_reads, self._batched_log) if is_batched else (self.store, self.log)
         start_time, start_sequence = read_boot_clock(), self.state.sequence
         self._can_share_reads = False
         try:
-            tail = await log.read(start_sequence)
-            is_empty = tail.checkpoint is None and not tail.entries
-            is_shortened = is_empty and await log.read_last_sequence() < start_sequence
+            if not expects_entries and await log.read_last_sequence() == start_sequence:
+                tail, is_shortened = LogTail(None, 0, []), False
+            else:
+                tail = await log.read(start_sequence)
+                is_empty = tail.checkpoint is None and not tail.entries
+                is_shortened = is_empty and await log.read_last_sequence() < start_sequence
             await store.check_store_id()
         except StoreReplacedError:
             self._discard_state()

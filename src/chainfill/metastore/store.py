@@ -151,8 +151,8 @@ class MetadataStore(ABC):
                 pass
             await asyncio.sleep(WATCH_RETRY_SECONDS)
 
-    async def wait_for_value(self, key: str, predicate: Callable[[bytes], bool], timeout: float) -> None:
-        """Return once `key` has a value that satisfies `predicate`, or after `timeout` seconds.
+    async def wait_for_value(self, key: str, predicate: Callable[[bytes], bool], timeout: float) -> bool:
+        """Return True once `key` has a value that satisfies `predicate`, or False after `timeout` seconds.
 
         This is a hint: the value may be stale, and an unavailable store only causes the timeout.
         """
@@ -163,6 +163,8 @@ class MetadataStore(ABC):
             async with asyncio.timeout(timeout):
                 while watch.value is None or not predicate(watch.value):
                     await watch.changed.wait()
+                return True
+        return False
 
     async def close(self) -> None:
         tasks = [watch.task for watch in self._watches.values()]

@@ -21,6 +21,7 @@ from chainfill.coordinator.head.linker import Linker
 from chainfill.coordinator.head.poll_schedule import (
     MAX_LIVE_POLL_SECONDS,
     MIN_BACKFILL_POLL_SECONDS,
+    PollPace,
     get_backfill_interval,
 )
 from chainfill.coordinator.head.poller import EndpointPoller
@@ -72,7 +73,9 @@ class HeadDriver:
         permits: LocalPermitSource,
         has_backlog: Callable[[], bool],
         are_calls_cheap: Callable[[], bool] = lambda: False,
+        pace: PollPace | None = None,
     ) -> None:
+        self._pace = pace or PollPace()
         state: ChainState = replica.state
         self._name, self._replica, self._state, self._committer = (
             chain.definition.name,
@@ -461,9 +464,10 @@ class HeadDriver:
                 return IDLE_POLL_SECONDS
             if choice.line and choice.line[0].branch.gap and schedule.latency < MAX_LIVE_POLL_SECONDS:
                 return MAX_LIVE_POLL_SECONDS
-            return schedule.get_live_interval(
+            interval = schedule.get_live_interval(
                 len(self._pollers), poller.has_announcements, choice.reason is not None
             )
+            return max(interval, self._pace.min_interval)
         if now < self._poll_request_time + IDLE_POLL_SECONDS:
             return MAX_LIVE_POLL_SECONDS
         is_urgent = schedule.has_failed or choice.reason or choice.lead is None or follower.is_base_disputed

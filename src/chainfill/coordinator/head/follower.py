@@ -75,6 +75,7 @@ class HeadFollower:
         """Both as of `choice`."""
         self._first_missing: tuple[int, dict[str, int]] = -1, {}
         """A sequence number, and by version the results of `find_first_missing` for it."""
+        self._indexable: tuple[int, list[ChainDefinition]] = -1, []
         self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
         self._confirming_poll = Poll(-math.inf, -1)
         self._is_dispute_inherited = state.first_disputed_block < MAX_BLOCK
@@ -172,7 +173,10 @@ class HeadFollower:
         return self._state.coverage.get_frontier(definition, -1) >= base_block
 
     def list_indexable_definitions(self) -> list[ChainDefinition]:
-        return list(filter(self.can_index, self._state.definitions))
+        state = self._state
+        if self._indexable[0] != state.sequence:
+            self._indexable = state.sequence, list(filter(self.can_index, state.definitions))
+        return self._indexable[1]
 
     def find_first_missing(self, definition: ChainDefinition) -> int:
         state = self._state

@@ -33,12 +33,39 @@ MAX_RATE_SHARE = 0.3
 """Polls must leave most of a rate limit to the headers and logs."""
 RELAXED_POLL_SECONDS = 2.0
 """Beside a subscription, whose announcements the polls date."""
+OVERLOADED_CPU_SHARE, RELAXED_CPU_SHARE = 0.85, 0.7
+PACE_RISE_RATE, PACE_FALL_RATE = 0.6, 0.2
+UNPACED_CHAIN_COUNT = 16
+"""With so few, the polls are not what overloads a process."""
+PACE_SECONDS_PER_CHAIN = 0.05
+MAX_PACED_POLL_SECONDS = 1.25
+"""A longer pause would cost a log entry before each poll."""
 
 
 def get_backfill_interval(calls_per_second: float) -> float:
     """Return the seconds between polls while nobody can read the head."""
     seconds = CALLS_PER_BACKFILL_POLL / calls_per_second
     return min(max(seconds, MIN_BACKFILL_POLL_SECONDS), MAX_BACKFILL_POLL_SECONDS)
+
+
+class PollPace:
+    """Slows the polls of a process that has more chains than it can follow at their own intervals.
+
+    Most of a chain's CPU time is spent for each poll, not for each block. And an overloaded process takes its
+    own delays for latency, at which it would poll even more often.
+    """
+
+    def __init__(self) -> None:
+        self.min_interval = 0.0
+
+    def record_load(self, cpu_share: float, chain_count: int, seconds: float) -> None:
+        """`cpu_share` is that of the last `seconds`."""
+        if cpu_share > OVERLOADED_CPU_SHARE:
+            self.min_interval = max(self.min_interval, URGENT_POLL_SECONDS) + PACE_RISE_RATE * seconds
+        elif cpu_share < RELAXED_CPU_SHARE:
+            self.min_interval = max(0.0, self.min_interval - PACE_FALL_RATE * seconds)
+        max_interval = (chain_count - UNPACED_CHAIN_COUNT) * PACE_SECONDS_PER_CHAIN
+        self.min_interval = max(0.0, min(self.min_interval, max_interval, MAX_PACED_POLL_SECONDS))
 
 
 @dataclass

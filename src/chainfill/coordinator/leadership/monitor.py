@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from chainfill.coordinator.chain_cache import ChainCache
 from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.head.poll_schedule import PollPace
 from chainfill.coordinator.leadership.account_shares import list_divided_accounts
 from chainfill.coordinator.leadership.election import ClusterView, Election
 from chainfill.coordinator.leadership.handover import HandoverPolicy, HeadFreshness
@@ -61,6 +62,7 @@ class LeaderMonitor:
         """`terms` is a live view, by chain key."""
         self.chains: Mapping[str, ChainConfig] = {}
         """All configured ones, by chain key."""
+        self.poll_pace = PollPace()
         self._own_name = own_name
         self._terms = terms
         self._cache = cache
@@ -117,7 +119,9 @@ class LeaderMonitor:
                 now, cpu_now = time.monotonic(), read_runnable_seconds()
                 seconds = now - wall_time
                 weight = 1 - math.exp(-seconds / SMOOTHING_SECONDS)
-                self._cpu_share += weight * ((cpu_now - cpu_time) / seconds - self._cpu_share)
+                cpu_share = (cpu_now - cpu_time) / seconds
+                self._cpu_share += weight * (cpu_share - self._cpu_share)
+                self.poll_pace.record_load(cpu_share, len(self._meters), seconds)
                 wall_time, cpu_time = now, cpu_now
                 loads = self._measure_loads(seconds, weight, now)
                 self._compare_with_peers(prober, loads, now)
