@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from chainfill.ingest.head.receipt_pace import ReceiptPace
-from chainfill.ingest.sources.get_logs.cap_check import MIN_SERVED_HINT_COUNT, CapCheck
+from chainfill.ingest.sources.get_logs.cap_check import MIN_SERVED_HINT_COUNT, CapCheck, HintHistory
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
@@ -72,7 +72,7 @@ async def test_cap_that_drops_only_inner_logs_loses_no_event(result_cap):
 
 
 def are_caps_corroborated(result_caps, logs_per_block):
-    check, query = CapCheck(), RangeQuery(0, 20)
+    check, query = CapCheck(HintHistory()), RangeQuery(0, 20)
     for log_count in result_caps:
         response = RangeResponse(query, np.arange(log_count) // logs_per_block, log_count, True, False)
         if check.is_corroborated(response, log_count, EndpointLimits()):
@@ -99,7 +99,7 @@ def test_caps_of_three_backends_do_not_corroborate_each_other():
 def test_only_a_response_that_fills_the_stated_cap_within_its_hint_needs_no_repetition(
     last_block, log_count, truncation_count, is_whole
 ):
-    check = CapCheck()
+    check = CapCheck(HintHistory())
     refusal = Failure(Outcome.TOO_MANY_RESULTS, "too many", stated_limit=500, suggested_range=(0, 99))
     for _ in range(MIN_SERVED_HINT_COUNT + 1):
         check.record_failure(RangeQuery(0, 150), refusal)
@@ -110,7 +110,7 @@ def test_only_a_response_that_fills_the_stated_cap_within_its_hint_needs_no_repe
 
 @pytest.mark.parametrize("refused_ends", [[150], [150, 99, *[150] * 20]], ids=["first", "refused_before"])
 def test_hint_that_may_be_an_estimate_corroborates_nothing(refused_ends):
-    check = CapCheck()
+    check = CapCheck(HintHistory())
     for last_block in refused_ends:
         hint = 0, min(99, last_block - 1)
         refusal = Failure(Outcome.TOO_MANY_RESULTS, "too many", stated_limit=500, suggested_range=hint)

@@ -11,6 +11,9 @@ the response. So this holds only after several suggested ranges were served, and
 See journal/bug-cap-that-drops-inner-logs.md.
 """
 
+import math
+from dataclasses import dataclass
+
 from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, RangeQuery, RangeResponse
 from chainfill.rpc.endpoints.limits import is_round_count
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
@@ -18,10 +21,20 @@ from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import is_near_count
 
 MIN_SERVED_HINT_COUNT = 4
+CONSTANT_RATE_TOLERANCE = 0.05
+
+
+@dataclass
+class HintHistory:
+    """Of all filters of one task, since each of many may draw only a few refusals."""
+
+    served_count: int = 0
+    has_refusal: bool = False
 
 
 class CapCheck:
-    def __init__(self) -> None:
+    def __init__(self, hints: HintHistory) -> None:
+        self._hints = hints
         self._suspect: RangeResponse | None = None
         """The last suspect response."""
         self._has_larger_suspect = False
@@ -32,11 +45,9 @@ class CapCheck:
         """The narrower query has not been sent."""
         self._avoided_block_count = 0
         """At a constant log rate, every range of this width has the same suspect count."""
+        self._constant_rate = 0.0
         self._hint: tuple[RangeQuery, int] | None = None
         """The range that the last refusal has suggested, and the cap that it has stated."""
-        self._served_hint_count = 0
-        """Not counting `_hint`."""
-        self._has_refused_hint = False
 
     def is_corroborated(self, response: RangeResponse, known_count: int, limits: EndpointLimits) -> bool:
         """`known_count` counts the logs that all responses, including `response`, have in its blocks."""
@@ -48,7 +59,7 @@ class CapCheck:
         )
 
     def _fills_hint(self, response: RangeResponse) -> bool:
-        if self._hint is None or self._has_refused_hint or self._served_hint_count < MIN_SERVED_HINT_COUNT:
+        if self._hint is None or self._hints.has_refusal or self._hints.served_count < MIN_SERVED_HINT_COUNT:
             return False
         return self._is_within_hint(response.query) and (
             len(response.blocks) == response.raw_log_count == self._hint[1]
@@ -82,6 +93,7 @@ class CapCheck:
             return False
         if previous is not None and has_same_count and previous.query.block_count == query.block_count:
             self._avoided_block_count = query.block_count
+            self._constant_rate = len(response.blocks) / query.block_count
         last_block = response.blocks.item(-1) - 1
         if last_block < max(forward_block, response.blocks.item(0)):
             return False
@@ -100,8 +112,8 @@ class CapCheck:
         if failure.outcome is Outcome.RATE_LIMITED:
             self.is_due |= query == self._query
         elif failure.outcome is Outcome.TOO_MANY_RESULTS:
-            self._has_refused_hint |= self._is_within_hint(query)
-            self._served_hint_count += self._hint is not None
+            self._hints.has_refusal |= self._is_within_hint(query)
+            self._hints.served_count += self._hint is not None
             self._hint = None
             if (last_block := query.get_suggested_end(failure)) is not None and failure.stated_limit:
                 self._hint = RangeQuery(query.first_block, last_block), failure.stated_limit
@@ -109,6 +121,11 @@ class CapCheck:
     def record_usable_response(self) -> None:
         if not self.is_due:
             self._query = None
+
+    def record_log_rate(self, log_rate: float) -> None:
+        """Two equal counts may be chance, which must not narrow all later ranges."""
+        if not math.isclose(log_rate, self._constant_rate, rel_tol=CONSTANT_RATE_TOLERANCE):
+            self._avoided_block_count = 0
 
     def adjust_block_count(self, block_count: int) -> int:
         """Return the width for a forward query of at most `block_count` blocks."""

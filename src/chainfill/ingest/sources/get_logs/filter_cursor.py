@@ -52,7 +52,7 @@ class FilterCursor:
         self.buffer = LogBuffer()
         self.proof = RangeProof(first_block, self.buffer, endpoint_count, limits)
         self._gaps = GapPlanner(first_block, bounds, sizer, self.buffer, self.proof)
-        self._cap_check = CapCheck()
+        self._cap_check = CapCheck(bounds.task.hints)
         self._bounds = bounds
         self._sizer = sizer
         self._limits = limits
@@ -272,6 +272,7 @@ class FilterCursor:
         query, blocks = summary.query, logs.block_number
         self._sizer.record_response(query, logs, summary.may_be_truncated)
         self._cap_check.record_usable_response()
+        self._cap_check.record_log_rate(len(blocks) / query.block_count)
         self._has_narrowed = False
         self._unanchored_count = (
             self._unanchored_count + 1 if summary.is_confirmation and not is_anchored else 0

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+from chainfill.ingest.sources.get_logs.cap_check import HintHistory
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.endpoints.findings import ReferenceLog
@@ -17,6 +18,7 @@ class TaskBounds(NamedTuple):
     get_max_bytes: Callable[[EndpointLimits], int]
     """Of a window."""
     is_discovery: bool
+    hints: HintHistory
 
 
 class QueryBounds:

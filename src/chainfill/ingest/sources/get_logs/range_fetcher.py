@@ -1,6 +1,7 @@
 """`RangeFetcher`: the logs of a task's finalized blocks, as a stream of ranges that are proven complete."""
 
 import logging
+import math
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
@@ -9,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.ingest.log_source import FetchedRange
+from chainfill.ingest.sources.get_logs.cap_check import HintHistory
 from chainfill.ingest.sources.get_logs.count_check import CountCheck
 from chainfill.ingest.sources.get_logs.filter_stream import FilterRefusedError, FilterStream
 from chainfill.ingest.sources.get_logs.merge_buffer import SpillError
@@ -40,6 +42,8 @@ REPLAN_INTERVAL = 6
 MIN_SPLIT_CALLS_PER_FILTER = 6
 MAX_EXCESS_SCAN_CALLS = 16
 """An ungated task ends early once a separate discovery pass would have saved this many calls."""
+MEAN_DENSITY_RANGE_COUNT = 16
+"""Under a range cap, optional filters must pay at the mean density of this many of the widest ranges."""
 STALL_TIMEOUT = 15.0
 """A task that holds up others for this long, by stalling or by preceding a lower one, frees its memory."""
 
@@ -109,8 +113,10 @@ class RangeFetcher:
         # Other tasks fetch the other sources of these blocks, so all start at the same endpoint.
         has_all_sources = source_mask + 1 == 1 << len(matcher.definition.sources)
         self._numbering = Numbering(1, None if has_all_sources or creation_only else 0)
+        self._hints = HintHistory()
         self._needs_addresses = False
         self._range_count = 0
+        self._recent_log_count = self._recent_block_count = 0.0
         self._stall_timeout = STALL_TIMEOUT
         self._plan = self._planner.choose_first_plan(last_block - first_block + 1, self._get_limits())
 
@@ -252,6 +258,7 @@ class RangeFetcher:
                 self._head_block,
                 self._get_window_bytes,
                 self._creation_only,
+                self._hints,
             ),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
             count_check=self._count_check,
@@ -266,6 +273,7 @@ class RangeFetcher:
     async def _finish_range(self, logs: LogBatch, last_block: int) -> FetchedRange:
         first_block = self._next_block
         self._planner.meter.record_range(logs, last_block - first_block + 1)
+        self._record_density(len(logs), last_block - first_block + 1)
         self._next_block = last_block + 1
         self._range_count += 1
         # Under a range cap, optional filters multiply the calls as soon as the logs are sparse.
@@ -277,6 +285,21 @@ class RangeFetcher:
         return FetchedRange(
             logs, first_block, last_block, logs.block_hash[-1].tobytes() if has_hash else None
         )
+
+    def _record_density(self, log_count: int, block_count: int) -> None:
+        decay = math.exp(-block_count / MEAN_DENSITY_RANGE_COUNT / (self._get_limits().max_range or math.inf))
+        self._recent_log_count = decay * self._recent_log_count + log_count
+        self._recent_block_count = decay * self._recent_block_count + block_count
+
+    def _is_burst(self, other_plan: Plan) -> bool:
+        """Whether only the last ranges suggest `other_plan`. A change and its reversal discard a window."""
+        limits = self._get_limits()
+        if not (limits.has_rate_limit and limits.max_range) or self._plan.has_optional_filters:
+            return False
+        range_calls = (
+            self._recent_log_count / self._recent_block_count * limits.max_range / limits.max_results
+        )
+        return other_plan.has_optional_filters and range_calls < other_plan.filter_count
 
     def _get_limits(self) -> EndpointLimits:
         """Combine the endpoints' limits: the filters must fit every endpoint, the ranges only one."""
@@ -305,5 +328,5 @@ class RangeFetcher:
         remaining_calls = self._estimate_calls(plan) - plan.filter_count + 1
         # A change discards what they have fetched ahead, and starts from guessed densities.
         other_calls = self._estimate_calls(other_plan) + plan.filter_count - 1
-        if is_over_share or other_calls < REPLAN_GAIN * remaining_calls:
+        if is_over_share or (other_calls < REPLAN_GAIN * remaining_calls and not self._is_burst(other_plan)):
             self._plan = other_plan
