@@ -225,3 +225,30 @@ async def test_constant_log_rate_costs_a_bounded_call_count_per_range(
     async with open_nodes(node) as (client, _), asyncio.timeout(120):
         await fetch_logs(client, 0, last_block)
     assert len(log_counts) < max_calls_per_range * range_count
+
+
+def test_hints_that_one_filter_has_drawn_count_for_the_others_of_its_task():
+    hints = HintHistory()
+    first, second = CapCheck(hints), CapCheck(hints)
+    refusal = Failure(Outcome.TOO_MANY_RESULTS, "too many", stated_limit=500, suggested_range=(0, 99))
+    for check in *[first] * (MIN_SERVED_HINT_COUNT + 1), second:
+        check.record_failure(RangeQuery(0, 150), refusal)
+    response = RangeResponse(RangeQuery(0, 99), np.arange(500) // 6, 500, True, False)
+    assert second.is_corroborated(response, 500, EndpointLimits())
+    first.record_failure(RangeQuery(0, 99), refusal)
+    assert not second.is_corroborated(response, 500, EndpointLimits())
+
+
+def test_width_with_a_recurring_round_count_is_avoided_only_while_the_log_rate_is_constant():
+    check = CapCheck(HintHistory())
+    for first_block in 0, 100:
+        blocks = first_block + np.arange(50) // 5
+        check.record_suspect(
+            RangeResponse(RangeQuery(first_block, first_block + 9), blocks, 50, True, False), 0
+        )
+        check.take_query()
+        check.record_usable_response()
+    check.record_log_rate(5)
+    assert check.adjust_block_count(10) == 9
+    check.record_log_rate(4)
+    assert check.adjust_block_count(10) == 10

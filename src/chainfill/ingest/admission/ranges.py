@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -32,6 +33,7 @@ from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.findings import AdmissionReport, CheckAllowance, Finding, ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
@@ -39,6 +41,7 @@ from chainfill.rpc.validation import MIN_HIDDEN_CAP
 MIN_GAP_SHARE = 0.02
 LONG_GAP_BLOCK_COUNT = 10_000
 MAX_GAP_HEADER_COUNT = 192
+MAX_SHARED_HEADER_COUNT = 4 * MAX_GAP_HEADER_COUNT
 EDGE_BLOCK_COUNT = 32
 CATCH_UP_HEADER_COUNTS = 64, 1_024
 """With and without unfiltered windows."""
@@ -58,6 +61,10 @@ class ServedRange(NamedTuple):
     queries: Sequence[ServedQuery]
     is_at_edge: bool
     """It is the first or one of the last ranges of its task, which may be too short for a random sample."""
+
+
+_gap_headers: WeakKeyDictionary[ChainClient, dict[int, dict[int, BlockHeader]]] = WeakKeyDictionary()
+"""By task, endpoint index and number. The filters of a task stop at about the same block."""
 
 
 class RangeAdmission:
@@ -105,7 +112,15 @@ class RangeAdmission:
                     self._failure_time is None or time.monotonic() - self._failure_time < MAX_LAG_SECONDS
                 )
                 test = _RangeTest(reader, served, plan, self.witnesses, may_wait)
+                shared = _gap_headers.setdefault(self._client, {}).setdefault(endpoint_index, {})
+                reader.headers |= {number: shared[number] for number in plan.gap if number in shared}
                 report = await test.run()
+                _share_headers(
+                    shared,
+                    reader,
+                    plan.gap,
+                    is_clean=report.finding is None and not (test.missing_logs or test.lacks_evidence),
+                )
                 if reader.is_outdated:
                     return False
                 client.report(admission=replace(report, epoch=reader.epoch, check_weight=test.check_weight))
@@ -133,6 +148,13 @@ class RangeAdmission:
             range(first_new_block, served.blocks.stop) if served.is_at_edge else range(0),
             _list_omitted_logs(Query(self._log_filter, served.blocks), served.logs, limits),
         )
+
+
+def _share_headers(shared: dict[int, BlockHeader], reader: WitnessReader, gap: range, is_clean: bool) -> None:
+    """After a failed test the next one reads its own headers, which may come from another backend."""
+    shared |= {number: reader.headers[number] for number in gap if number in reader.headers}
+    for number in list(shared)[: -MAX_SHARED_HEADER_COUNT if is_clean else None]:
+        del shared[number]
 
 
 def _is_distrusted(limits: EndpointLimits) -> bool:

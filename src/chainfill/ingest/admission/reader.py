@@ -83,7 +83,7 @@ class WitnessReader:
         self.max_log_count = client.limits.max_log_count
         self._is_scan_failing = False
         self._batch_size = HEADER_BATCH_SIZE
-        self._headers: dict[int, BlockHeader] = {}
+        self.headers: dict[int, BlockHeader] = {}
         self._stall = StallTracker(client.report if is_awaited else lambda **_: None)
 
     def __enter__(self) -> Self:
@@ -264,15 +264,13 @@ class WitnessReader:
                 ):
                     suspects.append(header)
             transaction_count += sum(header.transaction_count or 0 for header in headers if header.logs_bloom)
-            if len(bloomless) >= max_count and not any(
-                header.logs_bloom for header in self._headers.values()
-            ):
+            if len(bloomless) >= max_count and not any(header.logs_bloom for header in self.headers.values()):
                 break
         return [*suspects, *bloomless][:max_count]
 
     async def read_headers(self, numbers: Sequence[int]) -> list[BlockHeader]:
         """Return those that the endpoint serves."""
-        unread = [number for number in dict.fromkeys(numbers) if number not in self._headers]
+        unread = [number for number in dict.fromkeys(numbers) if number not in self.headers]
         results = await self._call_in_batches([build_header_call(number) for number in unread])
         for number, result in zip(unread, results, strict=True):
             with contextlib.suppress(RpcError):
@@ -280,8 +278,8 @@ class WitnessReader:
                     result.value is not None
                     and (header := parse_header(result.value, number)).number == number
                 ):
-                    self._headers[number] = header
-        return [self._headers[number] for number in numbers if number in self._headers]
+                    self.headers[number] = header
+        return [self.headers[number] for number in numbers if number in self.headers]
 
     async def _call_in_batches(self, calls: Sequence[Call]) -> list[CallResult]:
         """Send concurrent batches, and smaller ones if one fails as a whole but its first call does not."""
