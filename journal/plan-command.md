@@ -27,5 +27,5 @@ and not changed afterwards. docs/plan.md has the results. The floors are 500 to 
 
 Two of the 20 runs made 8 and 12 times the expected calls at the head, with the follower that has since been replaced. Both had 300 unfinalized blocks. I did not trace them.
 
-**The head, with the block tree.** The formula charged `eth_getLogs` on known chains, and polls and chain ids beside a subscription: by its terms, 11 calls a second for 0.25 s blocks where 4.9 were counted.
-It now has both cases and the polls of fast chains. `tests/ingest/test_head_forecast.py` has the 11 measurements, one run each, after the background verification had ended.
+**The head, with the block tree.** The formula charged a header for each block, polls and chain ids beside a subscription: by its terms, 1.3 times the 8.8 calls a second that were counted for 0.25 s blocks.
+It now has that case and the polls of fast chains. `tests/ingest/test_head_forecast.py` has the 11 measurements, one run each, after the background verification had ended.

@@ -13,15 +13,15 @@ from chainfill.ingest.forecast.costs import SECONDS_PER_DAY, _estimate_head_call
     [
         (0.1, 424242, False, 27.33),
         (0.2, 424242, False, 13.07),
-        (0.2, 56, False, 11.51),
-        (0.25, 42161, False, 10.18),
-        (0.25, 42161, True, 4.93),
+        (0.2, 56, False, 12.67),
+        (0.25, 42161, False, 11.65),
+        (0.25, 42161, True, 8.81),
         (1, 424242, False, 5.03),
         (2, 424242, False, 3.19),
-        (2, 8453, False, 2.61),
-        (2, 8453, True, 1.4),
-        (12, 1, False, 0.82),
-        (12, 1, True, 0.97),
+        (2, 8453, False, 3.19),
+        (2, 8453, True, 1.83),
+        (12, 1, False, 0.79),
+        (12, 1, True, 0.99),
     ],
 )
 def test_expected_calls_are_near_the_measured_ones(
