@@ -21,12 +21,13 @@ from chainfill.query.errors import (
     StaleHeadError,
 )
 from chainfill.query.filters import InvalidFilterError
-from chainfill.query.positions import get_block_end, get_block_start
+from chainfill.query.positions import ScanRange, get_block_end, get_block_start
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import MAX_READ_ATTEMPTS, PinnedRange, RangeRequest
 from chainfill.query.views.definitions import View
 from chainfill.query.views.layers import DamagedLayerError
 from chainfill.query.views.maintained_view import MaintainedView, Stack
+from chainfill.query.views.stacks import get_stack_end
 
 ResultT = TypeVar("ResultT")
 
@@ -126,6 +127,21 @@ class ViewReader:
             request = replace(request, start_time=time.monotonic())
         raise StaleHeadError(f"The branch changed during each of {MAX_READ_ATTEMPTS} attempts to read it.")
 
+    def _pin_previous_head(self, pinned: PinnedRange, maintained: MaintainedView) -> PinnedView | None:
+        """Never one below a watermark that a status of this node has shown."""
+        head = maintained.find_previous_head()
+        if head is None or head.snapshot.definition is not pinned.snapshot.definition:
+            return None
+        last_block = get_stack_end(head.stack)
+        if last_block > pinned.last_block or head.sequence < self._chain.reported.read_highest_sequence():
+            return None
+        previous = replace(pinned, snapshot=head.snapshot, scan_range=ScanRange(0, last_block))
+        try:
+            self._chain.reader.check_block(previous, last_block)
+        except QueryError:
+            return None
+        return PinnedView(previous, maintained, head.stack)
+
     async def _load_layers(self, pinned: PinnedRange, request: RangeRequest) -> PinnedView:
         views, snapshot = self._chain.views, pinned.snapshot
         view = self.selection.get_filter(snapshot.definition)
@@ -135,6 +151,8 @@ class ViewReader:
             maintained.read_time = time.monotonic()
             if stack := maintained.get_cached_stack(snapshot, pinned.last_block):
                 return PinnedView(pinned, maintained, stack)
+            if request.to_block == "latest" and (previous := self._pin_previous_head(pinned, maintained)):
+                return previous
         try:
             async with asyncio.timeout(max(request.timeout, self._build_timeout)):
                 maintained = await views.open_view(view)

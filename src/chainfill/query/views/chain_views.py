@@ -15,7 +15,7 @@ from chainfill.query.snapshots import ChainReader
 from chainfill.query.views.definitions import View, list_views
 from chainfill.query.views.directory import RETENTION_SECONDS
 from chainfill.query.views.engine_client import EngineClient
-from chainfill.query.views.maintained_view import MaintainedView
+from chainfill.query.views.maintained_view import Head, MaintainedView
 from chainfill.runtime.fault_isolation import FaultBoundary
 
 logger = logging.getLogger(__name__)
@@ -134,10 +134,12 @@ class ChainViews:
             return
         maintained = await self.open_view(view)
         if definition := self._find_active_definition(view):
-            snapshot = self._reader.replica.state.get_snapshot(definition)
+            state = self._reader.replica.state
+            snapshot, sequence = state.get_snapshot(definition), state.sequence
             if snapshot.watermark is not None:
                 async with self._reader.guard_reads():
-                    await maintained.load_stack(snapshot, snapshot.watermark)
+                    stack = await maintained.load_stack(snapshot, snapshot.watermark)
+                maintained.head = Head(snapshot, stack, sequence)
 
     async def _merge_layers(self, view: View) -> None:
         while True:

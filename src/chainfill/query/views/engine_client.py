@@ -1,12 +1,14 @@
 """Runs requests in a view engine, and answers its calls."""
 
+import asyncio
 import socket
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing
+from contextlib import AbstractAsyncContextManager, aclosing
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.bulk.frames import Buffer, view_buffer
@@ -32,6 +34,7 @@ from chainfill.query.views.stacks import get_stack_end
 from chainfill.runtime.fairness.accounts import run_in_thread
 
 PRIORITY_CPU_SECONDS = 1.0
+MAX_CONCURRENT_SCANS = 6
 MAX_INLINE_OUTPUT_BYTES = 16 << 10
 """Handing less to a thread takes longer than processing it."""
 
@@ -91,26 +94,27 @@ class EngineClient:
         writer: LayerWriter,
     ) -> None:
         """Write the layer from the end of `stack` through `last_block`."""
-        output = _LayerOutput(plan, stack, writer, last_block)
-        tables = {table.name: table for table in view.tables}
-        scans: dict[int, PartitionStream] = {}
+        tables, first_block = {table.name: table for table in view.tables}, get_stack_end(stack) + 1
+        scans = [
+            stream_scan(
+                self._readers, snapshot, last_block, tables[scan.table], _limit_blocks(scan, first_block)
+            )
+            for scan in plan.scans
+        ]
 
         async def answer_call(call: messages.Call) -> Sequence[Buffer]:
-            if isinstance(call, messages.Output):
-                if len(call.content) <= MAX_INLINE_OUTPUT_BYTES:
-                    return output.answer_output(call.content)
-                return await run_in_thread(output.answer_output, call.content)
-            assert isinstance(call, messages.OpenScan | messages.ReadScan)
-            if isinstance(call, messages.OpenScan):
-                scan = _limit_blocks(call.scan, get_stack_end(stack) + 1)
-                stream = stream_scan(self._readers, snapshot, last_block, tables[scan.table], scan)
-                scans[call.scan_id] = await cleanups.enter_async_context(aclosing(stream))
-            async for buffers in scans[call.scan_id]:
-                return buffers if any(buffers) else [messages.EMPTY_PARTITION]
-            return []
+            if not isinstance(call, messages.Output):
+                return first_results.pop() if first_results else await anext(results, [])
+            if len(call.content) <= MAX_INLINE_OUTPUT_BYTES:
+                return output.answer_output(call.content)
+            return await run_in_thread(output.answer_output, call.content)
 
-        async with AsyncExitStack() as cleanups:
-            await self._run_request(LayerRequest(plan), answer_call)
+        async with aclosing(_join_scans(scans)) as results:
+            first_results: list[Sequence[Buffer]] = [await anext(results, [])]
+            # An aggregate without grouping columns has a row even if there is no event.
+            if first_results[0] or not stack:
+                output = _LayerOutput(plan, stack, writer, last_block)
+                await self._run_request(LayerRequest(replace(plan, scans=())), answer_call)
 
     def open_connection(self) -> AbstractAsyncContextManager[SandboxConnection]:
         # The SQL is the operator's own, so it also runs where a client's would be refused.
@@ -135,5 +139,31 @@ class EngineClient:
 
 def _limit_blocks(scan: messages.Scan, first_block: int) -> messages.Scan:
     bounds = scan.conditions.lower_bounds
-    bounds["block_number"] = max(bounds.get("block_number", 0), first_block)
-    return scan
+    bounds = bounds | {"block_number": max(bounds.get("block_number", 0), first_block)}
+    return replace(scan, conditions=replace(scan.conditions, lower_bounds=bounds))
+
+
+async def _join_scans(scans: Sequence[PartitionStream]) -> PartitionStream:
+    """Run several at a time, and yield their results that are not empty."""
+
+    def read_next(scan: PartitionStream) -> None:
+        reads[asyncio.ensure_future(anext(scan, None))] = scan
+
+    reads: dict[asyncio.Future[Sequence[Buffer] | None], PartitionStream] = {}
+    waiting = list(scans)
+    try:
+        while reads or waiting:
+            while waiting and len(reads) < MAX_CONCURRENT_SCANS:
+                read_next(waiting.pop())
+            for read in (await asyncio.wait(reads, return_when=asyncio.FIRST_COMPLETED))[0]:
+                scan = reads.pop(read)
+                if (buffers := read.result()) is not None:
+                    read_next(scan)
+                    if any(buffers):
+                        yield buffers
+    finally:
+        for read in reads:
+            read.cancel()
+        await asyncio.gather(*reads, return_exceptions=True)
+        for scan in scans:
+            await scan.aclose()

@@ -9,10 +9,11 @@ import contextvars
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import StrEnum
 from importlib.metadata import version
 from pathlib import Path
+from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import pyarrow as pa
@@ -46,6 +47,9 @@ MIN_RETRY_SECONDS = 1.0
 RETRY_FACTOR = 4
 """A build that its SQL has made fail is not repeated for this many times its duration."""
 MAX_CACHED_STACKS = 64
+MAX_HEAD_WAITERS = 4
+MAX_HEAD_LAG_SECONDS = 0.25
+"""While this many wait for a new block, and for at most this long, `latest` can be the block before it."""
 
 Stack = tuple[Layer, ...]
 
@@ -62,8 +66,18 @@ class Lane(StrEnum):
 class _Build:
     snapshot: Snapshot
     last_block: int
+    base_block: int
     task: asyncio.Task[None]
     waiter_count: int = 0
+    start_time: float = field(default_factory=time.monotonic)
+
+
+class Head(NamedTuple):
+    snapshot: Snapshot
+    stack: Stack
+    """Through its watermark."""
+    sequence: int
+    """The last log entry as of which that is known to be the watermark."""
 
 
 @dataclass
@@ -87,6 +101,8 @@ class MaintainedView:
         self.view = view
         self.plan = plan
         self.read_time = -float("inf")
+        self.head: Head | None = None
+        """Of the last update."""
         self._get_state = get_state
         self._engine = engine
         schema = read_schema(plan.layer_schema).append(pa.field(BLOCK_COLUMN, pa.int64()))
@@ -107,8 +123,17 @@ class MaintainedView:
     def get_cached_stack(self, snapshot: Snapshot, last_block: int) -> Stack | None:
         return self._cached_stacks.get(last_block) if snapshot is self._cached_snapshot else None
 
+    def find_previous_head(self) -> Head | None:
+        """Return it only while readers would otherwise pile up behind the update for a new block."""
+        build = self._builds.get(Lane.HEAD)
+        if build is None or build.waiter_count < MAX_HEAD_WAITERS or self.head is None:
+            return None
+        is_recent = time.monotonic() < build.start_time + MAX_HEAD_LAG_SECONDS
+        is_next = self.head.snapshot.watermark == build.base_block
+        return self.head if is_recent and is_next else None
+
     def clear_cache(self) -> None:
-        self._cached_stacks = {}
+        self._cached_stacks, self.head = {}, None
 
     async def load_stack(self, snapshot: Snapshot, last_block: int) -> Stack:
         """Return the layers that have the view through `last_block`, which is at most the watermark.
@@ -131,7 +156,7 @@ class MaintainedView:
                 lane = Lane.HEAD
             else:
                 lane = Lane.HISTORY if _is_large(snapshot, stack, last_block) else Lane.RECENT
-            await self._wait_for_build(lane, snapshot, last_block)
+            await self._wait_for_build(lane, snapshot, get_stack_end(stack), last_block)
         return stack
 
     def find_built_block(self, definition: ChainDefinition) -> int | None:
@@ -150,9 +175,9 @@ class MaintainedView:
                 try:
                     await asyncio.to_thread(self._write_merged_layer, run, footer)
                 except DamagedLayerError:
-                    return
-                finally:
                     self.clear_cache()
+                    return
+                self._cached_stacks = {}
 
     async def delete_unused_layers(self, definitions: Sequence[ChainDefinition]) -> None:
         stacks = [choose_stack(self._list_valid_layers(item), MAX_BLOCK) for item in definitions]
@@ -202,13 +227,13 @@ class MaintainedView:
         if not self._find_change(failure.cursor, snapshot.definition):
             raise InvalidRequestError(failure.message)
 
-    async def _wait_for_build(self, lane: Lane, snapshot: Snapshot, last_block: int) -> None:
+    async def _wait_for_build(self, lane: Lane, snapshot: Snapshot, base_block: int, last_block: int) -> None:
         """The build may be one for another block. That of the head outlasts its waiters."""
         if (build := self._builds.get(lane)) is None or build.task.done():
             context = contextvars.Context() if lane is Lane.HEAD else None  # No client is charged for it.
             task = asyncio.create_task(self._build_layers(lane, snapshot, last_block), context=context)
             task.add_done_callback(lambda _: task.cancelled() or task.exception())
-            build = self._builds[lane] = _Build(snapshot, last_block, task)
+            build = self._builds[lane] = _Build(snapshot, last_block, base_block, task)
         build.waiter_count += 1
         try:
             await asyncio.wait([build.task])
@@ -251,7 +276,6 @@ class MaintainedView:
         )
         try:
             with write_layer(self._directory.path, footer) as writer:
-                # An aggregate without grouping columns has a row even if there is no event.
                 if not stack or any(record.logs for record in _list_records(snapshot, stack, last_block)):
                     await self._engine.write_layer(self.view, self.plan, snapshot, stack, last_block, writer)
         except InvalidRequestError as error:

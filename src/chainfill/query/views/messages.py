@@ -1,8 +1,8 @@
 """What a view engine and its client send each other as MessagePack.
 
-A `PlanRequest` is answered with a `ViewPlan`. During a `LayerRequest` the engine opens the plan's scans, and
-sends the groups that they touch in key order, as `Output`. The answer to each has the previous state of those
-groups. If that is not empty, the next `Output` has the same groups with that state merged in.
+A `PlanRequest` is answered with a `ViewPlan`. During a `LayerRequest` the engine reads the results of all
+scans with `ReadScan`, and sends their groups in key order, as `Output`. The answer to each has the previous
+state of those groups. If that is not empty, the next `Output` has the same groups with that state merged in.
 """
 
 from msgspec import Struct

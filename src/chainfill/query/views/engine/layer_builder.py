@@ -1,15 +1,15 @@
 """Computes the new state of the groups that a block range touches."""
 
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 import pyarrow as pa
 
 from chainfill.query.bulk.frames import Buffer
-from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, read_batches
 from chainfill.query.sql.engine.database import Database
-from chainfill.query.sql.messages import Call, Output
+from chainfill.query.sql.messages import Call, Output, ReadScan
 from chainfill.query.views.engine.planner import RESULTS_TABLE, plan_view
 from chainfill.query.views.messages import LayerRequest, LayerResult, PlanRequest, ViewPlan
 
@@ -33,7 +33,7 @@ def answer_request(
 
 def _build_layer(database: Database, plan: ViewPlan, call: Callable[[Call], Buffer]) -> None:
     schema = pa.ipc.read_schema(pa.py_buffer(plan.state_schema))
-    results = read_batches(ApiClient(call).read_scans(plan.scans), schema)
+    results = read_batches(iter(partial(call, ReadScan(0)), b""), schema)
     connection = database.connection
     connection.register(
         RESULTS_TABLE,
