@@ -54,22 +54,24 @@ async def fetch_whole_block(
     log_filter: LogFilter,
     suspect_count: float = math.inf,
     references: list[LogBatch] | None = None,
+    receipts: list[LogBatch] | None = None,
 ) -> LogBatch:
     """Return the sorted logs of one block, with timestamps. Raises `RpcError`.
 
     A response with `suspect_count` logs or more counts as truncated, whatever earlier ones had.
-    `references` collects the unfiltered logs of the block whose numbering the result may have.
+    `references` collects the unfiltered logs of the block whose numbering the result may have, and `receipts`
+    those of its receipts, if they were read.
     """
     references = [] if references is None else references
     had_other_hashes = client.has_other_log_hashes
     try:
         logs = await _fetch_untruncated(
-            client, header, log_filter, suspect_count, may_use_receipts=True, references=references
+            client, header, log_filter, suspect_count, [] if receipts is None else receipts, references
         )
     except BlockHashMismatchError:
         if had_other_hashes or not await detect_other_log_hashes(client):
             raise
-        return await fetch_whole_block(client, header, log_filter, suspect_count, references)
+        return await fetch_whole_block(client, header, log_filter, suspect_count, references, receipts)
     except PositionConflictError:
         if (confirmed := await _read_ambiguous_block(client, header, log_filter)) is None:
             raise
@@ -99,9 +101,10 @@ async def _fetch_untruncated(
     header: BlockHeader,
     log_filter: LogFilter,
     suspect_count: float,
-    may_use_receipts: bool,
+    receipts: list[LogBatch] | None,
     references: list[LogBatch],
 ) -> LogBatch:
+    """With None for `receipts`, only `eth_getLogs` is used."""
     partial = LogBatch.empty()
     cause = "eth_getLogs may be truncated or is refused"
     may_lack_topics = False
@@ -126,7 +129,7 @@ async def _fetch_untruncated(
                 return partial
 
     read_narrower = functools.partial(_read_narrower, references=references)
-    routes: list[_Route] = [_read_receipts, _read_transactions] if may_use_receipts else []
+    routes: list[_Route] = [] if receipts is None else [_read_receipts, _read_transactions]
     # A filter that is only too long costs less in partitions than the receipts do.
     is_too_long = log_filter.exceeds(client.limits) and not client.limits.admission.workaround.reads_blocks
     if not may_lack_topics:  # A narrower query would return the same log without its topics.
@@ -141,6 +144,8 @@ async def _fetch_untruncated(
         except InvalidResponseError as error:
             cause = str(error)
             continue
+        if receipts is not None and read_logs is _read_receipts:
+            receipts.append(received)
         is_truncated = len(logs) > len(partial)
         if len(partial):
             client.report(
@@ -161,16 +166,18 @@ async def renumber_receipt_logs(
     """Return `logs` as `eth_getLogs` numbers them, since other filters may have read the block that way."""
     if client.limits.admission.workaround.reads_blocks or client.limits.requires_address:
         return logs
-    addresses, rows, counts = np.unique(logs.address, axis=0, return_index=True, return_counts=True)
+    # Strings sort far faster than rows.
+    keys = np.ascontiguousarray(logs.address).view(f"S{logs.address.shape[1]}").ravel()
+    _, rows, counts = np.unique(keys, return_index=True, return_counts=True)
     row = int(rows[counts.argmin()])
     narrowest = LogFilter(tuple(logs.get_topics(row)[:1]) or None, logs.address[row : row + 1])
     sample = (await query_block(client, header, narrowest)).logs or LogBatch.empty()
     if len(find_renumbered(sample, logs, match_logs(sample, logs))):
         # The receipts have shown the addresses, by which the filter can be split further.
         with contextlib.suppress(OversizedBlockError, InvalidResponseError):
-            by_address = LogFilter(log_filter.topics, addresses, log_filter.arguments)
+            by_address = LogFilter(log_filter.topics, logs.address[rows], log_filter.arguments)
             return merge_responses(
-                await _fetch_untruncated(client, header, by_address, MIN_HIDDEN_CAP, False, []), logs
+                await _fetch_untruncated(client, header, by_address, MIN_HIDDEN_CAP, None, []), logs
             )
     return logs
 
@@ -198,7 +205,7 @@ async def _read_narrower(
     suspect_count = len(partial) or math.inf
     try:
         batches = [
-            await _fetch_untruncated(client, header, part, suspect_count, False, references) for part in parts
+            await _fetch_untruncated(client, header, part, suspect_count, None, references) for part in parts
         ]
     except OversizedBlockError:
         return None

@@ -161,7 +161,7 @@ class ResponseParser:
     def finish(self) -> list[Reply]:
         """Raises `MalformedResponseError`."""
         self._expected_size = self.size
-        text = b"".join(self._parts)
+        text, self._parts = b"".join(self._parts), []
         self._results = np.empty((min(MAX_REPLY_COUNT, len(text) // 2 + 1), 5), np.int64)
         position, irregular_count, *_ = self._scan_text(memoryview(text))
         while self._state.item(RECEIPT_COUNT) > len(self._receipts):

@@ -298,8 +298,23 @@ class RpcTransport:
         """Raises `TransportError`."""
         if (link := self._links.get(endpoint)) is None:
             link = self._links[endpoint] = _Link(ConnectionPool(endpoint, self._buffer))
+        # A body of receipts is parsed only at its end, so it keeps its share while it waits for a thread.
+        with closing(_Reservation(self._receive_budget, link.overcommit_lock)) as reservation:
+            received = await self._receive_body(link, reservation, body, timeout)
+            self._heap.record_parsed_bytes(received.parser.size)
+            return await received.finish()
+
+    async def _receive_body(
+        self, link: _Link, reservation: _Reservation, body: bytes, timeout: float
+    ) -> _Body:
+        request = link.connections.format_request(body, link.encodings.choose_encoding())
         try:
-            received = await self._receive_body(link, body, timeout)
+            connection = await link.connections.acquire(timeout)
+            try:
+                receiver = _Receiver(connection, link, reservation, self._max_response_bytes)
+                return await receiver.receive(request, timeout)
+            finally:
+                link.connections.release(connection)
         except TimeoutError:
             raise TransportError(Failure(Outcome.TIMEOUT, "the request timed out")) from None
         except MalformedResponseError as error:
@@ -307,16 +322,3 @@ class RpcTransport:
         except OSError as error:
             cause = error.strerror or type(error).__name__
             raise TransportError(Failure(Outcome.UNAVAILABLE, f"connection failed: {cause}")) from None
-        self._heap.record_parsed_bytes(received.parser.size)
-        return await received.finish()
-
-    async def _receive_body(self, link: _Link, body: bytes, timeout: float) -> _Body:
-        request = link.connections.format_request(body, link.encodings.choose_encoding())
-        connection = await link.connections.acquire(timeout)
-        try:
-            with closing(_Reservation(self._receive_budget, link.overcommit_lock)) as reservation:
-                return await _Receiver(connection, link, reservation, self._max_response_bytes).receive(
-                    request, timeout
-                )
-        finally:
-            link.connections.release(connection)

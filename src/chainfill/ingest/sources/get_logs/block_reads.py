@@ -33,11 +33,14 @@ async def read_whole_blocks(
     if has_other_branch(known_logs, headers) and not await detect_other_log_hashes(client):
         raise InvalidResponseError(f"earlier responses had other hashes for the blocks from {numbers[0]}")
     references: list[list[LogBatch]] = [[] for _ in headers]
+    receipts: dict[int, list[LogBatch]] = {header.number: [] for header in headers}
     verified = await _read_verified_logs(client, headers, log_filter) if not suspect_count else {}
 
     async def read_block(header: BlockHeader, block_references: list[LogBatch]) -> LogBatch:
         if (logs := verified.get(header.number)) is None:
-            return await fetch_whole_block(client, header, log_filter, suspect_count, block_references)
+            return await fetch_whole_block(
+                client, header, log_filter, suspect_count, block_references, receipts[header.number]
+            )
         block_references += filter(None, [logs])
         return logs.take(log_filter.match(logs))
 
@@ -46,7 +49,9 @@ async def read_whole_blocks(
         numbering.record_receipts(reference, logs)
     for header in headers if numbering.is_shared and len(logs) >= suspect_count else ():
         if header.number not in verified:
-            numbering.record_receipts(await fetch_receipt_logs(client, header), logs)
+            [reference, *_] = receipts[header.number] or [await fetch_receipt_logs(client, header)]
+            if not any(reference is item for item in chain.from_iterable(references)):
+                numbering.record_receipts(reference, logs)
     return headers, logs
 
 
