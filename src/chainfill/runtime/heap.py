@@ -16,6 +16,7 @@ TRIM_THRESHOLD_BYTES = 128 << 20
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
 
 
 class Heap:
@@ -34,6 +35,8 @@ class Heap:
         if self._libc is not None:
             self._libc.mallopt(_M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
             self._libc.mallopt(_M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES)
+            # `malloc_trim` leaves the free end of each thread's own arena resident.
+            self._libc.mallopt(_M_ARENA_MAX, 1)
 
     def record_parsed_bytes(self, byte_count: int) -> None:
         """Free memory at intervals of the work done."""
