@@ -49,9 +49,10 @@ async def read_whole_blocks(
         numbering.record_receipts(reference, logs)
     for header in headers if numbering.is_shared and len(logs) >= suspect_count else ():
         if header.number not in verified:
-            [reference, *_] = receipts[header.number] or [await fetch_receipt_logs(client, header)]
-            if not any(reference is item for item in chain.from_iterable(references)):
-                numbering.record_receipts(reference, logs)
+            received = receipts[header.number]
+            receipt_logs = received[0] if received else await fetch_receipt_logs(client, header)
+            if not any(receipt_logs is item for item in chain.from_iterable(references)):
+                numbering.record_receipts(receipt_logs, logs)
     return headers, logs
 
 
