@@ -33,6 +33,9 @@ class ChainStatus(Struct):
     head_block: int | None
     discovery_frontier: int | None
     timestamp_frontier: int | None
+    transaction_frontier: int | None
+    call_frontier: int | None
+    derived_stall_reason: str | None
     watermark: int | None
     watermark_hash: str | None
     finalized_block: int | None

@@ -16,6 +16,7 @@ from chainfill.api.source_warnings import list_source_warnings
 from chainfill.metastore.assurance import LEVEL_MARKS
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.derived import get_frontier, list_timeline_specs
 from chainfill.metastore.manifest import PRUNE_REASON, RecordKind
 from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.store import MetadataUnavailableError
@@ -165,6 +166,7 @@ def _build_chain_status(
     watermark_hash = None if watermark is None else state.get_watermark_hash(watermark)
     indexing_state, stall_reason = reader.get_indexing_state()
     last_error = state.last_error
+    specs = list_timeline_specs(snapshot.definition) if snapshot else ()
     return models.ChainStatus(
         chain=chain.name,
         chain_id=newest.chain_id,
@@ -175,6 +177,11 @@ def _build_chain_status(
         timestamp_frontier=state.timestamps.get_frontier(watermark)
         if snapshot and snapshot.definition.block_timestamps
         else None,
+        transaction_frontier=get_frontier(
+            state.derived, [item for item in specs if not item.call], watermark
+        ),
+        call_frontier=get_frontier(state.derived, [item for item in specs if item.call], watermark),
+        derived_stall_reason=progress.derived_stall_reason if progress else None,
         watermark=watermark,
         watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
         finalized_block=state.get_finalized_block(watermark),

@@ -38,6 +38,7 @@ async def _prune_events(
     import secrets
 
     from chainfill.metastore.commit_log import list_log_names
+    from chainfill.metastore.derived import find_unused_timelines
     from chainfill.metastore.prune_requests import (
         PruneRequest,
         are_inherited_owners_known,
@@ -63,12 +64,15 @@ async def _prune_events(
                 print(
                     "Restored segments are kept for the original deployment. Add --inherited if it is gone."
                 )
+        if timeline_keys := find_unused_timelines(state.derived, state.query_definitions):
+            row_count = sum(page.row_count for item in timeline_keys for page in state.derived[item].pages)
+            print(f"{names.get(key, key)}: {row_count:,} transactions and call results of an earlier config.")
         if deletes_inherited and not are_inherited_owners_known(state):
             print(
                 f"{names.get(key, key)}: --inherited deletes nothing. The chain was restored more than once, "
                 "and has no record of which deployment owns each inherited segment."
             )
-        if unused or (deletes_inherited and state.objects.history.is_restored):
+        if unused or timeline_keys or (deletes_inherited and state.objects.history.is_restored):
             requests.append(
                 PruneRequest(key, secrets.token_hex(8), frozenset(unused), None, deletes_inherited)
             )

@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.committer import CommitCallback, Committer, PutsContext
 from chainfill.coordinator.deployment_checker import check_deployments
+from chainfill.coordinator.derived.driver import DerivedDriver
+from chainfill.coordinator.derived.fetchers import create_fetcher
 from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.head.poll_schedule import PollPace
@@ -45,6 +47,7 @@ from chainfill.metastore.manifest import (
 from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
+    AppendDerivedRows,
     AppendTimestamps,
     Assure,
     CompactTimestamps,
@@ -170,6 +173,9 @@ class ChainLeader:
             self._head.network_guard.call_when_verified,
             self._has_backlog,
         )
+        self.derived = DerivedDriver(
+            replica, self.committer, blobs, partial(create_fetcher, self._client), self._has_backlog
+        )
         self.verification = VerificationDriver(
             chain,
             self.state,
@@ -195,7 +201,8 @@ class ChainLeader:
             group.create_task(self.committer.run())
             group.create_task(self._head.run())
             group.create_task(self.repairs.run())
-            group.create_task(self._timestamps.run())
+            group.create_task(self._timestamps.run(self.derived.start_request))
+            group.create_task(self.derived.run())
             group.create_task(self.progress.run())
             group.create_task(self.collector.run())
             group.create_task(self._scrubber.run())
@@ -245,6 +252,7 @@ class ChainLeader:
                     await submit_repair_request(self._store, RepairRequest(self.key, None, number, number))
             self._saved_repair_progress.pop(request, None)
         self._timestamps.finish_repair(request)
+        self.derived.finish_repair(request)
         self.scheduler.repairs.cancel_request(request)
         self.cancels_tasks = True
         return True
@@ -260,9 +268,11 @@ class ChainLeader:
         self.repairs.start_request(request)
 
     def _check_timestamps(self, request: RepairRequest) -> bool:
-        """Start the check of a range's timestamps if it is new. Return whether it is complete."""
+        """Start the check of a range's timestamps and derived rows if it is new. Return whether done."""
         saved = self._saved_repair_progress[request]
-        return saved.are_timestamps_checked or self._timestamps.update_repair(request)
+        return saved.are_timestamps_checked or (
+            self._timestamps.update_repair(request) and self.derived.update_repair(request)
+        )
 
     async def _update_range_repair(self, request: RepairRequest) -> bool:
         self._start_repair(request)
@@ -277,8 +287,10 @@ class ChainLeader:
         if condition in (ObjectCondition.DAMAGED, ObjectCondition.LOST):
             self._start_repair(request)
             self._timestamps.update_repair(request)
+            self.derived.update_repair(request)
         if condition is ObjectCondition.LOST:
             await self._timestamps.discard_lost_page(key)
+            await self.derived.discard_lost_pages(key)
             return await self.repairs.finish_request(request)
         return condition is ObjectCondition.INTACT
 
@@ -351,7 +363,12 @@ class ChainLeader:
         for endpoint, block_number in zip(progress.endpoints, verification.checked_blocks, strict=True):
             endpoint["checked_block"] = block_number
         portal = self.portal.get_progress(len(self.scheduler.list_portal_leases()))
-        return replace(progress, verification=verification, portal=portal)
+        return replace(
+            progress,
+            verification=verification,
+            portal=portal,
+            derived_stall_reason=self.derived.get_stall_reason(),
+        )
 
     def list_awaited_blocks(self) -> list[tuple[RecordKind, int]]:
         sources = [source for definition in self.state.definitions for source in definition.sources]
@@ -465,6 +482,8 @@ class ChainLeader:
                     continue
                 case ReportHead() | Assure() | AppendTimestamps() | CompactTimestamps() | SetSuspectRanges():
                     continue
+                case AppendDerivedRows():
+                    continue
                 case Reorg(ancestor=ancestor, reason=reason):
                     level = logging.INFO if reason == REORG_REASON else logging.ERROR
                     logger.log(
@@ -479,4 +498,5 @@ class ChainLeader:
                 case SetStallReason(reason):
                     self._log_stall(reason)
             self.update_count += 1
+        self.derived.handle_commit()
         self.on_change()

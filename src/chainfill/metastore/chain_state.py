@@ -25,10 +25,12 @@ from operator import attrgetter
 import msgspec
 from msgspec import Struct, field
 
+from chainfill.metastore import derived
 from chainfill.metastore.assurance import DUE_MARK, LEVEL_MARKS, WRONG_MARK, Assurance, StoredAssurance
 from chainfill.metastore.change_feed import ChangeFeed, FeedPosition
 from chainfill.metastore.copy_origins import CopyOrigin, update_copy_origins
 from chainfill.metastore.coverage import BlockSet, Coverage
+from chainfill.metastore.derived import DerivedTimeline, Timelines
 from chainfill.metastore.feed_migration import convert_rollbacks
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS, HeaderChain, get_lowest_ancestor
 from chainfill.metastore.log_history import EntryId, LogHistory
@@ -47,6 +49,7 @@ from chainfill.metastore.manifest import (
     DiscardSources,
     DiscardTimestamps,
     DisputeBlocks,
+    DropTimelines,
     FinalityMode,
     InlineBlob,
     LinkEntry,
@@ -65,6 +68,7 @@ from chainfill.metastore.manifest import (
     RequireTimestamps,
     ResetChildren,
     Rollback,
+    SaveDerivedPages,
     SaveTimestampPage,
     SetAssurance,
     SetBase,
@@ -129,6 +133,7 @@ class _Checkpoint(Struct):
     last_data_entry: EntryId | None = None
     stored_assurance: StoredAssurance = field(name="assurance", default_factory=StoredAssurance)
     last_fall: ChainError | None = None
+    derived: dict[str, DerivedTimeline] = field(default_factory=dict)
 
 
 class ChainState:
@@ -145,6 +150,7 @@ class ChainState:
         """The last ones that answered queries, by version. Cursors name them."""
         self.feed = ChangeFeed()
         self.timestamps = TimestampTimeline()
+        self.derived: Timelines = {}
         self.match_rules: dict[str, MatchRule] = {}
         """By fingerprint, for the parts in use and for earlier ones that still have records."""
         self.copy_origins: dict[str, CopyOrigin] = {}
@@ -440,6 +446,7 @@ class ChainState:
             ),
             partitions={key: tuple(self.partitions[key]) for key in keys},
             row_counts={key: dict(self._row_counts[key]) for key in keys},
+            derived=self.derived,
         )
 
     def apply(self, sequence: int, mutations: Sequence[Mutation]) -> None:
@@ -542,8 +549,10 @@ class ChainState:
                 | SetGenesisHash()
             ):
                 self._set_timestamps(self.timestamps.apply_mutation(mutation))
+            case SaveDerivedPages() | DropTimelines():
+                self.derived = derived.apply_mutation(self.derived, mutation, self.objects)
             case PublishChanges(changes):
-                self.feed = self.feed.append_changes(changes, self.finalized_block)
+                self._publish_changes(changes)
             case StartLog(log_id, min_epoch, reason):
                 self.feed = self.feed.start_log(log_id, min_epoch, reason)
             case SkipEpochs(next_epoch):
@@ -556,7 +565,7 @@ class ChainState:
                 )
             case Rollback(ancestor_block, ancestor_hash):
                 change = Change(ChangeReason.REORG if ancestor_hash else ChangeReason.REPAIR, ancestor_block)
-                self.feed = self.feed.append_changes([change], self.finalized_block)
+                self._publish_changes([change])
                 self._roll_back(mutation)
             case ReportHead():
                 self.head_report = mutation
@@ -588,6 +597,11 @@ class ChainState:
                 self.objects.history.placements.update(placements)
             case SetObjectNamespace(namespace, unix_time, is_store_exclusive):
                 self.objects.set_namespace(namespace, unix_time, is_store_exclusive)
+
+    def _publish_changes(self, changes: Sequence[Change]) -> None:
+        self.feed = self.feed.append_changes(changes, self.finalized_block)
+        for change in changes:
+            self.derived = derived.apply_change(self.derived, change, self.objects)
 
     def _raise_epoch_after_fall(self, previous_incomplete_block: int) -> None:
         """The watermark falls only with a new epoch. No row has changed yet, so cursors continue."""
@@ -766,6 +780,9 @@ class ChainState:
             state._add_record(record)
         for page in state.timestamps.pages:
             state.objects.add_references(page)
+        for timeline in state.derived.values():
+            for derived_page in timeline.pages:
+                state.objects.add_references(derived_page)
         return state
 
 

@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.config.derived import TransactionField
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
 FORMAT_VERSION = 4
@@ -488,6 +489,45 @@ class SetGenesisHash(Struct, frozen=True, array_like=True, tag=44):
     block_hash: bytes
 
 
+class DerivedPage(Struct, frozen=True, array_like=True, gc=False):
+    """The rows of a derived timeline in a block range. Those of other blocks in `blob` are void."""
+
+    first_block: int
+    last_block: int
+    blob: Blob | None = None
+    """None if the blocks have no rows."""
+    row_count: int = 0
+    """As of before any of its blocks were removed."""
+    filter_size: int = 0
+    """Of the Bloom filter at the end of `blob`."""
+    filter_checksum: int = 0
+
+    @property
+    def object_blobs(self) -> list[ObjectBlob]:
+        return [self.blob] if isinstance(self.blob, ObjectBlob) else []
+
+
+class TimelineIdentity(Struct, frozen=True, array_like=True):
+    parts: frozenset[str]
+    """The fingerprints of the parts whose logs decide the rows."""
+    is_ordered: bool = False
+    """The rows of a block also depend on the logs of all earlier blocks."""
+    transaction_fields: tuple[TransactionField, ...] = ()
+    """Empty for a contract call."""
+
+
+class SaveDerivedPages(Struct, frozen=True, array_like=True, tag=100):
+    key: str
+    identity: TimelineIdentity
+    pages: tuple[DerivedPage, ...]
+    """Each replaces all rows of its blocks."""
+    lost_ranges: tuple[tuple[int, int], ...] = ()
+
+
+class DropTimelines(Struct, frozen=True, array_like=True, tag=101):
+    keys: frozenset[str]
+
+
 TimestampMutation = RequireTimestamps | AddTimestamps | SaveTimestampPage | DiscardTimestamps | SetGenesisHash
 
 Mutation = (
@@ -526,5 +566,7 @@ Mutation = (
     | StartLog
     | SkipEpochs
     | LinkEntry
+    | SaveDerivedPages
+    | DropTimelines
     | TimestampMutation
 )

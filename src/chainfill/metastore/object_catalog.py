@@ -16,7 +16,7 @@ from collections import Counter
 from msgspec import Struct
 from msgspec.structs import replace
 
-from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, TimestampPage
+from chainfill.metastore.manifest import DerivedPage, ManifestEntry, ObjectBlob, TimestampPage
 from chainfill.metastore.object_keys import parse_object_key
 
 
@@ -61,13 +61,13 @@ class ObjectCatalog:
         blob, disk_ids = self.blobs[key], self.history.placements.get(key)
         return blob if disk_ids is None else replace(blob, disk_ids=disk_ids)
 
-    def add_references(self, record: ManifestEntry | TimestampPage) -> None:
+    def add_references(self, record: ManifestEntry | TimestampPage | DerivedPage) -> None:
         for blob in record.object_blobs:
             self._reference_counts[blob.key] += 1
             self.blobs[blob.key] = blob
             self.history.release_generations.pop(blob.key, None)
 
-    def remove_references(self, record: ManifestEntry | TimestampPage) -> None:
+    def remove_references(self, record: ManifestEntry | TimestampPage | DerivedPage) -> None:
         for blob in record.object_blobs:
             self._reference_counts[blob.key] -= 1
             if not self._reference_counts[blob.key]:

@@ -12,7 +12,7 @@ MAX_SNAPSHOT_AGE_SECONDS = 3600.0
 
 # The suffix is that of a temporary file, which a crash of its writer leaves behind.
 _KEY_PATTERN = re.compile(
-    r"([^/]+)/([0-9]{1,18})/[\w-]+\.(?:parquet|children|timestamps)(?:\.[0-9a-f]{8}\.tmp)?"
+    r"([^/]+)/([0-9]{1,18})/[\w-]+\.(?:parquet|children|timestamps|derived)(?:\.[0-9a-f]{8}\.tmp)?"
 )
 
 

@@ -10,8 +10,9 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.change_feed import limit_changes
+from chainfill.metastore.change_feed import FeedPosition, limit_changes
 from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.derived import TimelineSpec, find_unused_timelines, list_timeline_specs
 from chainfill.metastore.manifest import (
     PRUNE_REASON,
     ActivateDefinition,
@@ -24,10 +25,12 @@ from chainfill.metastore.manifest import (
     ChangeReason,
     ClearAssurance,
     DeactivateDefinitions,
+    DerivedPage,
     DiscardFetches,
     DiscardSources,
     DiscardTimestamps,
     DisputeBlocks,
+    DropTimelines,
     FinalityMode,
     ManifestEntry,
     MarkWrongBlocks,
@@ -43,6 +46,7 @@ from chainfill.metastore.manifest import (
     RequireTimestamps,
     ResetChildren,
     Rollback,
+    SaveDerivedPages,
     SaveTimestampPage,
     SetAssurance,
     SetBase,
@@ -252,6 +256,28 @@ class InvalidateTimestamps:
     drops_rule: bool = False
 
 
+@dataclass(frozen=True)
+class AppendDerivedRows:
+    """Save the rows for the logs of some blocks, in place of any that the timeline has for them."""
+
+    spec: TimelineSpec
+    pages: tuple[DerivedPage, ...]
+    """Ascending."""
+    position: FeedPosition
+    """As of which the logs were read."""
+    fetch_epoch: int
+    are_changed: bool = False
+    """They may differ from rows that consumers have read."""
+
+
+@dataclass(frozen=True)
+class DiscardDerivedRows:
+    """Remove the blocks of a lost object from a timeline, so that they are fetched again."""
+
+    key: str
+    ranges: tuple[tuple[int, int], ...]
+
+
 TimestampOperation = AppendTimestamps | CompactTimestamps | InvalidateTimestamps
 
 Bookkeeping = (
@@ -292,6 +318,8 @@ Operation = (
     | Reorg
     | Finalize
     | TimestampOperation
+    | AppendDerivedRows
+    | DiscardDerivedRows
     | Bookkeeping
 )
 
@@ -329,6 +357,8 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [evidence]
         case AppendTimestamps() | CompactTimestamps() | InvalidateTimestamps():
             return _build_timestamp_mutations(state, operation)
+        case AppendDerivedRows() | DiscardDerivedRows():
+            return _build_derived_mutations(state, operation)
         case Compact(record, replaced_ids):
             return [RemoveRecords(replaced_ids), AddRecord(record)]
         case Repair():
@@ -336,7 +366,8 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
         case InvalidateSources():
             return _build_invalidation_mutations(operation)
         case Prune():
-            return _build_prune_mutations(state, operation)
+            keys = find_unused_timelines(state.derived, state.query_definitions)
+            return [*_build_prune_mutations(state, operation), *([DropTimelines(keys)] if keys else [])]
         case ActivateConfig():
             changes = find_row_changes(state, *state.query_definitions)
             return [ActivateDefinition(), *_publish_changes(changes)]
@@ -459,6 +490,22 @@ def _build_timestamp_mutations(state: ChainState, operation: TimestampOperation)
                 RequireTimestamps(tuple(pending)),
                 *([PublishChanges((change,))] if are_wrong else []),
             ]
+
+
+def _build_derived_mutations(
+    state: ChainState, operation: AppendDerivedRows | DiscardDerivedRows
+) -> list[Mutation]:
+    if isinstance(operation, AppendDerivedRows):
+        pages, are_changed = operation.pages, operation.are_changed
+        save = SaveDerivedPages(operation.spec.key, operation.spec.identity, pages)
+        first_block, last_block = pages[0].first_block, pages[-1].last_block
+    else:
+        save = SaveDerivedPages(operation.key, state.derived[operation.key].identity, (), operation.ranges)
+        specs = (spec for item in state.query_definitions for spec in list_timeline_specs(item))
+        are_changed = any(spec.key == operation.key and spec.is_volatile for spec in specs)
+        first_block, last_block = operation.ranges[0][0], operation.ranges[-1][1]
+    change = Change(ChangeReason.REPAIR, first_block - 1, last_block, save.identity.parts)
+    return [*_publish_changes([change] if are_changed else []), save]
 
 
 def _build_prune_mutations(state: ChainState, prune: Prune) -> list[Mutation]:

@@ -57,6 +57,7 @@ class ChainProgress(Struct, frozen=True):
     """Why the newest blocks were saved without a proof."""
     verification: VerificationProgress = VerificationProgress()
     portal: PortalProgress | None = None
+    derived_stall_reason: str | None = None
 
 
 class ChainTerm(Struct, frozen=True, array_like=True):

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import takewhile
 from operator import attrgetter
@@ -10,6 +10,7 @@ from operator import attrgetter
 from msgspec import Struct
 
 from chainfill.metastore.change_feed import FeedPosition
+from chainfill.metastore.derived import Timelines
 from chainfill.metastore.manifest import (
     PRUNE_REASON,
     REORG_REASON,
@@ -86,6 +87,7 @@ class Snapshot:
     partitions: Mapping[PartitionKey, tuple[ManifestEntry, ...]]
     """Only partitions that cover a source of `definition`."""
     row_counts: Mapping[PartitionKey, Mapping[int, int]]
+    derived: Timelines = field(default_factory=dict)
 
     def get_records(
         self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK

@@ -1,4 +1,4 @@
-"""Requests for the timestamps that queries wait for. They are hints: a query repeats one that is lost."""
+"""Requests for the timestamps and derived rows that queries wait for. A query repeats one that is lost."""
 
 import asyncio
 import secrets
@@ -27,6 +27,8 @@ class TimestampRequest(Struct, frozen=True):
     from_time: int | None = None
     to_time: int | None = None
     """The query's time filter, which makes the blocks outside it unnecessary."""
+    timeline_key: str = ""
+    """Of the derived timeline whose rows are missing. Empty for timestamps."""
 
 
 def _get_signal_key(chain_key: str) -> str:

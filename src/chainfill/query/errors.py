@@ -67,6 +67,24 @@ class MissingTimestampsError(IncompleteRangeError):
         return type(self), (self.request, self.details["watermark"])
 
 
+class MissingDerivedRowsError(MissingTimestampsError):
+    """The response needs transaction fields or results of calls. Readers wait for them as for timestamps."""
+
+    def __init__(self, request: TimestampRequest, watermark: int | None, is_call: bool) -> None:
+        subject, name = ("contract calls", "call") if is_call else ("transaction fields", "transaction")
+        IncompleteRangeError.__init__(
+            self,
+            f"The {subject} of block {request.blocks[0]} are not fetched yet. Retry, raise timeout, or set "
+            f"to_block to the status's {name}_frontier. If that stays, see its derived_stall_reason.",
+            watermark=watermark,
+            **{f"missing_{name}_block": request.blocks[0]},
+        )
+        self.request, self._is_call = request, is_call
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.request, self.details["watermark"], self._is_call)
+
+
 class StaleHeadError(QueryError):
     """The range includes unfinalized blocks that no provider confirmed in time."""
 

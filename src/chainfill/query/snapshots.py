@@ -154,7 +154,7 @@ class ChainReader:
         self._live_time = self._entry_time = float("-inf")
         self._sequence = replica.state.sequence
         self._was_ready = False
-        self._requested_blocks: set[tuple[int, int | None, int | None]] = set()
+        self._requested_blocks: set[tuple[int, int | None, int | None, str]] = set()
         self._request_expiry_time = 0.0
 
     @property
@@ -485,7 +485,7 @@ class ChainReader:
             self._requested_blocks.clear()
             self._request_expiry_time = time.monotonic() + TIMESTAMP_REQUEST_INTERVAL_SECONDS
         # The leader skips the blocks outside a request's time bounds, so those are part of the key.
-        keys = {(block, request.from_time, request.to_time) for block in request.blocks}
+        keys = {(block, request.from_time, request.to_time, request.timeline_key) for block in request.blocks}
         if not keys <= self._requested_blocks:
             self._requested_blocks |= keys
             with contextlib.suppress(TimeoutError):
@@ -493,11 +493,14 @@ class ChainReader:
                     await submit_timestamp_request(self.replica.store, self.replica.chain_key, request)
 
     async def wait_for_timestamps(self, snapshot: Snapshot, deadline: float) -> bool:
-        """Wait briefly for more timestamps than `snapshot` has. Return False after `deadline`."""
+        """Wait briefly for more timestamps or derived rows than `snapshot` has. False after `deadline`."""
         if (remaining_seconds := deadline - time.monotonic()) <= 0:
             return False
         end_time = time.monotonic() + min(remaining_seconds, TIMESTAMP_RETRY_SECONDS)
-        while self.replica.state.timestamps is snapshot.timestamps and time.monotonic() < end_time:
+        while time.monotonic() < end_time:
+            state = self.replica.state
+            if state.timestamps is not snapshot.timestamps or state.derived is not snapshot.derived:
+                break
             await self.replica.wait_for_change(end_time - time.monotonic())
         return True
 

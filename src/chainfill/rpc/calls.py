@@ -28,6 +28,8 @@ class CallResult:
     numbering_reference: LogBatch | None = None
     """All logs of the block, if `logs` were selected from them and not served for their own filter."""
     receipts: Receipts | None = None
+    receipts_text: memoryview | None = None
+    """The JSON of `receipts`, only on a chain with transaction fields."""
 
     @property
     def invalid_log_count(self) -> int:

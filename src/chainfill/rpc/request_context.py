@@ -14,6 +14,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
+    CallPurpose,
     CallReport,
     Outcome,
     Permit,
@@ -174,11 +175,14 @@ class RequestContext:
         ]
         body = msgspec.json.encode(messages if len(messages) > 1 else messages[0])
         try:
-            return match_replies(
-                await self._transport.post(self.endpoint, body, timeout), calls, self._sources
-            )
+            response = await self._transport.post(self.endpoint, body, timeout)
         except TransportError as error:
             return [CallResult(failure=error.failure)] * len(calls)
+        results = match_replies(response, calls, self._sources)
+        if self.permit.purpose is CallPurpose.HEAD and any(item.transaction_fields for item in self._sources):
+            for call, result in zip(calls, results, strict=True):
+                self._transport.recent_receipts.add_result(self.report.chain, call, result)
+        return results
 
     def _amend_failure(self, call: Call, failure: Failure, is_batch_suspect: bool) -> Failure:
         """Remove secrets from the message, and replace a class that a search has refuted."""
@@ -310,6 +314,11 @@ def match_replies(response: Response, calls: Sequence[Call], sources: Sequence[S
     return results
 
 
+def _keep_text(text: memoryview, sources: Sequence[Source]) -> memoryview | None:
+    """The text keeps the whole response in memory."""
+    return text if any(source.transaction_fields for source in sources) else None
+
+
 def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequence[Source]) -> CallResult:
     envelope = reply.envelope
     if envelope.get("error") is not None:
@@ -336,5 +345,6 @@ def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequ
         is_empty_array=reply.is_empty_array,
         receipt_count=reply.receipt_count,
         receipts=reply.receipts,
+        receipts_text=reply.receipts_text and _keep_text(reply.receipts_text, sources),
         invalid_logs=tuple(reply.invalid_logs),
     )

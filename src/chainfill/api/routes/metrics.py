@@ -31,6 +31,8 @@ STATUS_GAUGES = {
     "proven_block": ("proven_block", "Every block through this one is proven by its receiptsRoot."),
     "discovery_frontier_block": ("discovery_frontier", "Block through which all children are known."),
     "timestamp_frontier_block": ("timestamp_frontier", "Every event through this block has its timestamp."),
+    "transaction_frontier_block": ("transaction_frontier", "Block through which transactions are fetched."),
+    "call_frontier_block": ("call_frontier", "Block through which all contract calls have their results."),
     "events": ("event_count", "Events at or below the watermark."),
     "saved_events": ("saved_event_count", "Saved events, also those above the watermark."),
     "children": ("child_count", "Discovered child contracts."),

@@ -77,7 +77,7 @@ class TimestampDriver:
         self._tasks = asyncio.TaskGroup()
         self._is_running = False
 
-    async def run(self) -> None:
+    async def run(self, start_derived_request: Callable[[TimestampRequest], None]) -> None:
         async with self._tasks:
             self._is_running = True
             self._tasks.create_task(self._fetcher.run())
@@ -85,7 +85,9 @@ class TimestampDriver:
             self._tasks.create_task(self._complete_pages())
             self._tasks.create_task(self._limit_recent_timestamps())
             async for request in receive_timestamp_requests(self._replica.store, self._replica.chain_key):
-                if request not in self._requests and len(self._requests) < MAX_CONCURRENT_REQUESTS:
+                if request.timeline_key:
+                    start_derived_request(request)
+                elif request not in self._requests and len(self._requests) < MAX_CONCURRENT_REQUESTS:
                     self._requests.add(request)
                     self._tasks.create_task(self._serve_request(request))
 

@@ -14,11 +14,13 @@ from chainfill.metastore.manifest import SetPlacements
 from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
+    AppendDerivedRows,
     AppendTimestamps,
     Assure,
     Bookkeeping,
     Compact,
     CompactTimestamps,
+    DiscardDerivedRows,
     Finalize,
     InvalidateSources,
     InvalidateTimestamps,
@@ -27,7 +29,15 @@ from chainfill.metastore.operations import (
     Reorg,
     Repair,
 )
-from chainfill.metastore.preconditions import assurance, branch, placement, records, sources, timestamps
+from chainfill.metastore.preconditions import (
+    assurance,
+    branch,
+    derived,
+    placement,
+    records,
+    sources,
+    timestamps,
+)
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 
 __all__ = ["PendingEntry", "Rejection", "add_operation", "build_entry"]
@@ -87,8 +97,10 @@ def _check_operation(entry: PendingEntry, operation: Operation) -> Rejection | N
             return timestamps.check_append(entry, operation)
         case CompactTimestamps():
             return timestamps.check_compact(entry, operation)
-        case InvalidateTimestamps():
-            return None  # It removes no row, and queries wait for the new timestamps.
+        case AppendDerivedRows():
+            return derived.check_append(entry, operation)
+        case InvalidateTimestamps() | DiscardDerivedRows():
+            return None  # It removes no log, and queries wait for the new values.
         case Finalize():
             return branch.check_finalize(entry, operation)
     if not isinstance(operation, Bookkeeping):

@@ -1,6 +1,6 @@
 """Definitions of the data that is derived from a chain's events: transaction fields, calls and views."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import Struct
 
@@ -8,6 +8,7 @@ from chainfill.model.abi.functions import Function
 from chainfill.model.abi.model import Event
 
 TransactionField = Literal["from", "to", "value", "gas_used", "effective_gas_price"]
+TRANSACTION_FIELDS: tuple[TransactionField, ...] = get_args(TransactionField)
 CallTiming = Literal["first_event", "every_event", "latest"]
 EMITTER: tuple[int, ...] = ()
 """In place of the path of an event's parameter, it stands for the contract that has emitted the log."""

@@ -7,7 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.model.abi.model import Event
 from chainfill.model.assurance import AssuranceLevel, AssuranceName
-from chainfill.model.config.derived import CallDefinition, ViewDefinition
+from chainfill.model.config.derived import CallDefinition, TransactionField, ViewDefinition
 from chainfill.model.config.method_weights import WeightSetting, get_method_weight
 
 MAX_BLOCK = 2**63 - 2
@@ -48,6 +48,8 @@ class Source(Struct, frozen=True):
     parent_start_block: int | UnsetType = UNSET
     """The lowest `start_block` of its parents, if that is below its own.
     Unset otherwise, so that stored definitions keep their versions."""
+    transaction_fields: tuple[TransactionField, ...] | UnsetType = UNSET
+    """In the order of `TRANSACTION_FIELDS`. They are no part of the fingerprint."""
 
     @property
     def discovery_start_block(self) -> int:

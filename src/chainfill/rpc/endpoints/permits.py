@@ -62,6 +62,7 @@ class CallPurpose(StrEnum):
     PROOF = "proof"
     REPAIR = "repair"
     CALLS = "calls"
+    TRANSACTIONS = "transactions"
 
 
 class ProbedLimit(Struct, frozen=True, array_like=True):

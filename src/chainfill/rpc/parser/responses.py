@@ -6,7 +6,7 @@ any other form take the slow path of `irregular`.
 """
 
 import sys
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import msgspec
@@ -74,6 +74,7 @@ class Reply:
     receipt_count: int = field(default=0, compare=False)
     receipts: Receipts | None = field(default=None, compare=False)
     """Set when the result is an array of receipts."""
+    receipts_text: memoryview | None = field(default=None, compare=False)
 
 
 class ReceiveBuffer:
@@ -196,6 +197,8 @@ class ResponseParser:
                 replies.append(
                     Reply(envelope, logs, is_empty_array=0 < end - start <= len("[ ]") and not logs)
                 )
+            if replies[-1].receipts is not None:
+                replies[-1] = replace(replies[-1], receipts_text=memoryview(text)[start:end])
             first_row, first_element, first_receipt = end_row, cut_count + irregular_count, end_receipt
         return replies
 

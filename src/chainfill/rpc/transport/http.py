@@ -26,6 +26,7 @@ from chainfill.rpc.parser.responses import (
     Reply,
     ResponseParser,
 )
+from chainfill.rpc.recent_receipts import RecentReceipts
 from chainfill.rpc.transport.compression import MIN_SAMPLE_BYTES, SAMPLE_BYTES, EncodingChooser
 from chainfill.rpc.transport.connection import Connection
 from chainfill.rpc.transport.pool import ConnectionPool
@@ -264,6 +265,7 @@ class RpcTransport:
         self.range_hangs: defaultdict[Endpoint, RandomHangs] = defaultdict(RandomHangs)
         self.hedgers = defaultdict[tuple[Endpoint, object], Hedger](Hedger)
         """By endpoint and kind of request."""
+        self.recent_receipts = RecentReceipts()
         self.limit_probes = defaultdict[Endpoint, LimitProbe](lambda: LimitProbe(self.start_background_task))
 
     @property

@@ -1,0 +1,1 @@
+"""Fills the timelines of transaction fields and contract calls."""

@@ -1,0 +1,63 @@
+"""The decisions of a timeline's runner. No I/O and no clock."""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+
+from chainfill.metastore.manifest import DerivedPage
+
+PAGE_ROW_COUNT = 16_384
+"""A page with this many rows is not merged again."""
+MIN_MERGED_PAGE_COUNT = 16
+MAX_MERGED_PAGE_COUNT = 256
+FIRST_STEP_LOG_COUNT = 64
+MAX_STEP_LOG_COUNT = 32_768
+STEP_SECONDS = 1.0
+"""A step is committed whole, so this bounds what a failure costs, and how long a query waits behind it."""
+
+
+class StepSizer:
+    """Chooses the number of logs whose rows are fetched and committed together."""
+
+    def __init__(self) -> None:
+        self.log_count = FIRST_STEP_LOG_COUNT
+
+    def record_success(self, log_count: int, seconds: float) -> None:
+        if seconds > 4 * STEP_SECONDS:
+            self.log_count = max(1, min(self.log_count, log_count) // 2)
+        elif seconds < 2 * STEP_SECONDS:
+            factor = 4 if seconds < STEP_SECONDS / 2 else 2
+            self.log_count = min(max(self.log_count, factor * log_count), MAX_STEP_LOG_COUNT)
+
+    def record_failure(self, log_count: int) -> None:
+        """The steps shrink until the blocks before the failing one are committed."""
+        self.log_count = max(1, min(self.log_count, log_count) // 4)
+
+
+def choose_merge(pages: Sequence[DerivedPage]) -> Sequence[DerivedPage]:
+    """Return adjacent small pages that are worth one rewrite, or none."""
+    for run, is_closed in _list_small_runs(pages):
+        if is_closed and len(run) > 1:
+            return run
+        row_count = sum(page.row_count for page in run)
+        # A page that has most of the rows waits, so that a row is rewritten a logarithmic number of times.
+        for start in range(len(run) - MIN_MERGED_PAGE_COUNT + 1):
+            if 2 * run[start].row_count <= row_count:
+                return run[start:]
+            row_count -= run[start].row_count
+    return ()
+
+
+def _list_small_runs(pages: Sequence[DerivedPage]) -> Iterator[tuple[list[DerivedPage], bool]]:
+    """Yield each run with whether no page can join it any more."""
+    run: list[DerivedPage] = []
+    row_count = 0
+    for page, successor in pairwise([*pages, None]):
+        assert page is not None
+        if page.row_count < PAGE_ROW_COUNT:
+            run.append(page)
+            row_count += page.row_count
+            is_full = row_count >= PAGE_ROW_COUNT or len(run) == MAX_MERGED_PAGE_COUNT
+            has_gap = successor is None or successor.first_block > page.last_block + 1
+            if is_full or has_gap or (successor is not None and successor.row_count >= PAGE_ROW_COUNT):
+                yield run, is_full or not has_gap
+                run, row_count = [], 0

@@ -1,0 +1,308 @@
+"""Fills one timeline: new blocks and those that queries wait for first, the history after the backfill."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from chainfill.coordinator.derived.planning import StepSizer, choose_merge
+from chainfill.coordinator.timestamps.fetcher import BACKGROUND_PRIORITY, URGENT_PRIORITY_BEHIND_BACKFILL
+from chainfill.ingest.derived import FetchRequest, RowFetcher
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.derived import DerivedTimeline, TimelineSpec, get_timeline, list_timeline_specs
+from chainfill.metastore.manifest import InlineBlob
+from chainfill.metastore.object_keys import build_object_key
+from chainfill.metastore.operations import AppendDerivedRows
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs import LogBatch
+from chainfill.query.errors import QueryError
+from chainfill.query.filters import build_event_filter
+from chainfill.query.positions import ScanRange
+from chainfill.query.scan.scanner import Scanner
+from chainfill.rpc.errors import RpcError
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage.derived_pages import DerivedReader, write_pages
+from chainfill.storage.record_builder import create_id
+
+logger = logging.getLogger(__name__)
+
+Ranges = Sequence[tuple[int, int]]
+
+HEAD_BLOCK_COUNT = 1024
+"""The blocks this close to the watermark, and above the base, come before the backfill."""
+HISTORY_STEP_COUNT = 3
+"""They overlap, so that the slowest call of one does not leave the rate unused."""
+MAX_STEP_RANGE_COUNT = 256
+MAX_TIMELINE_RANGE_COUNT = 8192
+"""Beyond it, a request also gets the blocks between those that it names, which bounds the metadata."""
+MAX_INLINE_PAGE_COUNT = 64
+REQUEST_SECONDS = 3.0
+"""How long a request starts further steps. A query that still waits has repeated it by then."""
+MERGE_INTERVAL_SECONDS = 2.0
+FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 10.0
+
+
+@dataclass(frozen=True)
+class RunnerContext:
+    """What the runners of one chain share."""
+
+    state: ChainState
+    blobs: BlobStore
+    scanner: Scanner
+    reader: DerivedReader
+    commit_rows: Callable[[AppendDerivedRows], Awaitable[bool]]
+    wait_for_commit: Callable[[], Awaitable[None]]
+    has_backlog: Callable[[], bool]
+    report_damage: Callable[[str], Awaitable[object]]
+
+
+class _Step(NamedTuple):
+    snapshot: Snapshot
+    fetch_epoch: int
+    ranges: Ranges
+    logs: LogBatch
+
+
+class TimelineRunner:
+    def __init__(self, context: RunnerContext, spec: TimelineSpec, fetcher: RowFetcher) -> None:
+        self.spec = spec
+        self._context = context
+        self._state = context.state
+        self._fetcher = fetcher
+        self._sizer = StepSizer()
+        self._claimed_blocks = BlockSet()
+        """Of the running steps."""
+        self._claim_lock = asyncio.Lock()
+        self._request_deadline = 0.0
+        self._failures: dict[int, str] = {}
+        """By the first block of the failed step."""
+
+    def get_stall_reason(self) -> str | None:
+        timeline = self._get_timeline()
+        self._failures = {key: text for key, text in self._failures.items() if timeline.list_gaps(key, key)}
+        return f"{self.spec.label}: {self._failures[min(self._failures)]}" if self._failures else None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._merge_pages())
+            if self.spec.identity.is_ordered:
+                tasks.create_task(self._repeat_steps(self._choose_ordered_blocks))
+            else:
+                tasks.create_task(self._repeat_steps(self._choose_head_blocks))
+                for _ in range(HISTORY_STEP_COUNT):
+                    tasks.create_task(self._repeat_steps(self._choose_history_blocks))
+
+    async def serve_request(self, blocks: Sequence[int]) -> None:
+        deadline = self._request_deadline = time.monotonic() + REQUEST_SECONDS
+        requested = BlockSet((block, block) for block in blocks)
+        while not self.spec.identity.is_ordered and time.monotonic() < deadline:
+            async with self._guard_step(min(blocks)):
+                async with self._claim_lock:
+                    step = await self._plan_requested_step(requested)
+                    if step is None:
+                        return
+                    self._claim_blocks(step.ranges)
+                await self._run_step(step, self._get_urgent_priority())
+                continue
+            return
+
+    async def refetch_blocks(self, first_block: int, last_block: int, is_damaged: bool) -> None:
+        """Replace the stored rows of the range. Consumers are told if they may differ."""
+        failure_count = 0
+        while (watermark := self._get_watermark()) is not None:
+            gaps = BlockSet(self._get_timeline().list_gaps(first_block, last_block))
+            if not (ranges := gaps.list_gaps(first_block, min(last_block, watermark))):
+                return
+            failure_count += 1
+            async with self._guard_step(ranges[0][0]):
+                if (step := await self._read_step(ranges[:1])) and await self._replace_rows(step, is_damaged):
+                    first_block, failure_count = step.ranges[0][1] + 1, 0
+            await _wait_before_retry(failure_count)
+
+    def _get_timeline(self) -> DerivedTimeline:
+        return get_timeline(self._state.derived, self.spec)
+
+    def _find_definition(self) -> ChainDefinition | None:
+        for definition in self._state.query_definitions:
+            if any(spec.key == self.spec.key for spec in list_timeline_specs(definition)):
+                return definition
+        return None
+
+    def _get_watermark(self) -> int | None:
+        return (
+            None if (definition := self._find_definition()) is None else self._state.get_watermark(definition)
+        )
+
+    def _get_urgent_priority(self) -> int:
+        return URGENT_PRIORITY_BEHIND_BACKFILL if self._context.has_backlog() else 1
+
+    def _list_open_blocks(self, ranges: Ranges) -> list[tuple[int, int]]:
+        """Return the parts of `ranges` that are indexed, and neither in the timeline nor claimed."""
+        if (watermark := self._get_watermark()) is None:
+            return []
+        busy = BlockSet([(0, self.spec.start_block - 1), *self._get_timeline().ranges, *self._claimed_blocks])
+        return [
+            gap
+            for first, last in ranges
+            if first <= watermark
+            for gap in busy.list_gaps(first, min(last, watermark))
+        ]
+
+    def _get_history_end(self) -> int:
+        return max(self._state.backfill_end_block or 0, (self._get_watermark() or 0) - HEAD_BLOCK_COUNT)
+
+    def _choose_head_blocks(self) -> tuple[Ranges, int]:
+        first_block = self._get_history_end() + 1
+        return self._list_open_blocks([(first_block, first_block + HEAD_BLOCK_COUNT)]), 0
+
+    def _choose_history_blocks(self) -> tuple[Ranges, int]:
+        """Despite their priority, waiting calls would make the backfill treat the rate as exhausted."""
+        if self._context.has_backlog():
+            return [], BACKGROUND_PRIORITY
+        return self._list_open_blocks([(0, self._get_history_end())]), BACKGROUND_PRIORITY
+
+    def _choose_ordered_blocks(self) -> tuple[Ranges, int]:
+        gaps = self._get_timeline().list_gaps(self.spec.start_block, self._get_watermark() or -1)[:1]
+        if gaps and gaps[0][0] > self._get_history_end():
+            return gaps, 0
+        if time.monotonic() < self._request_deadline:
+            return gaps, self._get_urgent_priority()
+        return [] if self._context.has_backlog() else gaps, BACKGROUND_PRIORITY
+
+    async def _repeat_steps(self, choose_blocks: Callable[[], tuple[Ranges, int]]) -> None:
+        failure_count = 0
+        while True:
+            while not (ranges := choose_blocks()[0]):
+                await self._context.wait_for_commit()
+            failure_count += 1
+            async with self._guard_step(ranges[0][0]):
+                async with self._claim_lock:
+                    ranges, priority = choose_blocks()
+                    if step := await self._read_step(ranges):
+                        self._claim_blocks(step.ranges)
+                if step is None or await self._run_step(step, priority):
+                    failure_count = 0
+            await _wait_before_retry(failure_count)
+
+    async def _plan_requested_step(self, requested: BlockSet) -> _Step | None:
+        """One range replaces the single blocks if it has at most twice as many blocks with logs."""
+        if not (ranges := self._list_open_blocks(list(requested))):
+            return None
+        step = await self._read_step(self._list_open_blocks([(ranges[0][0], ranges[-1][1])]))
+        if step is not None and len(self._get_timeline().ranges) < MAX_TIMELINE_RANGE_COUNT:
+            blocks = np.unique(step.logs.block_number).tolist()
+            if 2 * sum(requested.overlaps(block, block) for block in blocks) < len(blocks):
+                return await self._read_step(ranges)
+        return step
+
+    async def _read_step(self, ranges: Ranges) -> _Step | None:
+        """Return the logs of as many whole blocks of `ranges` as fit in one step."""
+        if not ranges or (definition := self._find_definition()) is None:
+            return None
+        snapshot, fetch_epoch = self._state.get_snapshot(definition), self._state.fetch_epoch
+        if snapshot.watermark is None or ranges[-1][1] > snapshot.watermark:
+            return None
+        spec = next(item for item in list_timeline_specs(definition) if item.key == self.spec.key)
+        events = [spec.call.event.signature] if spec.call else []
+        event_filter = build_event_filter(definition, sources=spec.source_names, events=events)
+        event_filter, limit = replace(event_filter, needs_timestamps=False), self._sizer.log_count
+        logs, ranges = LogBatch.empty(), ranges[:MAX_STEP_RANGE_COUNT]
+        for blocks in ranges:
+            scan = self._context.scanner.scan(snapshot, event_filter, ScanRange(*blocks, False, None))
+            async with contextlib.aclosing(scan):
+                async for batch in scan:
+                    logs = LogBatch.concatenate([logs, batch])
+                    if (
+                        len(logs) > limit
+                        and (end := logs.block_number.item(limit - 1)) < logs.block_number[-1]
+                    ):
+                        kept = [(first, min(last, end)) for first, last in ranges if first <= end]
+                        return _Step(snapshot, fetch_epoch, kept, logs.slice_blocks(0, end))
+        return _Step(snapshot, fetch_epoch, ranges, logs)
+
+    def _claim_blocks(self, ranges: Ranges) -> None:
+        for blocks in ranges:
+            self._claimed_blocks.add(*blocks)
+
+    async def _run_step(self, step: _Step, priority: int) -> bool:
+        """Return whether it was committed. Its blocks are claimed."""
+        try:
+            return await self._commit_rows(step, await self._fetch_rows(step, priority, may_reuse=True))
+        finally:
+            for blocks in step.ranges:
+                self._claimed_blocks.remove(*blocks)
+
+    async def _fetch_rows(self, step: _Step, priority: int, may_reuse: bool) -> pa.Table | None:
+        if not step.logs:
+            return None
+        timelines, start_time = step.snapshot.derived, time.monotonic()
+        timeline = get_timeline(timelines, self.spec)
+        try:
+            rows = await self._fetcher.fetch_rows(
+                FetchRequest(step.logs, priority, timeline, timelines if may_reuse else None)
+            )
+        except RpcError:
+            self._sizer.record_failure(len(step.logs))
+            raise
+        self._sizer.record_success(len(step.logs), time.monotonic() - start_time)
+        return rows
+
+    async def _commit_rows(self, step: _Step, rows: pa.Table | None, are_changed: bool = False) -> bool:
+        objects = self._state.objects
+        key = build_object_key(objects.namespace, objects.generation, create_id(), "derived")
+        inline_count = sum(isinstance(page.blob, InlineBlob) for page in self._get_timeline().pages)
+        may_inline = inline_count < MAX_INLINE_PAGE_COUNT
+        pages = await write_pages(self._context.blobs, key, step.ranges, rows, may_inline)
+        return await self._context.commit_rows(
+            AppendDerivedRows(self.spec, pages, step.snapshot.feed_position, step.fetch_epoch, are_changed)
+        )
+
+    async def _replace_rows(self, step: _Step, is_damaged: bool) -> bool:
+        rows = await self._fetch_rows(step, self._get_urgent_priority(), may_reuse=False)
+        if is_damaged:
+            return await self._commit_rows(step, rows, are_changed=self.spec.is_volatile)
+        timeline = get_timeline(step.snapshot.derived, self.spec)
+        stored = list(filter(None, await self._context.reader.read_rows(timeline, *step.ranges[0])))
+        is_equal = rows.equals(pa.concat_tables(stored)) if rows and stored else not (rows or stored)
+        return is_equal or await self._commit_rows(step, rows, are_changed=True)
+
+    async def _merge_pages(self) -> None:
+        while True:
+            definition, pages = self._find_definition(), choose_merge(self._get_timeline().pages)
+            if definition is not None and pages:
+                snapshot, blocks = (
+                    self._state.get_snapshot(definition),
+                    (pages[0].first_block, pages[-1].last_block),
+                )
+                step = _Step(snapshot, self._state.fetch_epoch, [blocks], LogBatch.empty())
+                async with self._guard_step(blocks[0]):
+                    tables = await self._context.reader.read_pages(pages)
+                    if await self._commit_rows(step, pa.concat_tables(tables) if tables else None):
+                        continue
+            await asyncio.sleep(MERGE_INTERVAL_SECONDS)
+
+    @contextlib.asynccontextmanager
+    async def _guard_step(self, first_block: int) -> AsyncIterator[None]:
+        """End the block at a failure, which stalls only this timeline."""
+        try:
+            yield
+        except (RpcError, ObjectStoreError, QueryError) as error:
+            if not self._failures:
+                logger.warning("Cannot fetch %s from block %d on: %s", self.spec.label, first_block, error)
+            self._failures[first_block] = str(error)
+            if isinstance(error, MissingObjectError | CorruptObjectError):
+                await self._context.report_damage(error.key)
+
+
+async def _wait_before_retry(failure_count: int) -> None:
+    await asyncio.sleep(
+        failure_count and min(FIRST_RETRY_SECONDS * 2 ** min(failure_count, 16), MAX_RETRY_SECONDS)
+    )

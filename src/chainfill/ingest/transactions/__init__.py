@@ -1,0 +1,1 @@
+"""Fetches the fields of the transactions that have emitted stored logs."""

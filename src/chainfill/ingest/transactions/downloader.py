@@ -1,0 +1,225 @@
+"""Gets the missing fields of transactions from a chain's endpoints.
+
+Rules:
+
+- Each endpoint takes groups of blocks from one queue, so a faster one takes more.
+- What an endpoint cannot serve by any method goes to the others. If none can, the fetch fails.
+- A log is a system log, with null fields, only if an endpoint has served its block without its transaction,
+  and no endpoint that answers has that transaction.
+"""
+
+import asyncio
+import math
+import time
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import groupby, islice
+from operator import attrgetter
+
+from chainfill.ingest.transactions.responses import (
+    BLOCK,
+    BLOCK_RECEIPTS,
+    RECEIPT,
+    TRANSACTION,
+    Transaction,
+    read_block,
+    read_block_receipts,
+    read_receipt,
+    read_transaction,
+)
+from chainfill.ingest.transactions.routes import BLOCK_METHODS, Route, choose_route, list_methods
+from chainfill.model.config.derived import TransactionField
+from chainfill.rpc.calls import CallResult
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.permits import CallPurpose, Outcome
+from chainfill.rpc.errors import RpcError
+from chainfill.storage.blob_store import gather_or_cancel
+
+Blocks = list[list[Transaction]]
+
+CONCURRENT_GROUPS = 16
+"""For each endpoint."""
+MAX_GROUP_BLOCK_COUNT = 32
+MAX_BLOCK_CALL_COUNT = 8
+"""In one batch. A block's receipts can have megabytes."""
+AVOIDANCE_SECONDS = 600.0
+PAUSE_SECONDS = 15.0
+"""For so long, an endpoint that does not answer gets only what the others cannot serve."""
+_TRANSIENT_OUTCOMES = (
+    Outcome.RATE_LIMITED,
+    Outcome.QUOTA_EXCEEDED,
+    Outcome.BATCH_TOO_LARGE,
+    Outcome.TIMEOUT,
+    Outcome.UNAVAILABLE,
+)
+
+
+@dataclass
+class _EndpointState:
+    pause_end_time: float = -math.inf
+    failures: dict[str, tuple[float, float]] = field(default_factory=dict)
+    """By method: the highest block for which it has failed while another worked, and when that expires."""
+    error: str = ""
+
+    def list_avoided_methods(self, block_number: int) -> list[str]:
+        now = time.monotonic()
+        return [name for name, (last, end) in self.failures.items() if block_number <= last and now < end]
+
+    def avoid_method(self, method: str, last_block: float) -> None:
+        if method not in self.list_avoided_methods(0) or last_block > self.failures[method][0]:
+            self.failures[method] = last_block, time.monotonic() + AVOIDANCE_SECONDS
+
+
+class TransactionDownloader:
+    """Keeps what it has learned about the endpoints from one fetch to the next."""
+
+    def __init__(self, client: ChainClient) -> None:
+        self._client = client
+        self._endpoints = [_EndpointState() for _ in client.chain.endpoints]
+
+    async def complete_transactions(
+        self, transactions: Sequence[Transaction], fields: Collection[TransactionField], priority: int
+    ) -> None:
+        """Fill the `values` of `transactions`, which are in block order. Raises `RpcError`."""
+        indexes, now = range(len(self._endpoints)), time.monotonic()
+        ready = [index for index in indexes if self._endpoints[index].pause_end_time <= now] or [*indexes]
+        queue = deque(_group_blocks(transactions, fields, CONCURRENT_GROUPS * len(ready)))
+        served_by: dict[Transaction, int] = {}
+
+        async def take_groups(index: int) -> None:
+            while queue and (self._endpoints[index].pause_end_time <= now or len(ready) == 1):
+                blocks = queue.popleft()
+                served_by.update((transaction, index) for block in blocks for transaction in block)
+                if not await self._fetch_blocks(index, blocks, fields, priority):
+                    return
+
+        await gather_or_cancel(take_groups(index) for _ in range(CONCURRENT_GROUPS) for index in ready)
+        for index in sorted(indexes, key=lambda index: self._endpoints[index].pause_end_time):
+            is_paused = self._endpoints[index].pause_end_time > now
+            rest = [item for item in transactions if served_by.get(item) != index]
+            queue = deque(
+                _group_blocks([item for item in rest if not (is_paused and item.is_absent)], fields, 1)
+            )
+            await gather_or_cancel(
+                self._drain(index, queue, fields, priority) for _ in range(CONCURRENT_GROUPS)
+            )
+        for transaction in transactions:
+            if list_methods(transaction, fields):
+                if not transaction.is_absent or any(
+                    value is not None for value in transaction.values.values()
+                ):
+                    raise RpcError(self._describe_failure(transaction, fields))
+                transaction.values = dict.fromkeys(fields)
+
+    async def _drain(
+        self, index: int, queue: deque[Blocks], fields: Collection[TransactionField], priority: int
+    ) -> None:
+        while queue and await self._fetch_blocks(index, queue.popleft(), fields, priority):
+            pass
+
+    async def _fetch_blocks(
+        self, index: int, blocks: Blocks, fields: Collection[TransactionField], priority: int
+    ) -> bool:
+        """Try every route of one endpoint. Return False if it seems unable to serve further blocks."""
+        state, client = self._endpoints[index], self._client.select_endpoint(index, priority)
+        client.purpose = CallPurpose.TRANSACTIONS
+        tried = defaultdict[Transaction, set[str]](set)
+        failed = defaultdict[Transaction, set[str]](set)
+        while routes := [
+            route
+            for block in blocks
+            if (
+                route := choose_route(
+                    block, fields, client.endpoint.get_weight, tried, self._list_avoided(state, client, block)
+                )
+            )
+        ]:
+            batches = list(_divide_routes(routes))
+            for batch, results in zip(
+                batches, await gather_or_cancel(_send_routes(client, item) for item in batches), strict=True
+            ):
+                if all(result.failure and not _is_final(result) for result in results):
+                    state.error = next(result.failure.message for result in results if result.failure)
+                    state.pause_end_time = time.monotonic() + PAUSE_SECONDS
+                    # A gateway may block one method in any way, so the next fetch begins with another.
+                    state.avoid_method(batch[0].method, batch[0].transactions[0].block_number)
+                    return False
+                remaining = iter(results)
+                for route in batch:
+                    needs = [list_methods(item, fields) for item in route.transactions]
+                    self._read_results(state, route, remaining)
+                    for item, methods in zip(route.transactions, needs, strict=True):
+                        tried[item].add(route.method)
+                        if list_methods(item, fields) is methods:
+                            failed[item].add(route.method)
+                        elif route.method in BLOCK_METHODS and failed.pop(item, set()) - {*BLOCK_METHODS}:
+                            # Nodes keep the index by transaction hash only for recent blocks.
+                            state.avoid_method(RECEIPT, item.block_number)
+                            state.avoid_method(TRANSACTION, item.block_number)
+                await asyncio.sleep(0)
+        return not any(
+            list_methods(item, fields) and not item.is_absent for block in blocks for item in block
+        )
+
+    def _list_avoided(
+        self, state: _EndpointState, client: EndpointClient, block: list[Transaction]
+    ) -> list[str]:
+        methods = state.list_avoided_methods(block[0].block_number)
+        return methods if client.limits.supports_receipts else [*methods, BLOCK_RECEIPTS]
+
+    def _read_results(self, state: _EndpointState, route: Route, results: Iterator[CallResult]) -> None:
+        is_block = route.method in BLOCK_METHODS
+        own_results = islice(results, 1 if is_block else len(route.transactions))
+        for transaction, result in zip(route.transactions, list(own_results), strict=False):
+            if result.failure is not None:
+                state.error = result.failure.message
+                if result.failure.outcome is Outcome.UNSUPPORTED_METHOD:
+                    state.avoid_method(route.method, math.inf)
+            elif route.method == BLOCK_RECEIPTS:
+                read_block_receipts(result.receipts_text or b"", route.transactions)
+            elif route.method == BLOCK:
+                read_block(result.value, route.transactions)
+            else:
+                (read_receipt if route.method == RECEIPT else read_transaction)(result.value, transaction)
+
+    def _describe_failure(self, transaction: Transaction, fields: Collection[TransactionField]) -> str:
+        missing = ", ".join(name for name in fields if name not in transaction.values)
+        causes = "; ".join(
+            f"{endpoint.label}: {state.error or 'it has no result with the hash of the stored block'}"
+            for endpoint, state in zip(self._client.chain.endpoints, self._endpoints, strict=True)
+        )
+        for state in self._endpoints:
+            state.error = ""
+        return (
+            f"no endpoint serves {missing} of transaction {transaction.hash} in block "
+            f"{transaction.block_number} ({causes}). If this lasts, add an endpoint that keeps old receipts "
+            "and transactions to rpc_urls"
+        )
+
+
+def _is_final(result: CallResult) -> bool:
+    """An endpoint that lacks a method or old receipts still serves logs, so its health must not suffer."""
+    return result.failure is None or result.failure.outcome not in _TRANSIENT_OUTCOMES
+
+
+async def _send_routes(client: EndpointClient, routes: Sequence[Route]) -> list[CallResult]:
+    return await client.call([call for route in routes for call in route.build_calls()], _is_final)
+
+
+def _divide_routes(routes: Sequence[Route]) -> Iterator[list[Route]]:
+    """A permit is paced by one method's weight, so each batch has one method."""
+    for method, items in groupby(sorted(routes, key=attrgetter("method")), attrgetter("method")):
+        while batch := list(islice(items, MAX_BLOCK_CALL_COUNT if method in BLOCK_METHODS else None)):
+            yield batch
+
+
+def _group_blocks(
+    transactions: Sequence[Transaction], fields: Collection[TransactionField], group_count: int
+) -> list[Blocks]:
+    """Return the incomplete ones by block, in at least `group_count` groups if there are so many blocks."""
+    pending = (transaction for transaction in transactions if list_methods(transaction, fields))
+    blocks = [list(items) for _, items in groupby(pending, attrgetter("block_number"))]
+    size = max(1, min(len(blocks) // group_count, MAX_GROUP_BLOCK_COUNT))
+    return [blocks[start : start + size] for start in range(0, len(blocks), size)]

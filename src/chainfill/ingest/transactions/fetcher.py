@@ -1,0 +1,122 @@
+"""Builds the rows of a transaction timeline, from what is known already and else from the endpoints."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from itertools import groupby
+from operator import attrgetter
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from chainfill.ingest.derived import FetchRequest
+from chainfill.ingest.transactions.responses import Transaction, read_block_receipts, read_receipt
+from chainfill.metastore.derived import Timelines
+from chainfill.metastore.manifest import TimelineIdentity
+from chainfill.model.config.derived import TransactionField
+from chainfill.model.logs import LogBatch
+from chainfill.model.transactions.rows import build_schema, find_rows
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.errors import RpcError
+from chainfill.storage import ObjectStoreError
+from chainfill.storage.derived_pages import DerivedReader
+
+Downloader = Callable[[Sequence[Transaction], Sequence[TransactionField], int], Awaitable[None]]
+"""See `TransactionDownloader.complete_transactions`."""
+
+MAX_UNSAVED_COUNT = 100_000
+_ZERO_HASH = f"0x{bytes(32).hex()}"
+
+
+class TransactionFetcher:
+    def __init__(
+        self, client: ChainClient, identity: TimelineIdentity, reader: DerivedReader, download: Downloader
+    ) -> None:
+        self._client = client
+        self._identity = identity
+        self._fields = identity.transaction_fields
+        self._reader = reader
+        self._download = download
+        self._unsaved: dict[tuple[str, str], Transaction] = {}
+        """What failed fetches have received, by block hash and transaction hash."""
+
+    async def fetch_rows(self, request: FetchRequest) -> pa.Table:
+        logs, is_continued = _select_first_logs(request.logs)
+        hashes = zip(_format_hashes(logs.block_hash), _format_hashes(logs.transaction_hash), strict=True)
+        transactions = [
+            self._unsaved.pop(key) if key in self._unsaved else Transaction(number, *key)
+            for number, key in zip(logs.block_number.tolist(), hashes, strict=True)
+        ]
+        for transaction in transactions:
+            if transaction.hash == _ZERO_HASH:
+                transaction.values = dict.fromkeys(self._fields)
+        if request.reusable_timelines is not None:
+            is_unique = ~is_continued & ~np.append(is_continued[1:], False)
+            await self._copy_stored_values(request.reusable_timelines, logs, is_unique, transactions)
+            self._read_recent_receipts(transactions)
+        try:
+            await self._download(transactions, self._fields, request.priority)
+        except RpcError:
+            if len(self._unsaved) > MAX_UNSAVED_COUNT:
+                self._unsaved.clear()
+            self._unsaved.update(((item.block_hash, item.hash), item) for item in transactions if item.values)
+            raise
+        keys = logs.block_number, logs.transaction_index, logs.log_index * is_continued
+        values = ([item.values[name] for item in transactions] for name in self._fields)
+        return pa.table([*keys, *values], build_schema(self._fields))
+
+    async def _copy_stored_values(
+        self,
+        timelines: Timelines,
+        logs: LogBatch,
+        is_unique: NDArray[np.bool_],
+        transactions: list[Transaction],
+    ) -> None:
+        """If one timeline has all logs of the other, an index with one hash in both is one transaction."""
+        parts, blocks = self._identity.parts, (logs.block_number.item(0), logs.block_number.item(-1))
+        for timeline in timelines.values():
+            other = timeline.identity
+            names = [name for name in other.transaction_fields if name in self._fields]
+            if other == self._identity or not names or not (other.parts <= parts or other.parts >= parts):
+                continue
+            try:
+                tables = await self._reader.read_rows(timeline, *blocks)
+            except ObjectStoreError:
+                continue  # The endpoints have the same values.
+            if not tables:
+                continue
+            rows = pa.concat_tables(tables)
+            indexes = find_rows(rows, logs)
+            is_divided = np.append(rows["log_index"].to_numpy(), 0) > 0
+            known = np.flatnonzero(
+                is_unique & (indexes >= 0) & ~is_divided[indexes] & ~is_divided[indexes + 1]
+            )
+            for name in names:
+                for index, value in zip(
+                    known.tolist(), rows[name].take(indexes[known]).to_pylist(), strict=True
+                ):
+                    transactions[index].values[name] = value
+
+    def _read_recent_receipts(self, transactions: Sequence[Transaction]) -> None:
+        receipts, chain_name = self._client.transport.recent_receipts, self._client.chain.definition.name
+        for block_hash, items in groupby(transactions, attrgetter("block_hash")):
+            if (text := receipts.take_result(chain_name, block_hash)) is not None:
+                read_block_receipts(text, list(items))
+            else:
+                for transaction in items:
+                    if (receipt := receipts.take_result(chain_name, transaction.hash)) is not None:
+                        read_receipt(receipt, transaction)
+
+
+def _select_first_logs(logs: LogBatch) -> tuple[LogBatch, NDArray[np.bool_]]:
+    """Return the first log of each transaction, and whether the previous transaction has the same index."""
+    has_same_index = np.append(
+        False, (np.diff(logs.block_number) == 0) & (np.diff(logs.transaction_index) == 0)
+    )
+    has_same_hash = np.append(False, (logs.transaction_hash[1:] == logs.transaction_hash[:-1]).all(axis=1))
+    is_first = ~(has_same_index & has_same_hash)
+    return logs.take(is_first), has_same_index[is_first]
+
+
+def _format_hashes(column: NDArray[np.uint8]) -> list[str]:
+    text = column.tobytes().hex()
+    return [f"0x{text[start : start + 64]}" for start in range(0, len(text), 64)]

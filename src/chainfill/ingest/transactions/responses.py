@@ -1,0 +1,139 @@
+"""Reads transaction fields from receipts and transactions. No I/O and no clock.
+
+A value counts only if its object names the log's transaction hash and the log's block hash.
+"""
+
+import contextlib
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from chainfill.model.config.derived import TransactionField
+from chainfill.rpc.parser.values import parse_bytes
+
+FieldValue = bytes | int | None
+
+BLOCK_RECEIPTS, RECEIPT = "eth_getBlockReceipts", "eth_getTransactionReceipt"
+BLOCK, TRANSACTION = "eth_getBlockByNumber", "eth_getTransactionByHash"
+_ADDRESS_SIZE, _WORD_SIZE = 20, 32
+
+
+@dataclass(slots=True, eq=False)
+class Transaction:
+    """One that has emitted stored logs, and what is known about it so far."""
+
+    block_number: int
+    block_hash: str
+    hash: str
+    """Both are lower-case hex with 0x."""
+    values: dict[TransactionField, FieldValue] = field(default_factory=dict)
+    has_receipt: bool = False
+    """Its receipt was read, so a missing `effective_gas_price` is the transaction's `gasPrice`."""
+    is_absent: bool = False
+    """An endpoint has served its block without it."""
+
+
+class _Receipt(msgspec.Struct, rename="camel", gc=False):
+    transaction_hash: Any = None
+    block_hash: Any = None
+    sender: Any = msgspec.field(name="from", default=None)
+    to: Any = None
+    gas_used: Any = None
+    effective_gas_price: Any = None
+    logs: msgspec.Raw = msgspec.Raw()
+
+
+_receipts_decoder = msgspec.json.Decoder(list[_Receipt | None])
+
+
+def read_block_receipts(text: bytes | memoryview, transactions: Sequence[Transaction]) -> None:
+    """`text` is the JSON array of a block's receipts."""
+    with contextlib.suppress(msgspec.DecodeError):
+        by_hash = {item.hash: item for item in transactions}
+        for receipt in filter(None, _receipts_decoder.decode(text)):
+            if transaction := by_hash.get(str(receipt.transaction_hash).lower()):
+                _apply_receipt(receipt, transaction)
+
+
+def read_receipt(value: Any, transaction: Transaction) -> None:
+    read_block_receipts(msgspec.json.encode([value]), [transaction])
+
+
+def read_block(value: Any, transactions: Sequence[Transaction]) -> None:
+    """`value` is a block with full transactions."""
+    if not isinstance(value, dict) or not isinstance(items := value.get("transactions"), list):
+        return
+    block_hash = str(value.get("hash")).lower()
+    by_hash = {str(item.get("hash") if isinstance(item, dict) else item).lower(): item for item in items}
+    # A node that has pruned the block's body may list no transaction.
+    is_complete = bool(items) or _read_integer(value.get("gasUsed")) == 0
+    for transaction in transactions:
+        if transaction.block_hash != block_hash:
+            continue
+        if isinstance(item := by_hash.get(transaction.hash), dict):
+            _apply_transaction(item, transaction)
+        transaction.is_absent |= item is None and is_complete
+
+
+def read_transaction(value: Any, transaction: Transaction) -> None:
+    if isinstance(value, dict):
+        hashes = str(value.get("hash")).lower(), str(value.get("blockHash")).lower()
+        if hashes == (transaction.hash, transaction.block_hash):
+            _apply_transaction(value, transaction)
+
+
+def _apply_receipt(receipt: _Receipt, transaction: Transaction) -> None:
+    # On some chains, such as XDC, logs have another block hash than their receipt and their header.
+    if str(receipt.block_hash).lower() != transaction.block_hash and not any(
+        str(log.get("blockHash")).lower() == transaction.block_hash for log in _decode_logs(receipt.logs)
+    ):
+        return
+    _apply_addresses(receipt.sender, receipt.to, transaction)
+    gas_used, price = _read_integer(receipt.gas_used), _read_integer(receipt.effective_gas_price)
+    if gas_used is not None and gas_used < 1 << 63:
+        transaction.values["gas_used"] = gas_used
+    if price is not None:
+        transaction.values["effective_gas_price"] = price.to_bytes(_WORD_SIZE)
+    transaction.has_receipt |= price is not None or receipt.effective_gas_price is None
+
+
+def _decode_logs(text: msgspec.Raw) -> Iterable[dict[str, Any]]:
+    with contextlib.suppress(msgspec.DecodeError):
+        return msgspec.json.decode(text, type=list[dict[str, Any]])
+    return ()
+
+
+def _apply_transaction(item: dict[str, Any], transaction: Transaction) -> None:
+    """A type of transaction without a value or a price, such as a deposit, may lack the key."""
+    if not _apply_addresses(item.get("from"), item.get("to"), transaction):
+        return
+    keys: dict[TransactionField, str] = {"value": "value", "effective_gas_price": "gasPrice"}
+    for name, key in keys.items():
+        number = _read_integer(item.get(key))
+        if (number is not None or item.get(key) is None) and (name == "value" or transaction.has_receipt):
+            transaction.values.setdefault(name, None if number is None else number.to_bytes(_WORD_SIZE))
+
+
+def _apply_addresses(sender: Any, recipient: Any, transaction: Transaction) -> bool:
+    """Return whether both are valid. A contract creation has no recipient."""
+    try:
+        values = _read_address(sender), None if recipient in (None, "", "0x") else _read_address(recipient)
+    except ValueError:
+        return False
+    transaction.values["from"], transaction.values["to"] = values
+    return True
+
+
+def _read_address(value: Any) -> bytes:
+    is_xdc_form = isinstance(value, str) and value.startswith("xdc")
+    return parse_bytes(f"0x{value[3:]}" if is_xdc_form else value, _ADDRESS_SIZE)
+
+
+def _read_integer(value: Any) -> int | None:
+    """Return None unless it is a uint256, as hex with 0x, as decimal text or as a JSON integer."""
+    if isinstance(value, str):
+        with contextlib.suppress(ValueError):
+            value = int(value, 16 if value[:2] in ("0x", "0X") else 10)
+    return value if type(value) is int and 0 <= value < 1 << 256 else None

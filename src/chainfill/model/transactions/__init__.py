@@ -1,0 +1,1 @@
+"""Transaction fields: their stored rows, and their output beside logs."""
