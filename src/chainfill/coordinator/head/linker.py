@@ -141,7 +141,10 @@ class Linker:
         while cached_block < block.number - 1 and tree.has_number(cached_block + 1):
             cached_block += 1
         count = head.source.call_budget
-        count = count if link_round.is_appending else max(count, MAX_LINKED_BLOCKS // 2)
+        # The reads of logs wait for the round, so it is short.
+        count = (
+            min(count, MAX_LINKED_BLOCKS) if link_round.is_appending else max(count, MAX_LINKED_BLOCKS // 2)
+        )
         count = max(1, count >> 3 * link_round.failure_count)
         if branch.gap is None and link_round.last_block > tip_block + 1:
             count = 0  # The tip is confirmed while the next round fetches headers.
