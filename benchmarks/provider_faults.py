@@ -153,6 +153,12 @@ class CampaignRun:
             time.sleep(step.seconds)
             self._poll_status()
 
+    def _wait_for_confirmation(self):
+        """Nothing tells a paused chain from a stopped node's fork, so the chain grows until that has lost."""
+        number = self._chain.get_status()["head_block"]
+        query = {"from_block": number, "to_block": number, "limit": 1, "timeout": 0}
+        self._wait_until(lambda: self._api.get_if_available("events", **query), self._scenario.may_stall)
+
     def _verify_events(self, last_block):
         block_ranges, indexes = split_blocks(0, last_block, 30), self._scenario.compares_indexes
         self.event_count = verify_ranges([self._api], [self._chain], block_ranges, 1, indexes=indexes)
@@ -223,6 +229,8 @@ class CampaignRun:
                 self._wait_until(partial(self._is_due, None), self._scenario.may_stall)
                 time.sleep(HEAD_FAULT_SECONDS)
             self._apply_head_steps()
+            if any(step.settings.get("stuck_fork") is not None for step in self._scenario.head_steps):
+                self._wait_for_confirmation()
             self._verify_at_head(self._scenario.may_stall)
         except StallError as stall:
             return self._classify_stall(stall, healthy_settings)

@@ -125,7 +125,7 @@ The responses are the same until a backend leaves Y or X. Waiting for that refus
 
 X stays at x. Y grows to at least 32 blocks above x, and then stays there too. Both are still shown 30 s after x.
 
-- Y is honest: X has stopped, and the chain is idle. The fault campaign does this when it pauses its chain.
+- Y is honest: X has stopped, and the chain is idle. The fault campaign did this by pausing its chain, and now first lets it grow until a new block is served. Of two such seeds, 311ec84 refused one.
 - X is honest: a reorg has shortened the chain by at least 32 blocks, and it has been idle since. Y has replayed the old blocks, and then stopped.
 
 No later response differs, so a refusal is for good. **chainfill** refuses the blocks above the fork until the chain grows, as 311ec84 did. It follows Y at once if Y's `finalized` tag is above x.
