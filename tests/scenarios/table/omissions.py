@@ -5,6 +5,7 @@ from dataclasses import replace
 from tests.scenarios.chain import Chain, Scattered
 from tests.scenarios.faults import (
     FULL_BLOOMS,
+    GETH_PRUNED,
     NO_BLOCK_RECEIPTS,
     NO_RECEIPTS,
     ZERO_BLOOMS,
@@ -113,6 +114,23 @@ ROWS = [
         chain_options={"recheck": False},
         is_recheck_possible=False,
         timeout_seconds=600,
+    ),
+    *(
+        Scenario(
+            f"queries_have_the_system_logs_and_half_of_the_others{name}",
+            EXACT,
+            [Omit(lambda log, _: log.row % 2 and not log.is_system), *faults],
+            Chain(400, own=[*range(1, 401)] * 2, other=(), system=range(1, 400, 3)),
+            chain_options={"recheck": False},
+            is_recheck_possible=False,
+        )
+        for name, faults in (
+            ("", []),
+            (
+                "_beside_a_backend_with_pruned_receipts",
+                [Backend(0.3, Reply(GETH_PRUNED, Route.RECEIPTS, lambda call: 100 < call.block < 300))],
+            ),
+        )
     ),
     Scenario(
         "outage_at_the_start_is_followed_by_empty_responses",

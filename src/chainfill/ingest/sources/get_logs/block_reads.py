@@ -5,7 +5,7 @@ import contextlib
 from itertools import chain
 
 from chainfill.ingest.blocks.block_logs import fetch_whole_block
-from chainfill.ingest.blocks.block_query import fetch_receipt_logs
+from chainfill.ingest.blocks.block_query import fetch_receipt_logs, has_system_logs
 from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
 from chainfill.ingest.blocks.range_evidence import has_other_branch
 from chainfill.ingest.sources.get_logs.numbering import Numbering
@@ -81,7 +81,9 @@ async def _read_verified_logs(
     served = result.logs or LogBatch.empty()
     for number in set(served.block_number[log_filter.match(served)].tolist()) & logs.keys():
         block_logs = served.take(served.block_number == number)
-        if log_filter.match(block_logs).sum() > log_filter.match(logs[number]).sum():
+        block_logs = block_logs.take(log_filter.match(block_logs))
+        # The logs that the response omits can make up for those that only it has.
+        if len(block_logs) > log_filter.match(logs[number]).sum() or has_system_logs(block_logs, headers):
             del logs[number]
     return logs
 

@@ -125,6 +125,8 @@ class FilterStream:
         """Of the last response."""
         self._failed_endpoints = 0
         self._has_mixed_numbering = self._has_examined_span = self._has_read_failed = False
+        self._read_block_count = CONCURRENT_BLOCK_COUNT
+        """One failed call fails a whole read, so beside a faulty backend only short reads succeed."""
         self._skipped_blocks: set[int] = set()
         """A node may refuse a range that starts or ends at one of these numbers."""
         self._refused_query: RangeQuery | None = None
@@ -677,7 +679,7 @@ class FilterStream:
     async def _read_blocks(self, context: RequestContext) -> None:
         """Read the block at the frontier by its hash and from its receipts, or more if no range works."""
         cursor, client = self._cursor, self._select_endpoint(context.permit.endpoint_index)
-        block_count = CONCURRENT_BLOCK_COUNT if self._needs_receipts(context.limits) else 1
+        block_count = self._read_block_count if self._needs_receipts(context.limits) else 1
         numbers = range(cursor.proof.next_block, self._bounds.get_last_block() + 1)[:block_count]
         try:
             headers, logs = await read_whole_blocks(
@@ -708,10 +710,11 @@ class FilterStream:
             if isinstance(error, OversizedBlockError):
                 stall = self._lag_stall  # The new proof's first response resets `_stall`.
                 stall.record_failure(context.endpoint, numbers[0], numbers[-1], cause)
-            self._has_read_failed = True
+            self._has_read_failed, self._read_block_count = True, max(1, len(numbers) // 4)
             cursor.record_failed_read()
             await wait_before_retry(stall.failure_count)
         else:
+            self._read_block_count = min(2 * self._read_block_count, CONCURRENT_BLOCK_COUNT)
             self._client.hash_links.record_headers(headers, numbers[0])
             client.report(read_blocks=(numbers[0], numbers[-1]))
             self._record_insertion(insertion._replace(is_renumbered=False), context.permit.endpoint_index)
