@@ -337,6 +337,7 @@ def search_memory(process, content):
 
 async def test_processes_that_run_sql_are_confined_and_hold_no_secret(server, deployment, monkeypatch):
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secret := "secret-of-the-bucket")
+    monkeypatch.setattr("chainfill.api.sql_session.MAX_DIRECT_SCANS", 0)
     assert await fetch_rows(server, "SELECT count(*) > 0 FROM Pool_Swap WHERE log_index > 0") == [[True]]
     # Whatever has the node's settings has the paths in them.
     secrets = secret.encode(), deployment.metadata.path.name.encode()

@@ -27,6 +27,7 @@ from chainfill.query.snapshots import PinnedRange, RangeRequest
 from chainfill.query.sql import messages
 from chainfill.query.sql.children_table import ChildrenTable
 from chainfill.query.sql.derived_tables import DerivedTable, PartitionStream, TableContext
+from chainfill.query.sql.direct_scans import MAX_DIRECT_SCANS, read_direct_scan
 from chainfill.query.sql.sandbox.connection import SandboxConnection, connect_sandbox
 from chainfill.query.sql.scans import stream_scan
 
@@ -63,6 +64,7 @@ class SqlSession:
         self._definitions: dict[Chain, ChainDefinition] = {}
         """Those from which the engine has its schemas."""
         self._scans: dict[int, tuple[Chain, PartitionStream]] = {}
+        self._direct_scan_count = 0
 
     async def run_query(
         self, request: messages.QueryRequest, send_output: OutputFunction | None = None
@@ -128,6 +130,8 @@ class SqlSession:
                         case messages.OpenScan():
                             await self._open_scan(message)
                             answer = await self._read_scan(message.scan_id)
+                        case messages.DirectScan():
+                            answer = await self._read_direct_scan(message.scan)
                         case messages.ReadScan():
                             answer = await self._read_scan(message.scan_id)
                         case messages.Output() if send_output:
@@ -186,16 +190,27 @@ class SqlSession:
                 chain, definition, selection, self._references, self._range_requests
             )
 
-    async def _open_scan(self, message: messages.OpenScan) -> None:
-        await self._close_scans(message.closed_scan_ids)
-        if len(self._scans) >= MAX_OPEN_SCANS:
-            raise InvalidRequestError(f"The query reads more than {MAX_OPEN_SCANS} tables at the same time.")
-        request = message.scan
+    async def _pin_table(self, request: messages.Scan) -> tuple[Chain, PinnedRange, AnyTable]:
         chain = self._get_chain(request.chain)
         pinned = await self._pin_chain(chain)
         if pinned.snapshot.definition.version != self._definitions[chain].version:
             raise ChainNotReadyError(chain, UnavailableError("The config changed during the query."))
-        table = self._selections[chain].get_filter(pinned.snapshot.definition)[request.table]
+        return chain, pinned, self._selections[chain].get_filter(pinned.snapshot.definition)[request.table]
+
+    async def _read_direct_scan(self, request: messages.Scan) -> Sequence[Buffer]:
+        _, pinned, table = await self._pin_table(request)
+        self._direct_scan_count += 1
+        if isinstance(table, DerivedTable) or self._direct_scan_count > MAX_DIRECT_SCANS:
+            return []
+        return await read_direct_scan(
+            self._context.scanner, pinned.snapshot, pinned.last_block, table, request
+        )
+
+    async def _open_scan(self, message: messages.OpenScan) -> None:
+        await self._close_scans(message.closed_scan_ids)
+        if len(self._scans) >= MAX_OPEN_SCANS:
+            raise InvalidRequestError(f"The query reads more than {MAX_OPEN_SCANS} tables at the same time.")
+        chain, pinned, table = await self._pin_table(request := message.scan)
         if isinstance(table, DerivedTable):
             scan = table.stream_rows(self._create_table_context(chain, pinned), request)
         else:

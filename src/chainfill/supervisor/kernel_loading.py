@@ -14,6 +14,7 @@ from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from itertools import chain, zip_longest
 
 from chainfill.query import warm_up as query_warm_up
+from chainfill.query.sql.narrow_rows import warm_up_narrow_rows
 from chainfill.query.sql.tables import warm_up_tables
 from chainfill.runtime.jit import CacheMissError, forbid_compilation
 from chainfill.runtime.parent_exit import exit_with_parent
@@ -28,7 +29,7 @@ _STEPS: dict[ProcessRole, query_warm_up.Steps] = {
     Role.COORDINATOR: (query_warm_up.warm_up_decoding, *worker_warm_up.WARM_UP_STEPS),
     ScanRole.INDEX: query_warm_up.WARM_UP_STEPS,
     ScanRole.LOOKUP: query_warm_up.WARM_UP_STEPS,
-    ScanRole.TASK: (*query_warm_up.WARM_UP_STEPS, warm_up_tables),
+    ScanRole.TASK: (*query_warm_up.WARM_UP_STEPS, warm_up_tables, warm_up_narrow_rows),
     Role.WORKER: worker_warm_up.WARM_UP_STEPS,
 }
 

@@ -14,10 +14,10 @@ class LocalReaders(ReaderClient):
         """`directory` is that of a `StoredChain`."""
         super().__init__(connect=None, reader_count=3)
         objects = ObjectStore.open(DirectoryLocation(directory / "store"))
-        self._scanner = Scanner(BlobStore(objects, directory / "cache", None))
+        self.scanner = Scanner(BlobStore(objects, directory / "cache", None))
         self._thread = ThreadPoolExecutor(1)
         self.task_count = 0
 
     async def run_task(self, task, get_hedge_seconds=None):
         self.task_count += 1
-        return await asyncio.wrap_future(self._thread.submit(lambda: asyncio.run(task.run(self._scanner))))
+        return await asyncio.wrap_future(self._thread.submit(lambda: asyncio.run(task.run(self.scanner))))

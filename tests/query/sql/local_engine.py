@@ -7,11 +7,14 @@ import threading
 import landlock
 import msgspec
 
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql import messages
+from chainfill.query.sql.direct_scans import read_direct_scan
 from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.fragments import run_fragment
 from chainfill.query.sql.engine.queries import run_query
+from chainfill.query.sql.sandbox.workers import _catch_failure
 from chainfill.query.sql.scans import stream_scan
 from chainfill.query.sql.tables import create_chain_table, list_tables
 from chainfill.query.sql.tasks import FragmentClient, SchemaTask
@@ -27,7 +30,12 @@ def has_landlock():
 
 def use_local_fragments(monkeypatch):
     async def run_locally(fragment, batches):
-        return b"".join(run_fragment(database, fragment, [batch async for batch in batches]))
+        frames = [batch async for batch in batches]
+        if isinstance(
+            outcome := _catch_failure(lambda: run_fragment(database, fragment, frames)), messages.Failure
+        ):
+            raise InvalidRequestError(outcome.message)
+        return b"".join(outcome)
 
     database = Database(LIMITS, thread_count=1)
     monkeypatch.setattr(FragmentClient, "run_fragment", run_locally)
@@ -36,7 +44,8 @@ def use_local_fragments(monkeypatch):
 class LocalSession:
     """Answers an engine's calls from some `StoredChain`."""
 
-    def __init__(self, readers=None, chains=()):
+    def __init__(self, readers=None, chains=(), allows_direct_scans=False):
+        self._allows_direct_scans = allows_direct_scans
         self.requests = []
         self.byte_count = 0
         self._readers = readers
@@ -71,6 +80,15 @@ class LocalSession:
             return msgspec.msgpack.encode(await SchemaTask(tables).run(None))
         if isinstance(message, messages.RequiredChains):
             return b""
+        if isinstance(message, messages.DirectScan):
+            if not self._allows_direct_scans:
+                return b""
+            table, snapshot = self._tables[message.scan.chain, message.scan.table]
+            self.requests.append(message.scan)
+            buffers = await read_direct_scan(
+                self._readers.scanner, snapshot, snapshot.watermark, table, message.scan
+            )
+            return b"".join(buffers)
         if isinstance(message, messages.OpenScan):
             scan = message.scan
             table, snapshot = self._tables[scan.chain, scan.table]

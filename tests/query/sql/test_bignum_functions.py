@@ -13,7 +13,7 @@ import duckdb
 import pytest
 
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.tables import quote_identifier
+from chainfill.query.sql.identifiers import quote_identifier
 from tests.query.sql.local_engine import LocalEngine
 
 REFUSED = object()

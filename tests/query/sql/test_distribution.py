@@ -168,7 +168,8 @@ def test_many_groups_are_sent_in_parts_of_bounded_size(run_both_plans, monkeypat
     whole, _ = run_both_plans(query)
     monkeypatch.setattr(group_scan, "MAX_PENDING_BYTES", 100)
     monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 10)
-    monkeypatch.setattr("chainfill.query.sql.tasks.MIN_BATCH_ROWS", 1)
+    monkeypatch.setattr("chainfill.query.sql.shared_scan.BATCH_ROWS", 10)
+    monkeypatch.setattr("chainfill.query.sql.table_encoder.MIN_BATCH_ROWS", 1)
     monkeypatch.setattr("chainfill.query.sql.engine.fragments.MAX_MEMORY_MIB", 0)
     divided, _ = run_both_plans(query)
     assert divided.task_count > whole.task_count and divided.byte_count > whole.byte_count
@@ -176,6 +177,7 @@ def test_many_groups_are_sent_in_parts_of_bounded_size(run_both_plans, monkeypat
 
 def test_node_merges_its_results_and_lost_ones_are_computed_again(run_both_plans, monkeypatch):
     query = "SELECT address, sum(amount), count(*) FROM test.Pool_Swap GROUP BY 1 ORDER BY 1"
+    monkeypatch.setattr(MergingReaders, "remote_reader_count", 1)
     monkeypatch.setattr(group_scan, "MERGED_BYTES", 1 << 20)
     merged, _ = run_both_plans(query)
     monkeypatch.setattr(stored_results, "EXPIRY_SECONDS", -1)

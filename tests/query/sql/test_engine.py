@@ -14,8 +14,8 @@ from chainfill.model.abi import parse_signature
 from chainfill.model.abi.columns import ColumnDecoder
 from chainfill.query.bulk import partitions
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql.table_encoder import TableEncoder
 from chainfill.query.sql.tables import EventTable, TableDecoder, create_chain_table, list_tables
-from chainfill.query.sql.tasks import TableEncoder
 from tests.model.abi.generators import (
     decode_with_reference,
     encode_log,

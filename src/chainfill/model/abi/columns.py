@@ -37,6 +37,17 @@ class DecodedRows(NamedTuple):
     columns: dict[str, pa.Array]
 
 
+class FlatWord(NamedTuple):
+    """A parameter that is one word."""
+
+    is_topic: bool
+    position: int
+    """Among the topics, or among the words of the data."""
+    checked_mask: bytes
+    """The log does not decode unless these bits are zero, or equal to the sign."""
+    is_signed: bool
+
+
 class ColumnDecoder:
     """Decodes the logs of one event of a source, with a null where a log does not decode. Thread-safe.
 
@@ -56,6 +67,8 @@ class ColumnDecoder:
             for position, item in enumerate(event.parameters)
             if names is None or item.name in names
         }
+        self.is_only_candidate = len(candidates) == 1 and not event.anonymous
+        """Its first topic identifies each log of the event."""
         self._use_bignum = use_bignum
         self.program = compile_events(candidates, tuple((position,) for position in self._parameters))
         steps = self.program.steps
@@ -85,6 +98,22 @@ class ColumnDecoder:
                 words, indexes = data, rows * self._data_words[-1] + self._data_words[step]
             arrays[parameter.name] = self._build_values(words, indexes, data, parameter, step)
         return arrays
+
+    def list_flat_words(self) -> list[FlatWord] | None:
+        """Return one for each of the decoder's parameters, or None unless the event is flat."""
+        words = []
+        for position in self._parameters if self._is_flat else ():
+            step = self.program.steps[index := self.program.parameter_steps[0, position]]
+            topic, kind = int(step[layout.TOPIC]), step[layout.KIND]
+            mask = step[layout.PADDING_MASK :].tobytes() if kind < layout.HEX else b""
+            word_index = topic if topic >= 0 else int(self._data_words[index])
+            words.append(FlatWord(topic >= 0, word_index, mask, kind == layout.SIGNED))
+        return words if self._is_flat else None
+
+    def build_flat_column(self, position: int, words: Bytes, rows: Integers) -> pa.Array:
+        """Return the values of one parameter, from its words in logs that decode."""
+        step, words = self.program.parameter_steps[0, position], words.reshape(-1)
+        return self._build_values(words, rows, words, self._parameters[position], step)
 
     def decode(self, logs: LogBatch, rows: Integers) -> DecodedRows:
         """Decode those of `rows` that the API labels with the event."""

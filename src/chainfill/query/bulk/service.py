@@ -12,6 +12,7 @@ from chainfill.query.bulk.dispatcher import Dispatcher
 from chainfill.query.bulk.launcher import count_reader_processes, count_readers, get_sql_limits
 from chainfill.query.bulk.reader import serve_partitions
 from chainfill.query.bulk.sockets import Role, open_connection
+from chainfill.query.sql.narrow_rows import warm_up_narrow_rows
 from chainfill.query.sql.tables import warm_up_tables
 from chainfill.query.sql.tasks import FragmentClient
 from chainfill.query.warm_up import warm_up
@@ -21,6 +22,7 @@ def _load_code() -> None:
     """No thread may be left running, since the workers are forked."""
     warm_up()
     warm_up_tables()
+    warm_up_narrow_rows()
     gc.freeze()
 
 

@@ -20,6 +20,7 @@ from chainfill.model.logs import ConflictingLogsError, LogBatch
 from chainfill.query.filters import EventFilter
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.planning.candidates import CandidateStream
 from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.planning.spans import InlineSpan
@@ -37,6 +38,7 @@ from chainfill.query.positions import (
 from chainfill.query.scan.block_reads import read_blocks
 from chainfill.query.scan.copy_timestamps import build_copy_filter, list_timed_copies, take_timestamps
 from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
+from chainfill.query.scan.segment_reads import SegmentRead
 from chainfill.query.scan.source_map import SourceMap
 from chainfill.query.scan.timestamps import (
     count_timed_rows,
@@ -63,6 +65,12 @@ class Page(NamedTuple):
     logs: LogBatch
     resume: Position | None
     """`after` for the next page, or None if the range is exhausted. The budget can make a page short."""
+
+
+class ReadPlan(NamedTuple):
+    reads: list[SegmentRead]
+    source_mask: int
+    """In the bit order of the segments."""
 
 
 class RecordPartition(NamedTuple):
@@ -201,6 +209,28 @@ class Scanner:
             if count < len(logs):
                 raise create_missing_error(snapshot, event_filter, logs)
             await asyncio.sleep(0)
+
+    @property
+    def reader(self) -> SegmentReader:
+        return self._reader
+
+    async def plan_reads(
+        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
+    ) -> ReadPlan | None:
+        """Return the candidate segments, or None if those of several partitions would have to be merged."""
+        partitions = self._get_partitions(snapshot, RecordKind.EVENTS, *scan_range[:2])
+        partitions = [item for item in partitions if item.sources.source_mask & event_filter.source_mask]
+        if len(partitions) != 1:
+            return None if partitions else ReadPlan([], 0)
+        (catalog, sources), reads = partitions[0], []
+        if event_filter.has_time_bounds:
+            scan_range = await narrow_by_time(self._timestamps, snapshot, catalog, event_filter, scan_range)
+        candidates = CandidateStream(self._reader, catalog.spans, event_filter.clauses, scan_range)
+        while scan_range.first_block <= scan_range.last_block and (
+            new_reads := await candidates.plan_round(PAGE_BUDGET, PAGE_BUDGET)
+        ):
+            reads += new_reads
+        return ReadPlan(reads, sources.get_stored_mask(event_filter.source_mask))
 
     async def read_blocks(self, snapshot: Snapshot, kind: RecordKind, blocks: NDArray[np.int64]) -> LogBatch:
         """Return all rows of the sorted, non-empty `blocks`, in ascending order."""

@@ -23,6 +23,7 @@ from chainfill.query.bulk.reader_client import (
     count_work_units,
 )
 from chainfill.query.bulk.tasks import ScanGroup, ScanTask
+from chainfill.query.sql.shared_scan import SharedInput
 from chainfill.query.sql.stored_results import StoredResult
 from chainfill.query.sql.tasks import GroupTask, MergeTask
 from chainfill.runtime.errors import ChainfillError
@@ -31,7 +32,7 @@ MIN_GROUP_ROWS = 200_000
 MAX_GROUP_ROWS = 6_000_000
 """Stored rows. A larger group gives fewer partial results, and keeps a reader longer from other queries."""
 MAX_LOOKUP_GROUP_ROWS = 12_000_000
-"""For a scan by an indexed key, where the 4 ms that each task takes to send would dominate."""
+"""For a shared scan, and one by an indexed key, where the 4 ms of sending each task would dominate."""
 MIN_GROUPS_PER_SLOT = 1.5
 """So that a fast node can take over some groups of a slow one."""
 MAX_PENDING_BYTES = 1 << 30
@@ -55,7 +56,9 @@ class GroupScan:
         fragment: bytes,
         merge_fragment: bytes | None,
         is_selective: bool,
+        inputs: Sequence[SharedInput] = (),
     ) -> None:
+        self._inputs = inputs
         self._readers = readers
         self._task = task
         self._is_selective = is_selective
@@ -79,7 +82,10 @@ class GroupScan:
         """A result is empty if its group had no rows, or if they follow in a merged one."""
         records = self._task.snapshot.get_records(RecordKind.EVENTS, *self._task.scan_range[:2])
         share = sum(record.row_count for record in records) / self._window / MIN_GROUPS_PER_SLOT
-        max_rows = MAX_LOOKUP_GROUP_ROWS if self._is_selective else MAX_GROUP_ROWS
+        if self._inputs and not self._readers.remote_reader_count:
+            # Each group returns most keys again, and the readers of one node are equally fast.
+            share *= self._window * MIN_GROUPS_PER_SLOT / self._readers.reader_count * 1.01
+        max_rows = MAX_LOOKUP_GROUP_ROWS if self._is_selective or self._inputs else MAX_GROUP_ROWS
         self._waiting = await self._readers.split_by_holder(
             self._task, min(max(share, MIN_GROUP_ROWS), max_rows)
         )
@@ -164,7 +170,7 @@ class GroupScan:
 
     async def _run_group(self, holders: HolderNodes, group: ScanGroup) -> Buffer:
         may_store = self._should_store and id(group) not in self._repeated_group_ids
-        task = GroupTask(self._fragment, group, self._max_group_bytes, may_store)
+        task = GroupTask(self._fragment, group, self._max_group_bytes, may_store, self._inputs)
         unit_count, start_time = count_work_units(task), time.monotonic()
         result = await self._readers.run_task(task, lambda: self._get_hedge_seconds(unit_count))
         insort(self._unit_seconds, (time.monotonic() - start_time) / unit_count)

@@ -15,6 +15,7 @@ MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib.
 EMPTY_PARTITION = b"\xff\xff\xff\xff\0\0\0\0"
 """The end of an Arrow stream."""
 MAX_RESULT_BYTES = 64 << 20
+MAX_SHARED_INPUTS = 8
 DECIMAL_DIGITS = 38
 """Of wider decimals, Polars reads none, and DuckDB reads a rounded DOUBLE."""
 OVERFLOW_ADVICE = f"wide_integers=decimal holds {DECIMAL_DIGITS} digits. Use text, or double to round."
@@ -23,6 +24,8 @@ Bound = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
 FileFormat = Literal["parquet", "arrow", "csv", "ndjson"]
 WideIntegers = Literal["text", "decimal", "double"]
 """The type that a file gives to integers above 64 bits."""
+Encoding = Literal["id", "int128"]
+"""The narrow form of an address, and of a BIGNUM."""
 ScanOrder = Literal["ascending", "descending", "any"]
 """Of the partitions. With `any`, a fragment gets many segments at once and should return few rows."""
 
@@ -71,6 +74,8 @@ class TableSchema(Struct, frozen=True):
     """Of the arguments."""
     is_event_table: bool = True
     """Only a scan of one takes a fragment."""
+    encodings: tuple[tuple[str, Encoding], ...] = ()
+    """The columns that a `NarrowInput` can have in a narrow form."""
 
 
 class RequiredChains(Struct, tag=True):
@@ -87,6 +92,18 @@ class Conditions(Struct):
     upper_bounds: dict[str, Bound] = {}
 
 
+class NarrowInput(Struct):
+    """One table of a shared scan."""
+
+    table: str
+    columns: list[str]
+    values: dict[str, list[str]]
+    """As in `Conditions`."""
+    encodings: dict[str, Encoding]
+    max_bits: Annotated[int, Meta(ge=64, le=127)]
+    """A row with a larger `int128` keeps the table's own types."""
+
+
 class Scan(Struct):
     chain: str
     table: str
@@ -97,6 +114,8 @@ class Scan(Struct):
     order: ScanOrder = "ascending"
     merge_fragment: bytes | None = None
     """Combines several results of `fragment` into one of the same form."""
+    inputs: Annotated[list[NarrowInput], Meta(max_length=MAX_SHARED_INPUTS)] = []
+    """If there are any, they replace `table` and `columns`, and `fragment` is a `SharedFragment`."""
 
 
 class OpenScan(Struct, tag=True):
@@ -105,6 +124,12 @@ class OpenScan(Struct, tag=True):
     scan_id: int
     scan: Scan
     closed_scan_ids: list[int]
+
+
+class DirectScan(Struct, tag=True):
+    """Answered with all rows as one partition, or with no bytes if there are many. It has no fragment."""
+
+    scan: Scan
 
 
 class ReadScan(Struct, tag=True):
@@ -138,4 +163,4 @@ class Failure(Struct, tag=True):
     message: str
 
 
-Call = References | RequiredChains | OpenScan | ReadScan | Output
+Call = References | RequiredChains | OpenScan | DirectScan | ReadScan | Output

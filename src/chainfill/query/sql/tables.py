@@ -275,7 +275,7 @@ class TableDecoder:
                 return _build_raw_topics(logs, rows, decoded.statuses >= self._min_raw_status)
             case "raw_data":
                 return _build_raw_data(logs, rows, decoded.statuses >= self._min_raw_status)
-        return _build_log_column(self._table, name, logs, rows, finalized_block)
+        return build_log_column(self._table, name, logs, rows, finalized_block)
 
 
 @dataclass
@@ -305,10 +305,10 @@ class _ChainTableDecoder:
                 return _build_raw_topics(logs, rows, is_needed)
             case "raw_data":
                 return _build_raw_data(logs, rows, is_needed)
-        return _build_log_column(self.table, name, logs, rows, finalized_block)
+        return build_log_column(self.table, name, logs, rows, finalized_block)
 
 
-def _build_log_column(
+def build_log_column(
     table: Table, name: str, logs: LogBatch, rows: Integers, finalized_block: int
 ) -> pa.Array:
     """Build a column that does not depend on the event."""

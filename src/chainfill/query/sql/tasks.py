@@ -1,29 +1,25 @@
 """What reader processes do for a query. They have credentials, so they pass its fragments on unopened."""
 
 import socket
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
 from contextlib import aclosing
-from dataclasses import dataclass
-from functools import cached_property
 from typing import ClassVar, NamedTuple
 
 import msgspec
-import pyarrow as pa
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.model.logs import LogBatch
-from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.tasks import Encoder, Partition, ScanGroup, ScanTask
+from chainfill.query.bulk.frames import Buffer
+from chainfill.query.bulk.tasks import Partition, ScanGroup, ScanTask
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.messages import Failure, FragmentResult, Limits, TableSchema
+from chainfill.query.sql.narrow_rows import list_encodings
 from chainfill.query.sql.sandbox.connection import connect_sandbox
+from chainfill.query.sql.shared_scan import SharedInput, SharedScan
 from chainfill.query.sql.stored_results import ResultStore, StoredResult
-from chainfill.query.sql.tables import Decoder, Table
-
-MIN_BATCH_ROWS = 4096
-MAX_JOINED_BATCHES = 8
-MAX_JOINED_DATA_BYTES = 1 << 20
+from chainfill.query.sql.table_encoder import encode_scans
+from chainfill.query.sql.tables import Table
 
 _outcome_decoder = msgspec.msgpack.Decoder(FragmentResult | Failure)
 
@@ -63,28 +59,16 @@ class FragmentClient:
             return await connection.receive_frame()
 
 
-@dataclass
-class TableEncoder(Encoder[pa.RecordBatch]):
-    """Writes an Arrow IPC message per batch."""
-
-    table: Table
-    columns: list[str]
-
-    @cached_property
-    def _decoder(self) -> Decoder:
-        return self.table.create_decoder(self.columns)
-
-    def convert_logs(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
-        return self._decoder.build_batch(logs, finalized_block)
-
-    def serialize_batches(self, batches: Sequence[pa.RecordBatch]) -> Sequence[Buffer]:
-        return [view_buffer(batch.serialize()) for batch in batches if len(batch)]
-
-
 def describe_table(table: Table) -> TableSchema:
     batch = table.create_decoder(table.column_names).build_batch(LogBatch.empty(), -1)
     content = batch.schema.serialize().to_pybytes()
-    return TableSchema(table.chain, table.name, content, tuple(table.list_text_fields()))
+    return TableSchema(
+        table.chain,
+        table.name,
+        content,
+        tuple(table.list_text_fields()),
+        encodings=tuple(list_encodings(table).items()),
+    )
 
 
 class SchemaTask(NamedTuple):
@@ -124,37 +108,33 @@ class GroupTask(NamedTuple):
     group: ScanGroup
     max_result_bytes: int
     may_store_result: bool
+    inputs: Sequence[SharedInput] = ()
+    """Those of a `SharedFragment`. They replace the filter and the encoder of `group`."""
 
     def list_blobs(self) -> list[ObjectBlob]:
         return self.group.task.list_blobs()
 
     async def run(self, scanner: Scanner) -> Buffer | StoredResult | int:
         """Return the result, or only its size if that exceeds `max_result_bytes`."""
-        async with aclosing(self._read_batches(scanner)) as batches:
-            result = await FragmentClient.run_fragment(self.fragment, batches)
+        try:
+            result = await self._run_fragment(scanner, may_narrow=True)
+        except InvalidRequestError:
+            if not self.inputs:
+                raise
+            # A HUGEINT may have overflowed.
+            result = await self._run_fragment(scanner, may_narrow=False)
         if len(result) > self.max_result_bytes:
             return len(result)
         store = FragmentClient.results
         return store.store_result(result) if store and self.may_store_result else result
 
-    async def _read_batches(self, scanner: Scanner) -> AsyncGenerator[Buffer]:
-        encoder, finalized_block = self.group.task.encoder, self.group.task.finalized_block
-        pending: list[LogBatch] = []
-        for scan in self.group.list_tasks():
-            async with aclosing(scan.read_batches(scanner)) as batches:
-                async for logs in batches:
-                    pending.append(logs)
-                    # A batch of few rows holds the buffers of a full one.
-                    if (
-                        sum(map(len, pending)) >= MIN_BATCH_ROWS
-                        or len(pending) == MAX_JOINED_BATCHES
-                        or sum(batch.data_size for batch in pending) >= MAX_JOINED_DATA_BYTES
-                    ):
-                        for buffer in encoder.encode_logs(LogBatch.concatenate(pending), finalized_block):
-                            yield buffer
-                        pending = []
-        for buffer in encoder.encode_logs(LogBatch.concatenate(pending), finalized_block):
-            yield buffer
+    async def _run_fragment(self, scanner: Scanner, may_narrow: bool) -> Buffer:
+        if self.inputs:
+            frames = SharedScan(scanner, self.group, self.inputs, may_narrow).read_frames()
+        else:
+            frames = encode_scans(scanner, self.group.list_tasks())
+        async with aclosing(frames):
+            return await FragmentClient.run_fragment(self.fragment, frames)
 
 
 class MergeTask(NamedTuple):

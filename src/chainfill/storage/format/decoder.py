@@ -48,10 +48,10 @@ _NEEDS_DATA_CAPACITY = 5
 MAX_SPARSE_ROWS = 256
 """More rows of one row group need most of its chunks and of the dictionary's pages."""
 _INITIAL_DATA_BYTES = 512 << 10
-_GROUP_BUFFER_SIZE = 2 * layout.MAX_ROW_GROUP_DATA_BYTES
-_GROUP_BUFFER = layout.SCRATCH_SLOT_COUNT * SCRATCH_SLOT_SIZE
-_PAGES = _GROUP_BUFFER + _GROUP_BUFFER_SIZE + 2 * WORD_SIZE
-_FOOTER_HEADER_SIZE, _ENTRY_SIZE = layout.FOOTER_HEADER.size, layout.ROW_GROUP_ENTRY.size
+GROUP_BUFFER_SIZE = 2 * layout.MAX_ROW_GROUP_DATA_BYTES
+GROUP_BUFFER = layout.SCRATCH_SLOT_COUNT * SCRATCH_SLOT_SIZE
+PAGES = GROUP_BUFFER + GROUP_BUFFER_SIZE + 2 * WORD_SIZE
+FOOTER_HEADER_SIZE, ENTRY_SIZE = layout.FOOTER_HEADER.size, layout.ROW_GROUP_ENTRY.size
 
 # A batch is one buffer: the data offsets, then these columns. Its capacity is a multiple of 8 rows.
 _OUTPUT_NAMES = (
@@ -70,11 +70,11 @@ _OUTPUT_VIEWS = [
 class _Workspace(threading.local):
     def __init__(self) -> None:
         self.buffer: NDArray[np.uint8] = np.frombuffer(
-            mmap.mmap(-1, _PAGES + page_reader.STATE_SIZE, mmap.MAP_PRIVATE), np.uint8
+            mmap.mmap(-1, PAGES + page_reader.STATE_SIZE, mmap.MAP_PRIVATE), np.uint8
         )
 
 
-_workspace = _Workspace()
+thread_workspace = _Workspace()
 """Scratch slots, a row group and the page reader. Only the pages that are used become resident."""
 
 
@@ -106,7 +106,7 @@ def _reverse_rows(rows: int, count: int) -> None:
 
 
 @subroutine
-def _trim_rows(
+def trim_rows(
     group: int,
     directory: int,
     rows: int,
@@ -137,7 +137,7 @@ def _trim_rows(
 
 
 @subroutine
-def _find_row_chunks(
+def find_row_chunks(
     group: int, entry: int, rows: int, count: int, bounds: int, ranks: int
 ) -> tuple[int, int]:
     """Return the chunks of hashes and of data that hold the listed rows."""
@@ -228,7 +228,7 @@ def _decode_segment(
     row_count, max_row_count, max_group_count = limits
     columns, capacity = get_address(batch), len(batch) // _OUTPUT_ROW_SIZE
     slots = get_address(workspace)
-    bounds, work, pages = slots + SCRATCH_SLOT_SIZE, slots + 2 * SCRATCH_SLOT_SIZE, slots + _PAGES
+    bounds, work, pages = slots + SCRATCH_SLOT_SIZE, slots + 2 * SCRATCH_SLOT_SIZE, slots + PAGES
     dictionary_content = get_address(dictionary) if len(dictionary) else 0
     page_reader.open_pages(pages, descriptor, get_address(footer) + dictionary_entry, dictionary_content)
     store64(columns, 0)
@@ -237,7 +237,7 @@ def _decode_segment(
         index = step if sign > 0 else len(row_group_bitmap) - 1 - step
         if not row_group_bitmap[index]:
             continue
-        entry = get_address(footer) + _FOOTER_HEADER_SIZE + _ENTRY_SIZE * index
+        entry = get_address(footer) + FOOTER_HEADER_SIZE + ENTRY_SIZE * index
         first = _get_position(entry + FIELDS.first_block, entry + FIELDS.first_transaction_index, sign)
         last = _get_position(entry + FIELDS.last_block, entry + FIELDS.last_transaction_index, sign)
         first, last = (first, last) if sign > 0 else (last, first)
@@ -256,9 +256,9 @@ def _decode_segment(
         status = NEEDS_ROW_GROUP
         offset, size = load64(entry + FIELDS.offset) - content_offset, load32(entry + FIELDS.size)
         is_in_memory = 0 <= offset <= len(content) - size - WORD_SIZE
-        group = get_address(content) + offset if is_in_memory else slots + _GROUP_BUFFER
+        group = get_address(content) + offset if is_in_memory else slots + GROUP_BUFFER
         if not is_in_memory and not (
-            size <= _GROUP_BUFFER_SIZE
+            size <= GROUP_BUFFER_SIZE
             and row_groups.read_core(descriptor, entry, group)
             and row_groups.read_hash_chunks(descriptor, entry, group, tested_hash_chunks)
             and row_groups.read_data_chunks(descriptor, entry, group, tested_data_chunks)
@@ -268,7 +268,7 @@ def _decode_segment(
         count = select_rows(group, directory, clause, clause + len(clauses), source_mask, pages, rows, work)
         _reverse_rows(rows, count if sign < 0 else 0)
         if count and (first <= after or last > end):
-            rows, count = _trim_rows(group, directory, rows, count, after, end, sign, work)
+            rows, count = trim_rows(group, directory, rows, count, after, end, sign, work)
         is_cut = count > max_row_count - row_count
         count = min(count, max_row_count - row_count)
         if count > MAX_SPARSE_ROWS and not dictionary_content:
@@ -281,7 +281,7 @@ def _decode_segment(
                 status = _NEEDS_DATA_CAPACITY
                 break
             locate_data(group, directory, max(load64(rows), load64(rows + 8 * count - 8)) + 1, bounds)
-            hash_chunks, data_chunks = _find_row_chunks(group, entry, rows, count, bounds, work)
+            hash_chunks, data_chunks = find_row_chunks(group, entry, rows, count, bounds, work)
             hash_chunks, data_chunks = hash_chunks * needs_hashes, data_chunks * needs_data
             if not is_in_memory and not (
                 row_groups.read_hash_chunks(descriptor, entry, group, hash_chunks & ~tested_hash_chunks)
@@ -399,7 +399,7 @@ class RowDecoder:
             (self.row_count, self.max_row_count, max_group_count),
             self._batch,
             self._data,
-            _workspace.buffer,
+            thread_workspace.buffer,
         )
         self.total_row_count += self.row_count - previous_row_count
         self.total_group_count += group_count

@@ -19,6 +19,8 @@ class ApiClient:
         self._scan_ids = itertools.count()
         self._closed_scan_ids: deque[int] = deque()
         self._lock = Lock()
+        self.prefers_direct_scans = False
+        self.has_refused_scan = False
 
     def describe_tables(self, references: messages.References) -> list[messages.TableSchema]:
         if not references.tables and not references.reads_catalog:
@@ -30,6 +32,13 @@ class ApiClient:
 
     def send_output(self, content: bytes) -> None:
         self._call(messages.Output(content))
+
+    def read_direct_scan(self, scan: messages.Scan) -> Generator[Buffer]:
+        """Yield all its rows at once, or set `has_refused_scan` and end the query with an error."""
+        if self.has_refused_scan or not (frame := self._call(messages.DirectScan(scan))):
+            self.has_refused_scan = True
+            raise OverflowError(f"{scan.table} has too many rows for a direct scan.")
+        yield frame
 
     def read_scans(self, scans: Iterable[messages.Scan]) -> Generator[Buffer]:
         """Yield the partitions of two scans in turn, so that the readers are not idle between them."""

@@ -32,6 +32,10 @@ class Catalog:
         ]
         self.text_fields = {dataset.internal_name: dataset.table.text_fields for dataset in self.datasets}
 
+    @property
+    def reads_rows(self) -> bool:
+        return bool(self.datasets) and self._references.reads_rows
+
     def find_datasets(self, table: Node) -> list[TableDataset]:
         return [
             dataset
@@ -55,12 +59,27 @@ class Catalog:
 
     def create_placeholders(self) -> None:
         """Create the views that the query names over empty tables, since an Arrow scan has no JSON plan."""
-        references, statements, drops = self._references, [], []
         self._database.cleanups.callback(self._drop_placeholders)
-        views: dict[tuple[str, str], list[TableDataset]] = defaultdict(list)
         for dataset in self.datasets:
             self._read_no_rows(dataset).create(dataset.internal_name)
             self._placeholder_names.append(dataset.internal_name)
+        self._create_views()
+
+    def create_tables(self, query: str) -> None:
+        """Replaces both steps with placeholders, for a query that needs no plan."""
+        self._register_datasets()
+        self._create_views()
+        if self._may_exclude_tables:
+            self.replace_placeholders(query)
+
+    @property
+    def _may_exclude_tables(self) -> bool:
+        return self._references.may_exclude_chains and len(self._chain_names) > 1
+
+    def _create_views(self) -> None:
+        references, statements, drops = self._references, [], []
+        views: dict[tuple[str, str], list[TableDataset]] = defaultdict(list)
+        for dataset in self.datasets:
             chain, name = dataset.table.chain, dataset.table.name.lower()
             qualifiers = {qualifier for qualifier, other_name in references.tables if other_name == name}
             if references.reads_catalog or chain.lower() in qualifiers:
@@ -79,8 +98,11 @@ class Catalog:
 
     def replace_placeholders(self, query: str) -> None:
         self._drop_placeholders()
-        if self._references.may_exclude_chains and len(self._chain_names) > 1:
+        if self._may_exclude_tables:
             self._mark_excluded_tables(query)
+        self._register_datasets()
+
+    def _register_datasets(self) -> None:
         for dataset in self.datasets:
             self._connection.register(dataset.internal_name, dataset)
 

@@ -29,8 +29,9 @@ class TableDataset(BatchDataset):
     def _read_table(self, columns: list[str], predicate: pc.Expression | None) -> Iterable[pa.RecordBatch]:
         scan = self.plan_scan(columns, predicate)
         input_schema = pa.schema(map(self.schema.field, scan.columns))
-        if not self.table.is_event_table:
-            return filter_batches(read_batches(self._api.read_scan(scan), input_schema), columns, predicate)
+        if self._api.prefers_direct_scans or not self.table.is_event_table:
+            read_frames = self._api.read_direct_scan if self.table.is_event_table else self._api.read_scan
+            return filter_batches(read_batches(read_frames(scan), input_schema), columns, predicate)
         if predicate is not None:
             scan.fragment = pickle.dumps(FilterFragment(input_schema, columns, predicate))
         return read_batches(self._api.read_scan(scan), pa.schema(map(self.schema.field, columns)))

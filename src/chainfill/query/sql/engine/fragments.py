@@ -1,6 +1,7 @@
 """The parts of a query that run on the nodes that read the segments."""
 
 import pickle
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -21,14 +22,25 @@ BATCHES_PER_MEMORY_CHECK = 8
 
 
 class Fragment(Protocol):
-    input_schema: pa.Schema
     compresses_result: bool
 
+    def apply_frames(self, database: Database, frames: Iterable[Buffer]) -> Iterable[pa.RecordBatch]: ...
+
+
+class _TableFragment(ABC):
+    """Its frames have the rows of one table."""
+
+    input_schema: pa.Schema
+
+    @abstractmethod
     def apply(self, database: Database, batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]: ...
+
+    def apply_frames(self, database: Database, frames: Iterable[Buffer]) -> Iterable[pa.RecordBatch]:
+        return self.apply(database, read_batches(frames, self.input_schema))
 
 
 @dataclass
-class FilterFragment:
+class FilterFragment(_TableFragment):
     """Keeps the `columns` of the rows that satisfy a predicate that DuckDB has pushed into a scan."""
 
     input_schema: pa.Schema
@@ -41,7 +53,7 @@ class FilterFragment:
 
 
 @dataclass
-class QueryFragment:
+class QueryFragment(_TableFragment):
     """Runs `query` with the rows as the table `input_name`. Its other tables are empty.
 
     When DuckDB's memory is high, the table ends, and the query runs again with the remaining rows.
@@ -89,8 +101,7 @@ class QueryFragment:
 def run_fragment(database: Database, pickled_fragment: Buffer, frames: Iterable[Buffer]) -> list[Buffer]:
     """The pickle comes from an engine, which is as confined as this process."""
     fragment: Fragment = pickle.loads(pickled_fragment)
-    batches = fragment.apply(database, read_batches(frames, fragment.input_schema))
-    batches = filter(len, batches)
+    batches = filter(len, fragment.apply_frames(database, frames))
     if (first_batch := next(batches, None)) is None:
         return []
     sink = pa.BufferOutputStream()

@@ -63,7 +63,7 @@ def check_plan(plan: Node, lineage: PlanLineage) -> PlanFindings:
             # DuckDB has folded the cast of a function's argument.
             if get_type(node)["id"] in _TIMESTAMP_TYPES:
                 findings.time_constants.append(node)
-        elif operands := _list_operands(node):
+        elif operands := list_operands(node):
             _check_operation(node, operands, findings)
     if findings.time_constants:
         findings.text_constants += _list_constants(_list_text_references(plan, lineage), lineage)
@@ -80,7 +80,7 @@ def _list_text_references(plan: Node, lineage: PlanLineage) -> list[Node]:
     for node in walk_nodes(plan):
         is_time_cast = _is_cast(node) and _has_timestamp(node)
         if "expression_class" in node and not (is_time_cast or _passes_operands(node)):
-            operands += _list_operands(node)
+            operands += list_operands(node)
     return [node for node in _list_leaves(operands) if lineage.get_origins(node)]
 
 
@@ -171,7 +171,7 @@ def _list_leaf_types(type_: Node) -> list[str]:
     return [leaf for child in children for leaf in _list_leaf_types(child)] or [type_["id"]]
 
 
-def _list_operands(node: Node) -> list[Node]:
+def list_operands(node: Node) -> list[Node]:
     """Return the expressions that an expression, a join condition or a plan operator evaluates directly."""
     values = [*node.values(), *(check["then_expr"] for check in node.get("case_checks", ()))]
     operands = []
@@ -262,7 +262,7 @@ def list_texts(tree: object) -> list[str]:
 
 def _list_leaves(operands: list[Node]) -> Iterator[Node]:
     for operand in operands:
-        yield from _list_leaves(_list_operands(operand)) if _passes_operands(operand) else [operand]
+        yield from _list_leaves(list_operands(operand)) if _passes_operands(operand) else [operand]
 
 
 def _passes_operands(node: Node) -> bool:

@@ -13,13 +13,13 @@ import pyarrow as pa
 
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.api_client import ApiClient
+from chainfill.query.sql.engine.binding import bind_statement
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.fragment_scans import ScanPlanner
 from chainfill.query.sql.engine.distribution.planner import open_fragment
 from chainfill.query.sql.engine.distribution.row_functions import load_row_functions
 from chainfill.query.sql.engine.distribution.sources import find_source
 from chainfill.query.sql.engine.distribution.splits import Split, Splitter
-from chainfill.query.sql.engine.queries import bind_statement
 from chainfill.query.sql.engine.results import JSON_TYPES, PreparedQuery
 from chainfill.query.sql.engine.statement import parse_statement
 from chainfill.query.sql.engine.syntax import (

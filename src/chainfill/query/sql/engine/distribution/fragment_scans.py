@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 
 from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, list_needed_columns, read_batches
+from chainfill.query.sql.engine.distribution.narrowing import Narrower
 from chainfill.query.sql.engine.distribution.sources import Source
 from chainfill.query.sql.engine.distribution.splits import Split
 from chainfill.query.sql.engine.fragments import QueryFragment
@@ -41,6 +42,12 @@ class ScanPlanner:
             self.connection.execute(query).fetchall()
             return {name: self._scans[name] for name in self.source.inputs if name in self._scans}
 
+    def share_scans(
+        self, scans: dict[str, Scan], fragments: dict[str, QueryFragment], query: str
+    ) -> list[Scan]:
+        with self._lock:
+            return Narrower(self.connection, self.source.inputs).share_scans(scans, fragments, query)
+
     def _record_scan(
         self, name: str, columns: list[str], predicate: pc.Expression | None
     ) -> Iterable[pa.RecordBatch]:
@@ -55,6 +62,8 @@ class FragmentReader:
         self._planner = planner
         self._split = split
         self.fragment_query = fragment_query
+        self.narrow_query = fragment_query
+        """Has the same outputs, and is the one to which narrow columns are given."""
         self.merge_query: str | None = None
         query = self._format_query(list(split.outputs), "true")
         result = planner.connection.sql(f"{query} LIMIT 0")
@@ -70,7 +79,8 @@ class FragmentReader:
 
     def plan_group_scans(self, columns: Sequence[str], condition: str = "true") -> list[Scan]:
         """Return the scans that yield `columns` of the fragment's results, in any order."""
-        scans = list(self._plan_scans(columns, condition, "any").values())
+        query = self._format_query(columns, condition, self.narrow_query)
+        scans = self._planner.share_scans(*self._plan_fragments(columns, condition, "any"), query)
         for scan in scans:
             scan.merge_fragment = self._create_merge_fragment(columns)
         return scans
@@ -103,10 +113,9 @@ class FragmentReader:
         value = values.cast(pa.int64()).sort(order)[: self._split.limit][-1].as_py()
         return f"{key} {operator} {value if values.type == pa.int64() else f'make_timestamp({value})'}"
 
-    def _format_query(self, columns: Sequence[str], condition: str) -> str:
-        return self._select_outputs(
-            self.fragment_query, f"FROM ({self._planner.source.query}) WHERE {condition}", columns
-        )
+    def _format_query(self, columns: Sequence[str], condition: str, query: str | None = None) -> str:
+        source = f"FROM ({self._planner.source.query}) WHERE {condition}"
+        return self._select_outputs(query or self.fragment_query, source, columns)
 
     def _select_outputs(self, query: str, source: str, columns: Sequence[str]) -> str:
         outputs = ", ".join(f"{self._split.outputs[name]} AS {quote_identifier(name)}" for name in columns)
@@ -126,12 +135,22 @@ class FragmentReader:
         return pickle.dumps(QueryFragment(schema, schema, query, "results", {"results": self.schema}, True))
 
     def _plan_scans(self, columns: Sequence[str], condition: str, order: ScanOrder) -> dict[str, Scan]:
+        return self._plan_fragments(columns, condition, order)[0]
+
+    def _plan_fragments(
+        self, columns: Sequence[str], condition: str, order: ScanOrder
+    ) -> tuple[dict[str, Scan], dict[str, QueryFragment]]:
         inputs, query = self._planner.source.inputs, self._format_query(columns, condition)
         schemas = {name: dataset.schema for name, dataset in inputs.items()}
-        scans = self._planner.plan_scans(query)
+        scans = {
+            name: scan
+            for name, scan in self._planner.plan_scans(query).items()
+            if not inputs[name].is_excluded
+        }
+        fragments = {}
         for name, scan in scans.items():
             input_schema = pa.schema(map(schemas[name].field, scan.columns))
-            fragment = QueryFragment(
+            fragments[name] = QueryFragment(
                 input_schema,
                 self._select_schema(columns),
                 query,
@@ -139,8 +158,8 @@ class FragmentReader:
                 schemas,
                 compresses_result=order == "any",
             )
-            scan.fragment, scan.order = pickle.dumps(fragment), order
-        return {name: scan for name, scan in scans.items() if not inputs[name].is_excluded}
+            scan.fragment, scan.order = pickle.dumps(fragments[name]), order
+        return scans, fragments
 
     def _read_scan(
         self, scan: Scan, columns: Sequence[str], min_rows: int | None

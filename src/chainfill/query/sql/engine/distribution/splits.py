@@ -51,6 +51,18 @@ class Split:
     merge: Node | None = None
     """Like `fragment`, but its source has the results of several runs of `fragment`."""
 
+    def remove_unused_aggregates(self) -> Node:
+        """Return `fragment` with a mere count in place of each aggregate of the original SELECT."""
+        fragment, column_names = copy_tree(self.fragment), set(map(str.lower, self.outputs))
+        removed_names: set[str] = set()
+        for item in fragment["select_list"] if self.merge else ():
+            if item["alias"] not in self.outputs.values() and (
+                not is_row_expression(item, column_names) or removed_names & _list_column_names(item)
+            ):
+                removed_names |= {item["alias"].lower()} - column_names
+                replace_node(item, fragment["having"]["left"])
+        return fragment
+
 
 class Splitter:
     def __init__(self, parser: Parser, select: Node, alias: str, column_names: Sequence[str]) -> None:
