@@ -110,7 +110,7 @@ The head is over 128 blocks above the tip, and all polls and 16 samples show it.
 - Faulty: a backend has stopped at s on a fork, and gets the reads by number through s, but no poll.
 
 This is case 2 above the tip: only the parent hash of block s + 1 differs, and any block can be s. So either the honest node's blocks are refused until all are linked, as they were for 34 s with 600 blocks at 25 calls a second, or the fork is served meanwhile.
-**chainfill** refuses them, as 311ec84 did. It fetches the headers up to 1,024 blocks ahead of the logs, so the refusal ends before the catch-up: after 55 s of 145 s in `test_head_simulation.py`, behind a provider that is barely faster than the chain.
+**chainfill** refuses them, as 311ec84 did. It fetches the headers up to 1,024 blocks ahead of the logs, but both share the rate limit, so on an idle chain the refusal lasts for nearly all of the catch-up. On a growing one it ends earlier: after 55 s of 145 s in `test_head_simulation.py`, behind a provider that is barely faster than the chain.
 Serving the blocks as they were linked was tried, and gave abandoned blocks in 7 of 55 reads.
 
 ## 8. A longer branch appears while a backend is still below the old head

@@ -440,13 +440,20 @@ def test_catch_up_confirms_no_block_of_a_stopped_backend(poller, fork_length, le
 
 def test_catch_up_confirms_the_unfinalized_blocks_of_a_single_node_once_they_link_to_the_head(poller):
     poller.set_finality_depth(1_000)
-    poller.endpoints[0].rate = 50
+    poller.endpoints[0].rate, fetch_logs = 50, poller.leader.fetch_logs
+
+    async def fetch_logs_slowly(definition, headers, index):
+        """So the last logs are still being read when the headers link."""
+        await poller.endpoints[index].send_calls("logs", 2 * len(headers))
+        return await fetch_logs(definition, headers, index)
+
+    poller.leader.fetch_logs = fetch_logs_slowly
     blocks, reports = poller.fork(poller.world.chain.blocks, 0, 600), []
-    for _ in range(50):
+    for _ in range(100):
         poller.poll(0, blocks)
         poller.leader.run_for(0.5)
         reports.append(poller.state.confirmation)
-    assert any(len(blocks) - 500 < report.confirmed_block < len(blocks) - 100 for report in reports)
+    assert any(len(blocks) - 500 < report.confirmed_block < len(blocks) - 1 for report in reports)
     assert poller.poll(0, blocks)
 
 
