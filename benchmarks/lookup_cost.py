@@ -168,7 +168,7 @@ class Deployment:
     def list_files(self, pattern="nodes/*"):
         for root in self.directory.glob(pattern):
             for parent, _, names in os.walk(root):
-                yield from (Path(parent, name) for name in names)
+                yield from filter(Path.is_file, (Path(parent, name) for name in names))
 
     def measure_bytes(self, pattern):
         size = 0
@@ -275,7 +275,7 @@ class Benchmark:
         if not options.no_cold:
             deployment.advise_files(os.POSIX_FADV_DONTNEED)
             self.measure_cost("cold mix", options.kinds, deployment.measure_idle_cores())
-            deployment.advise_files(os.POSIX_FADV_WILLNEED)
+        deployment.advise_files(os.POSIX_FADV_WILLNEED)
         self.run_lookups(options.kinds, options.seconds, options.connections)
         idle_cores = deployment.measure_idle_cores()
         for kind in options.kinds:

@@ -107,6 +107,9 @@ class ProcessSettings:
     """Of the processes that scan the segments of a storage node."""
     core_count: int = 1
     """This node's share of the machine."""
+    is_api_node: bool = True
+    is_storage_node: bool = False
+    """The roles of the node, which decide what its index process builds."""
     niceness: int = 0
     config_key: bytes | None = field(default=None, repr=False)
     """Decrypts the stored provider URLs. Only for coordinators and workers."""

@@ -61,7 +61,7 @@ class StoredChain:
         location = DirectoryLocation(directory / "store")
         self.objects = RemoteDirectoryStore(location.path) if is_remote else ObjectStore.open(location)
         self.blobs = BlobStore(self.objects, directory / "cache", cache_bytes)
-        self.scanner = Scanner(self.blobs)
+        self.scanner = Scanner(self.blobs, node="node")
         self.state = ChainState()
         self.commit(ProposeDefinition(definition), SetBase(BlockId(last_block, bytes(32))))
         self.commit(SetGenesisHash(bytes.fromhex(GENESIS_HASHES.get(definition.chain_id, ""))))

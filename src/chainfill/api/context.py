@@ -165,7 +165,7 @@ class Context:
         self.store = store
         self.blobs = blobs
         self.holders = HolderDirectory(settings, blobs.objects, self._get_disk_ids)
-        self.scanner = Scanner(blobs, self.holders)
+        self.scanner = Scanner(blobs, self.holders, settings.node)
         self.child_lister = ChildLister(self.scanner)
         self.chains: dict[str, Chain] = {}
         """By name. Replaced when the config changes."""

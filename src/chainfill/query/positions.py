@@ -53,6 +53,13 @@ def get_block_end(block_number: int) -> Position:
     return Position(block_number, AFTER_LAST, AFTER_LAST)
 
 
+def get_range_end(scan_range: ScanRange) -> Position:
+    """Return the last position in the scan's order."""
+    if scan_range.descending:
+        return get_block_start(scan_range.first_block)
+    return get_block_end(scan_range.last_block)
+
+
 def translate_position(position: Position, old: ChainDefinition, new: ChainDefinition) -> Position | None:
     """Return a child's position under `new`, or None if the children of one log may be in another order."""
     if position.transaction_index in (-1, AFTER_LAST):

@@ -17,6 +17,9 @@ from chainfill.storage.format.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSIO
 from chainfill.storage.format.whole_segment import decode_segment
 from chainfill.storage.index.keys import Clause
 from chainfill.storage.index.segment_index import SegmentIndex, mark_row_groups
+from chainfill.storage.key_runs.entries import list_page_entries
+from chainfill.storage.key_runs.runs import MemoryRun
+from chainfill.storage.key_runs.search import KeyQuery, search_runs
 
 Steps = tuple[Callable[[], None], ...]
 """Functions that call different kernels, so that they can compile in parallel. The slowest come first."""
@@ -49,6 +52,12 @@ def _warm_up_indexes() -> None:
         write_merged_run(io.BytesIO(), [run], [0])
 
 
+def _warm_up_key_runs() -> None:
+    run = MemoryRun([build_zero_log()])
+    search_runs(run.encode_extent(0, 0), KeyQuery(0, 0, b"", 0, 0, 0, False, None, 1))
+    list_page_entries(np.zeros(0, np.uint8), 0, range(0), b"")
+
+
 def warm_up_merging() -> None:
     logs = LogBatch.concatenate([build_zero_log()] * 2).sort_unique()
     assert LogBatch.from_bytes(logs.to_bytes()) == logs.take([0])
@@ -71,6 +80,7 @@ def warm_up_matching() -> None:
 WARM_UP_STEPS: Steps = (
     warm_up_decoding,
     _warm_up_rendering,
+    _warm_up_key_runs,
     _warm_up_indexes,
     warm_up_merging,
     warm_up_matching,

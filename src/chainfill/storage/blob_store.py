@@ -155,8 +155,12 @@ class BlobStore:
                 return read(file.fileno())
             return None
 
+        return await self.wait_for_disk(open_and_read)
+
+    async def wait_for_disk(self, read: Callable[[], Result]) -> Result:
+        """Call `read`, which misses the page cache, in a thread. Raises `OverloadedError`."""
         async with self._disk_queue.acquire(get_ticket()):
-            return await run_in_thread(open_and_read)
+            return await run_in_thread(read)
 
     def prefetch_local_range(self, blob: ObjectBlob, offset: int, size: int) -> None:
         """Have the kernel read the range in the background."""

@@ -10,7 +10,18 @@ import msgspec
 
 from chainfill.model.config.model import Config
 from chainfill.query.holders.framing import FrameProtocol
-from chainfill.query.holders.lookup_messages import LookupFailure, LookupReply, LookupRequest
+from chainfill.query.holders.lookup_messages import (
+    KeyReply,
+    KeyRequest,
+    ListingReply,
+    ListingRequest,
+    LookupFailure,
+    LookupReply,
+    LookupRequest,
+    Reply,
+    Request,
+)
+from chainfill.query.key_runs.local_runs import LocalRuns
 from chainfill.query.scan.segment_reads import ReadResult, read_segments
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fairness.accounts import Account
@@ -20,15 +31,17 @@ from chainfill.runtime.heap import Heap
 from chainfill.settings import ProcessSettings, S3Location
 from chainfill.storage import BlobStore, MissingObjectError, ObjectStore
 from chainfill.storage.cache.readahead import Readahead
+from chainfill.storage.key_runs.layout import RunInfo
 from chainfill.storage.reader import SegmentReader, is_segment
 from chainfill.storage_node.bucket_holders import maintain_registration
 
 logger = logging.getLogger(__name__)
 
 LISTEN_BACKLOG = 1024
+RUN_REFRESH_SECONDS = 0.5
 
 _encoder = msgspec.msgpack.Encoder()
-_request_decoder = msgspec.msgpack.Decoder(LookupRequest)
+_request_decoder = msgspec.msgpack.Decoder(Request)
 
 
 class _Connection(FrameProtocol):
@@ -51,7 +64,7 @@ class _Connection(FrameProtocol):
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _send_reply(self, request: LookupRequest) -> None:
+    async def _send_reply(self, request: Request) -> None:
         self.send_frame(_encoder.encode(await self._service.answer_request(request)))
 
 
@@ -64,6 +77,7 @@ class LookupService:
         )
         self._scheduler = CpuScheduler()
         self._readahead = Readahead()
+        self.key_runs = LocalRuns(self._reader.blobs, settings.node)
 
     @contextlib.asynccontextmanager
     async def serve(self) -> AsyncIterator[int]:
@@ -76,23 +90,47 @@ class LookupService:
             backlog=LISTEN_BACKLOG,
             reuse_port=True,
         )
+        refresher = asyncio.create_task(self._refresh_runs())
         try:
             yield server.sockets[0].getsockname()[1]
         finally:
             server.close()
+            refresher.cancel()
+            self.key_runs.close()
             self._readahead.close()
             for transport in list(self.transports):
                 transport.abort()
 
-    async def answer_request(self, request: LookupRequest) -> LookupReply | LookupFailure:
+    async def answer_request(self, request: Request) -> Reply:
+        if isinstance(request, ListingRequest):
+            return self._list_runs(request)
         account = Account.from_ticket(request.ticket)
         try:
+            if isinstance(request, KeyRequest):
+                search = self.key_runs.search(request.chain_key, request.extents, request.query)
+                logs, is_full, gap, _ = await self._scheduler.run(account, search)
+                return KeyReply(request.request_id, account.cpu_seconds, logs.pack(), is_full, gap)
             result = await self._scheduler.run(account, self._read_segments(request))
         except Exception as error:
             if not isinstance(error, ChainfillError):
                 logger.exception("A lookup failed")
             return LookupFailure(request.request_id, str(error), isinstance(error, OverloadedError))
         return LookupReply(request.request_id, account.cpu_seconds, result.logs.pack(), *result[1:])
+
+    async def _refresh_runs(self) -> None:
+        while True:
+            await asyncio.sleep(RUN_REFRESH_SECONDS)
+            self.key_runs.refresh()
+
+    def _list_runs(self, request: ListingRequest) -> ListingReply:
+        runs: dict[str, list[int | RunInfo]] = {
+            chain_key: [
+                run_id if run_id in known_ids else run.info
+                for run_id, run in self.key_runs.get_runs(chain_key).items()
+            ]
+            for chain_key, known_ids in request.known_run_ids.items()
+        }
+        return ListingReply(request.request_id, runs)
 
     async def _read_segments(self, request: LookupRequest) -> ReadResult:
         """A missing copy is left to another holder. A damaged part of a copy is downloaded from one."""

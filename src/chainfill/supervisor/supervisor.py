@@ -362,7 +362,7 @@ def _list_indexer_processes(
             yield _create_indexer_spec(
                 plan, role, name, forks, local_api_key, data_directory / CONFIG_WARNING_FILE
             )
-    if Role.API in plan.roles:
+    if Role.API in plan.roles or Role.STORAGE in plan.roles:
         yield _create_indexer_spec(plan, ScanRole.INDEX, "index", forks, "")
     if Role.STORAGE in plan.roles:
         yield _create_indexer_spec(plan, ScanRole.TASK, "task", forks, "")
@@ -400,6 +400,8 @@ def _create_indexer_spec(
         lookup_port=plan.peer.get_port(Service.LOOKUP),
         task_port=plan.peer.get_port(Service.TASK),
         core_count=plan.core_count,
+        is_api_node=Role.API in plan.roles,
+        is_storage_node=Role.STORAGE in plan.roles,
         niceness=plan.worker_niceness if role == Role.WORKER else 0,
         config_key=derive_config_key(plan.secret) if role in (Role.COORDINATOR, Role.WORKER) else None,
         local_api_key=local_api_key if role == Role.API else None,

@@ -85,6 +85,9 @@ class HolderDirectory:
             await self.update(store)
             await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS)
 
+    def list_all_holders(self) -> list[Holder]:
+        return list(self._holders.values())
+
     def has_holder(self, holder: Holder) -> bool:
         return self._holders.get(holder.node.disk_id) is holder
 

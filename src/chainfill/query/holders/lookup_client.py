@@ -6,19 +6,33 @@ import itertools
 import logging
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextvars import Context
+from operator import attrgetter
+from typing import Any
 
 import msgspec
 
 from chainfill.model.logs import LogBatch
 from chainfill.query.holders.directory import Holder, HolderDirectory
 from chainfill.query.holders.framing import FrameProtocol
-from chainfill.query.holders.lookup_messages import LookupFailure, LookupReply, LookupRequest
+from chainfill.query.holders.lookup_messages import (
+    KeyReply,
+    KeyRequest,
+    ListingReply,
+    ListingRequest,
+    LookupFailure,
+    LookupReply,
+    LookupRequest,
+    Reply,
+    Request,
+)
 from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
 from chainfill.query.scan.segment_reads import ReadResult, RowQuery, SegmentRead, read_segments
 from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
 from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.storage.key_runs.layout import RunInfo
+from chainfill.storage.key_runs.search import KeyQuery, KeyResult
 from chainfill.storage.reader import SegmentReader, is_segment
 
 logger = logging.getLogger(__name__)
@@ -31,13 +45,9 @@ PROBES_PER_WORK_UNIT = 16
 SILENCE_TIMEOUT_SECONDS = 10.0
 """A connection on which no request is answered for this long is replaced."""
 PROBE_INTERVAL_SECONDS = 0.5
-_EMPTY_QUERY = RowQuery([], 0, False, None, (None, None), 1, 1)
 
 _encoder = msgspec.msgpack.Encoder()
-_reply_decoder = msgspec.msgpack.Decoder(LookupReply | LookupFailure)
-
-_TimedResult = tuple[ReadResult, float]
-"""With the CPU seconds of another process."""
+_reply_decoder = msgspec.msgpack.Decoder(Reply)
 
 
 class _Connection(FrameProtocol):
@@ -48,7 +58,7 @@ class _Connection(FrameProtocol):
         self._holder = holder
         self._name = holder.node.name
         self._request_ids = itertools.count()
-        self._replies: dict[int, asyncio.Future[_TimedResult]] = {}
+        self._replies: dict[int, asyncio.Future[Reply]] = {}
         self._unsent_frames: list[bytes] | None = []
         self._silence_deadline = 0.0
         self._is_closed = False
@@ -58,11 +68,12 @@ class _Connection(FrameProtocol):
     def is_usable(self) -> bool:
         return not self._is_closed and not (self._replies and time.monotonic() > self._silence_deadline)
 
-    def send_request(self, query: RowQuery, reads: list[SegmentRead]) -> asyncio.Future[_TimedResult]:
+    def send_request(self, request: Request) -> asyncio.Future[Reply]:
+        """This sets `request.request_id`."""
         if not self._replies:
             self._silence_deadline = time.monotonic() + SILENCE_TIMEOUT_SECONDS
-        request_id = next(self._request_ids)
-        frame = _encoder.encode(LookupRequest(request_id, get_ticket(), query, reads))
+        request.request_id = request_id = next(self._request_ids)
+        frame = _encoder.encode(request)
         reply = self._replies[request_id] = self._connect_task.get_loop().create_future()
         if self._unsent_frames is None:
             self.send_frame(frame)
@@ -86,10 +97,7 @@ class _Connection(FrameProtocol):
         if isinstance(reply, LookupFailure):
             future.set_exception(OverloadedError() if reply.is_overloaded else HolderError(reply.reason))
         else:
-            counts = reply.decoded_row_count, reply.row_group_count, reply.probe_count
-            future.set_result(
-                (ReadResult(LogBatch.unpack(*reply.logs), reply.position, *counts), reply.cpu_seconds)
-            )
+            future.set_result(reply)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._is_closed = True
@@ -111,6 +119,15 @@ class _Connection(FrameProtocol):
                 self.send_frame(frame)
 
 
+def _unpack_rows(reply: Reply | ReadResult) -> ReadResult:
+    if isinstance(reply, ReadResult):
+        return reply
+    assert isinstance(reply, LookupReply)
+    charge_cpu(reply.cpu_seconds)
+    counts = reply.decoded_row_count, reply.row_group_count, reply.probe_count
+    return ReadResult(LogBatch.unpack(*reply.logs), reply.position, *counts)
+
+
 class LookupClient:
     """Without a `directory`, this process reads every segment."""
 
@@ -119,6 +136,7 @@ class LookupClient:
         self._directory = directory
         self._connections: dict[tuple[str, int], _Connection] = {}
         self._hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
+        self._key_hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
         self._probes: dict[Holder, asyncio.Task[None]] = {}
 
     @property
@@ -141,18 +159,49 @@ class LookupClient:
         if not any(holder_lists):
             return [await self._read_locally(query, reads)]
 
-        async def read_locally(indexes: list[int]) -> _TimedResult:
-            return await self._read_locally(query, [reads[index] for index in indexes]), 0.0
+        async def read_locally(indexes: list[int]) -> Reply | ReadResult:
+            return await self._read_locally(query, [reads[index] for index in indexes])
 
-        def send_request(holder: Holder, indexes: list[int]) -> asyncio.Future[_TimedResult]:
-            return self._get_connection(holder).send_request(query, [reads[index] for index in indexes])
+        def send_request(holder: Holder, indexes: list[int]) -> asyncio.Future[Any]:
+            request = LookupRequest(0, get_ticket(), query, [reads[index] for index in indexes])
+            return self._get_connection(holder).send_request(request)
 
         probe_count = sum(read.row_group_bitmap is None for read in reads)
         unit_count = 1 + query.max_row_count / ROWS_PER_WORK_UNIT + probe_count / PROBES_PER_WORK_UNIT
         scatter = Scatter(holder_lists, send_request, read_locally, self._record_failure)
-        results, cpu_times = zip(*await scatter.gather_results(self._hedge_delay, unit_count), strict=True)
-        charge_cpu(sum(cpu_times))
-        return list(results)
+        return list(map(_unpack_rows, await scatter.gather_results(self._hedge_delay, unit_count)))
+
+    async def search_runs(
+        self, holders: list[Holder], chain_key: str, extents: Mapping[Holder, bytes], query: KeyQuery
+    ) -> KeyResult:
+        """Ask `holders` in their order, failing ones last. If none answers, the result is a gap."""
+
+        async def report_gap(_: list[int]) -> None:
+            return None
+
+        def send_request(holder: Holder, _: list[int]) -> asyncio.Future[Any]:
+            request = KeyRequest(0, get_ticket(), chain_key, extents[holder], query)
+            return self._get_connection(holder).send_request(request)
+
+        holders.sort(key=attrgetter("is_failing"))
+        scatter: Scatter[KeyReply | None] = Scatter([holders], send_request, report_gap, self._record_failure)
+        if (reply := (await scatter.gather_results(self._key_hedge_delay, 1))[0]) is None:
+            return KeyResult(LogBatch.empty(), False, (query.first_block, query.last_block))
+        charge_cpu(reply.cpu_seconds)
+        return KeyResult(LogBatch.unpack(*reply.logs), reply.is_full, reply.gap)
+
+    async def list_runs(
+        self, holder: Holder, known_runs: Mapping[str, Sequence[RunInfo]]
+    ) -> dict[str, list[RunInfo]]:
+        """Return the holder's key runs for each chain key of `known_runs`. Raises `HolderError`."""
+        by_id = {run.id: run for runs in known_runs.values() for run in runs}
+        request = ListingRequest(0, {key: [run.id for run in runs] for key, runs in known_runs.items()})
+        reply = await self._get_connection(holder).send_request(request)
+        assert isinstance(reply, ListingReply)
+        return {
+            key: [by_id[run] if isinstance(run, int) else run for run in runs]
+            for key, runs in reply.runs.items()
+        }
 
     async def _read_locally(self, query: RowQuery, reads: Sequence[SegmentRead]) -> ReadResult:
         return await read_segments(self.reader, msgspec.structs.replace(query, row_filter=None), reads)
@@ -168,9 +217,9 @@ class LookupClient:
         assert self._directory is not None
         try:
             while self._directory.has_holder(holder):
-                with contextlib.suppress(TimeoutError, HolderError, OverloadedError):
+                with contextlib.suppress(TimeoutError, HolderError):
                     async with asyncio.timeout(PROBE_INTERVAL_SECONDS):
-                        await self._get_connection(holder).send_request(_EMPTY_QUERY, [])
+                        await self.list_runs(holder, {})
                     return
                 await asyncio.sleep(PROBE_INTERVAL_SECONDS)
         finally:

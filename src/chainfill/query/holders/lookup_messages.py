@@ -6,15 +6,32 @@ from chainfill.model.logs.batch import PackedLogs
 from chainfill.query.scan.segment_reads import RowQuery, SegmentRead
 from chainfill.runtime.fairness.accounts import Ticket
 from chainfill.storage.format.decoder import RowPosition
+from chainfill.storage.key_runs.layout import RunInfo
+from chainfill.storage.key_runs.search import KeyQuery
 
 
-class LookupRequest(Struct, array_like=True):
+class LookupRequest(Struct, array_like=True, tag=0):
     """It names immutable segments by their checksums, so a holder needs no metadata and cannot be behind."""
 
     request_id: int
     ticket: Ticket
     query: RowQuery
     reads: list[SegmentRead]
+
+
+class KeyRequest(Struct, array_like=True, tag=1):
+    request_id: int
+    ticket: Ticket
+    chain_key: str
+    extents: bytes
+    """From `encode_extents`."""
+    query: KeyQuery
+
+
+class ListingRequest(Struct, array_like=True, tag=2):
+    request_id: int
+    known_run_ids: dict[str, list[int]]
+    """By the key of each chain to list."""
 
 
 class LookupReply(Struct, array_like=True, tag=0):
@@ -32,3 +49,21 @@ class LookupFailure(Struct, array_like=True, tag=1):
     request_id: int
     reason: str
     is_overloaded: bool
+
+
+class KeyReply(Struct, array_like=True, tag=2):
+    request_id: int
+    cpu_seconds: float
+    logs: PackedLogs
+    is_full: bool
+    gap: tuple[int, int] | None
+
+
+class ListingReply(Struct, array_like=True, tag=3):
+    request_id: int
+    runs: dict[str, list[int | RunInfo]]
+    """A known run is only named."""
+
+
+Request = LookupRequest | KeyRequest | ListingRequest
+Reply = LookupReply | LookupFailure | KeyReply | ListingReply

@@ -60,7 +60,6 @@ class CandidateStream:
         self._round: list[_PlannedRead] = []
         self._densities = _Density(ROWS_PER_OCCURRENCE), _Density(1)
         """Of the candidates with a bitmap, and of those without."""
-        self.first_span = self._spans[0] if self._spans else None
 
     def is_exhausted(self) -> bool:
         return not (self._lookahead or self._heap or self._spans)

@@ -6,6 +6,7 @@ from functools import cached_property
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.key_runs.lookups import PartitionRuns
 from chainfill.query.planning.candidates import CandidateStream
 from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.positions import (
@@ -14,13 +15,17 @@ from chainfill.query.positions import (
     count_rows_through,
     get_block_end,
     get_block_start,
+    get_position,
+    get_range_end,
     merge_logs,
 )
 from chainfill.query.scan.row_filter import filter_logs
 from chainfill.query.scan.segment_reads import ReadResult, RowQuery, encode_row_filter
 from chainfill.query.scan.source_map import SourceMap
 from chainfill.storage.format.decoder import MAX_INTEGER
+from chainfill.storage.format.layout import TOPIC0
 from chainfill.storage.index.keys import Clause
+from chainfill.storage.key_runs.search import KeyQuery
 
 READ_COST = 256
 """Work is counted in decoded rows. Reading a row group, or one segment's index, counts as this many."""
@@ -44,6 +49,7 @@ class PartitionScan:
         client: LookupClient,
         catalog: PartitionCatalog,
         sources: SourceMap,
+        key_runs: PartitionRuns,
         event_filter: EventFilter,
         scan_range: ScanRange,
         fill_timestamps: TimestampFiller,
@@ -57,25 +63,25 @@ class PartitionScan:
         self._range = scan_range
         self._after = scan_range.after
 
+        self._catalog = catalog
+        self._key_runs = key_runs
         self._stored_mask = sources.get_stored_mask(event_filter.source_mask)
-        clauses = event_filter.clauses
-        if self._stored_mask != sources.stored_mask and (
-            event_filter.event_tests is None or len(clauses) < 2
-        ):
-            clauses = (*clauses, Clause.from_source_mask(self._stored_mask))
-        self._clauses = [(clause.column_mask, bytearray(clause.keys.data)) for clause in clauses]
-        self._candidates = CandidateStream(client.reader, catalog.spans, clauses, scan_range)
+        self._run_key = event_filter.clauses[0].run_key if event_filter.clauses else None
+        self._segment_range = scan_range
+        self._candidates: CandidateStream | None = None
+        """Of `_segment_range`, which is being read from the segments."""
 
         self.cost = 0
         self.logs = NO_LOGS
         """Matching rows that were not taken yet, in the scan's order, with the definition's source bits."""
         self.progress: Position | None = None
         """All matching rows up to here have been read. None once all in the range have."""
-        if (span := self._candidates.first_span) and scan_range.first_block <= scan_range.last_block:
+        first_block, last_block, descending, _ = scan_range
+        if catalog.spans and first_block <= last_block:
             self.progress = (
-                get_block_end(min(span.last_block, scan_range.last_block))
-                if scan_range.descending
-                else get_block_start(max(span.first_block, scan_range.first_block))
+                get_block_end(max(first_block, min(catalog.spans[-1].last_block, last_block)))
+                if descending
+                else get_block_start(min(last_block, max(catalog.spans[0].first_block, first_block)))
             )
 
     def take_rows(self, position: Position | None) -> LogBatch:
@@ -92,7 +98,11 @@ class PartitionScan:
         """Read about `row_target` rows and keep those that match. Stop at `cost_limit`, after some work."""
         batches, decoded_row_count = [], 0
         while True:
-            logs, row_count = await self._read_round(row_target - decoded_row_count, cost_limit)
+            if self._candidates is None and self._run_key is not None:
+                logs = await self._search_key_runs(self._run_key, row_target - decoded_row_count)
+                row_count = len(logs)
+            else:
+                logs, row_count = await self._read_round(row_target - decoded_row_count, cost_limit)
             batches.append(logs)
             decoded_row_count += row_count
             if self.progress is None or self.cost >= cost_limit or decoded_row_count >= row_target:
@@ -109,15 +119,62 @@ class PartitionScan:
         """The clauses alone leave few rows that the other tests reject."""
         return None if self._filter.event_tests is None else encode_row_filter(self._filter, self._sources)
 
+    @cached_property
+    def _clauses(self) -> tuple[Clause, ...]:
+        clauses = self._filter.clauses
+        if self._stored_mask != self._sources.stored_mask and (
+            self._filter.event_tests is None or len(clauses) < 2
+        ):
+            return *clauses, Clause.from_source_mask(self._stored_mask)
+        return clauses
+
+    async def _search_key_runs(self, key: int, row_target: int) -> LogBatch:
+        """Raise `progress`, or have the next rounds read the blocks that the runs lack from the segments."""
+        first_block, last_block, descending, _ = self._range
+        clauses, after = self._filter.clauses, self._after
+        query = KeyQuery(
+            key,
+            clauses[0].column_mask,
+            clauses[-1].keys.tobytes() if clauses[-1].column_mask == 1 << TOPIC0 else b"",
+            self._stored_mask,
+            first_block,
+            last_block,
+            descending,
+            after and after[:3],
+            row_target,
+        )
+        logs, is_full, gap, _ = await self._key_runs.search(self._catalog.partition, query)
+        self.cost += len(logs)
+        if not is_full and gap is None:
+            self.progress = None
+        elif logs:
+            self.progress = self._after = get_position(logs, len(logs) - 1)
+        if gap is not None:
+            self._open_segments(ScanRange(*gap, descending, self._after).narrow_blocks())
+        return logs
+
+    def _open_segments(self, scan_range: ScanRange) -> CandidateStream:
+        self._segment_range = scan_range
+        self._candidates = CandidateStream(
+            self._client.reader, self._catalog.spans, self._clauses, scan_range
+        )
+        return self._candidates
+
+    def _record_position(self, position: Position | None) -> None:
+        """None is the end of `_segment_range`."""
+        if position is None or position == get_range_end(self._segment_range):
+            self._candidates, position = None, get_range_end(self._segment_range)
+        self.progress = self._after = None if position == get_range_end(self._range) else position
+
     async def _read_round(self, row_target: int, cost_limit: int) -> tuple[LogBatch, int]:
         """Raise `progress`. Returns the rows up to there, and the number that were decoded."""
         max_read_count = max(1, (cost_limit - self.cost) // READ_COST)
-        if not (reads := await self._candidates.plan_round(row_target, max_read_count)):
-            self.progress = None
+        candidates, descending = self._candidates or self._open_segments(self._range), self._range.descending
+        if not (reads := await candidates.plan_round(row_target, max_read_count)):
+            self._record_position(None)
             return NO_LOGS, 0
-        first_block, last_block, descending, _ = self._range
         query = RowQuery(
-            self._clauses,
+            [(clause.column_mask, bytearray(clause.keys.data)) for clause in self._clauses],
             self._stored_mask,
             descending,
             self._after and self._after[:3],
@@ -134,14 +191,13 @@ class PartitionScan:
         # Holders probe concurrently, so a lookup is not cut short while the merged index is being built.
         read_count = max(result.probe_count for result in results)
         self.cost += row_count + READ_COST * (read_count + sum(result.row_group_count for result in results))
-        self._candidates.finish_round(position, row_count)
+        candidates.finish_round(position, row_count)
 
-        if position is None and not self._candidates.is_exhausted():
+        if position is None and not candidates.is_exhausted():
             position = (
                 get_block_start(reads[-1].first_block) if descending else get_block_end(reads[-1].last_block)
             )
-        is_at_end = position == (get_block_start(first_block) if descending else get_block_end(last_block))
-        self.progress = self._after = None if is_at_end else position
+        self._record_position(position)
         return logs, row_count
 
     def _merge_results(self, results: Sequence[ReadResult]) -> tuple[LogBatch, Position | None]:

@@ -5,6 +5,7 @@ that all of them have passed, which joins the copies of a log that several parti
 """
 
 import asyncio
+import itertools
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import replace
@@ -20,6 +21,7 @@ from chainfill.model.logs import ConflictingLogsError, LogBatch
 from chainfill.query.filters import EventFilter
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.key_runs.lookups import KeyLookups, PartitionRuns
 from chainfill.query.planning.candidates import CandidateStream
 from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
@@ -59,6 +61,9 @@ MAX_PAGE_DATA_BYTES = 4 << 20
 LARGE_PAGE_DATA_BYTES = 1 << 20
 """Also the limit of each read for a page, so that a large page is noticed before it is in memory."""
 BATCH_ROWS = 16_384
+POLLS_PER_LISTING = 4
+LISTING_IDLE_SECONDS = 3600.0
+"""After this time without a lookup, the holders are no longer asked for a chain's key runs."""
 
 
 class Page(NamedTuple):
@@ -76,6 +81,7 @@ class ReadPlan(NamedTuple):
 class RecordPartition(NamedTuple):
     catalog: PartitionCatalog
     sources: SourceMap
+    key_runs: PartitionRuns
 
 
 def _cut_batch(logs: LogBatch, count: int, descending: bool) -> LogBatch:
@@ -122,9 +128,13 @@ class _MergedScan:
 class Scanner:
     """Reads snapshots of any chain. Raises `ObjectStoreError` rather than skip rows that it cannot read."""
 
-    def __init__(self, blobs: BlobStore, holders: HolderDirectory | None = None) -> None:
+    def __init__(
+        self, blobs: BlobStore, holders: HolderDirectory | None = None, node: str | None = None
+    ) -> None:
+        """With `node`, lookups use the key runs that this node has in the cache."""
         self._reader = SegmentReader(blobs)
         self._client = LookupClient(self._reader, holders)
+        self.key_lookups = KeyLookups(blobs, self._client, holders, node)
         self._timestamps = TimestampReader(blobs)
         self._indexes: dict[str, MergedIndex] = {}
         self._lookup_times: dict[str, float] = {}
@@ -133,6 +143,7 @@ class Scanner:
         self._source_maps: dict[tuple[tuple[str, str], PartitionKey], SourceMap] = {}
 
     def close(self) -> None:
+        self.key_lookups.close()
         self._client.close()
         for index in self._indexes.values():
             index.close()
@@ -222,7 +233,7 @@ class Scanner:
         partitions = [item for item in partitions if item.sources.source_mask & event_filter.source_mask]
         if len(partitions) != 1:
             return None if partitions else ReadPlan([], 0)
-        (catalog, sources), reads = partitions[0], []
+        (catalog, sources, _), reads = partitions[0], []
         if event_filter.has_time_bounds:
             scan_range = await narrow_by_time(self._timestamps, snapshot, catalog, event_filter, scan_range)
         candidates = CandidateStream(self._reader, catalog.spans, event_filter.clauses, scan_range)
@@ -235,7 +246,7 @@ class Scanner:
     async def read_blocks(self, snapshot: Snapshot, kind: RecordKind, blocks: NDArray[np.int64]) -> LogBatch:
         """Return all rows of the sorted, non-empty `blocks`, in ascending order."""
         partitions = self._get_partitions(snapshot, kind, int(blocks[0]), int(blocks[-1]))
-        batches = [await read_blocks(self._reader, *partition, blocks) for partition in partitions]
+        batches = [await read_blocks(self._reader, item.catalog, item.sources, blocks) for item in partitions]
         try:
             logs = LogBatch.concatenate(batches).sort_unique()
         except ConflictingLogsError as error:
@@ -267,18 +278,24 @@ class Scanner:
     async def index_inline_records(self, snapshot: Snapshot) -> None:
         """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""
         for partition in self._get_partitions(snapshot, RecordKind.EVENTS, 0, snapshot.watermark or 0):
+            await partition.key_runs.load_version(partition.catalog.partition)
             for span in partition.catalog.spans:
                 if isinstance(span, InlineSpan):
                     await span.read_postings(self._reader)
 
     async def follow_indexes(self) -> None:
-        """Call `refresh_indexes` until cancelled."""
-        while True:
+        """Follow this node's indexes and the holders' key runs until cancelled."""
+        for count in itertools.count():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             self.refresh_indexes()
+            if count % POLLS_PER_LISTING == 0:
+                self.key_lookups.request_listings(
+                    [key for key in self._lookup_times if self.has_recent_lookup(key, LISTING_IDLE_SECONDS)]
+                )
 
     def refresh_indexes(self) -> None:
         """Open the runs that the index process has written, of the chains that have been scanned."""
+        self.key_lookups.local_runs.refresh()
         for index in self._indexes.values():
             index.refresh()
         # A catalog keeps its runs open, and with them the disk space of those that were deleted.
@@ -352,5 +369,8 @@ class Scanner:
                 catalog = self._catalogs[definition.key, key] = PartitionCatalog(records, locations, catalog)
             if (definition.cache_key, key) not in self._source_maps:
                 self._source_maps[definition.cache_key, key] = SourceMap(key[1], definition)
-            partitions.append(RecordPartition(catalog, self._source_maps[definition.cache_key, key]))
+            key_runs = self.key_lookups.get_partition(definition.key, key)
+            partitions.append(
+                RecordPartition(catalog, self._source_maps[definition.cache_key, key], key_runs)
+            )
         return partitions

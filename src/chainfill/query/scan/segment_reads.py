@@ -124,7 +124,7 @@ class _SegmentScan:
         decoder = self._decoder
         max_data_bytes = min(self._query.max_data_bytes or MAX_BATCH_DATA_BYTES, MAX_BATCH_DATA_BYTES)
         decoder.start_batch(self._query.max_row_count, max_data_bytes)
-        position = await self._decode_rows() if self._reads else None
+        position = await self._decode_rows()
         logs = decoder.take_batch()
         if self._query.row_filter is not None and len(logs):
             logs = await _apply_row_filter(logs, self._query.row_filter)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from chainfill.runtime.jit import kernel, subroutine
 from chainfill.runtime.memory import WORD_SIZE, get_address, load32, load64, multiply_wrapping, shift_right
-from chainfill.storage.format.layout import SOURCE_MASK
+from chainfill.storage.format.layout import ADDRESS, SOURCE_MASK, TOPIC0
 
 ADDRESS_SIZE = 20
 
@@ -30,13 +30,18 @@ def hash_bytes(value: int, size: int) -> int:
 
 
 @subroutine
+def get_column_salt(column: int) -> int:
+    return column * 0x9E3779 & 0xFFFFFF
+
+
+@subroutine
 def hash_value(column: int, value: int) -> int:
     """Return the key of the 20 bytes at the address `value`. Its high byte does not depend on `column`.
 
     They are the end of a word, since an address argument ignores the padding before them.
     """
     state = mix_bits(mix_bits(mix_bits(_MULTIPLIER, load64(value)), load64(value + 8)), load32(value + 16))
-    return shift_right(multiply_wrapping(state, _MULTIPLIER), 32) ^ column * 0x9E3779 & 0xFFFFFF
+    return shift_right(multiply_wrapping(state, _MULTIPLIER), 32) ^ get_column_salt(column)
 
 
 @subroutine
@@ -67,8 +72,11 @@ def contains_key(keys: int, count: int, key: int) -> bool:
 
 
 @kernel
-def _compute_key(column: int, value: NDArray[np.uint8]) -> int:
-    return hash_value(column, get_address(value))
+def _hash_suffix(value: bytes) -> int:
+    return hash_value(0, get_address(value))
+
+
+_RUN_COLUMNS = 1 << ADDRESS | 0b1110 << TOPIC0
 
 
 class Clause(NamedTuple):
@@ -77,6 +85,8 @@ class Clause(NamedTuple):
     column_mask: int
     keys: NDArray[np.uint32]
     """Sorted, unique and not empty."""
+    run_key: int | None = None
+    """The key under which the key-ordered copies have all of its rows, if there is one."""
 
     @staticmethod
     def from_values(values: Iterable[tuple[int, bytes]]) -> "Clause":
@@ -85,13 +95,17 @@ class Clause(NamedTuple):
         A value of SOURCE_MASK is one byte, the index of a bit. A value of PACKED_DATA is a word
         that `is_indexed_in_data`.
         """
-        column_mask = 0
-        keys = set()
+        column_mask, keys, value_keys, is_in_runs = 0, set(), set(), True
         for column, value in values:
             column_mask |= 1 << column
             value = value.rjust(ADDRESS_SIZE, b"\0")[-ADDRESS_SIZE:]
-            keys.add(_compute_key(column, np.frombuffer(value, np.uint8)))
-        return Clause(column_mask, np.array(sorted(keys), np.uint32))
+            value_keys.add(value_key := _hash_suffix(value))
+            keys.add(value_key ^ get_column_salt(column))
+            is_in_runs &= column == ADDRESS or is_indexed_in_data(value)
+        is_in_runs &= len(value_keys) == 1 and not column_mask & ~_RUN_COLUMNS
+        return Clause(
+            column_mask, np.array(sorted(keys), np.uint32), value_keys.pop() if is_in_runs else None
+        )
 
     @staticmethod
     def from_source_mask(mask: int) -> "Clause":
