@@ -126,9 +126,9 @@ def record_replica_logs(monkeypatch):
     """Return a set that gains both logs of each replica that synchronizes: the batched and the direct one."""
     logs, synchronize = set(), ChainReplica.synchronize
 
-    async def record_and_synchronize(replica, is_batched=False):
+    async def record_and_synchronize(replica, *arguments, **options):
         logs.update([replica.log, replica._batched_log])
-        await synchronize(replica, is_batched)
+        await synchronize(replica, *arguments, **options)
 
     monkeypatch.setattr(ChainReplica, "synchronize", record_and_synchronize)
     return logs
