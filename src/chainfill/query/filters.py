@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -12,6 +13,8 @@ from numpy.typing import NDArray
 from chainfill.model import abi
 from chainfill.model.abi.arguments import ArgumentPath, Operator
 from chainfill.model.abi.model import Event
+from chainfill.model.abi.selection import ArgumentTest as ArgumentTest
+from chainfill.model.abi.selection import EventMatcher
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.runtime.errors import ChainfillError
@@ -21,6 +24,7 @@ from chainfill.storage.index.keys import Clause, is_indexed_in_data
 ColumnValue = tuple[int, bytes]
 
 ALL_SOURCES = (1 << 64) - 1
+_HEX_VALUE = re.compile("0[xX][0-9a-fA-F]*")
 
 
 class InvalidFilterError(ChainfillError):
@@ -32,18 +36,14 @@ class ValueSet:
 
     def __init__(self, values: Iterable[bytes], size: int) -> None:
         self.values = sorted(set(values))
-        self._array = np.array(self.values, f"S{size}")
+        self.data = b"".join(self.values)
+        self._size = size
 
     def contains(self, column: NDArray[np.uint8]) -> NDArray[np.bool_]:
-        rows = column.view(self._array.dtype)[:, 0]
-        is_member: NDArray[np.bool_] = self._array.take(self._array.searchsorted(rows), mode="clip") == rows
+        array = np.array(self.values, f"S{self._size}")
+        rows = column.view(array.dtype)[:, 0]
+        is_member: NDArray[np.bool_] = array.take(array.searchsorted(rows), mode="clip") == rows
         return is_member
-
-
-class ArgumentTest(NamedTuple):
-    path: ArgumentPath
-    operator: Operator
-    texts: tuple[str, ...]
 
 
 class EventTest(NamedTuple):
@@ -83,6 +83,22 @@ class EventFilter:
     def has_time_bounds(self) -> bool:
         return self.from_time is not None or self.to_time is not None
 
+    def get_event_matcher(self) -> EventMatcher:
+        """For `event_tests`. It is built on first use, and is not pickled."""
+        if "_matcher" not in self.__dict__:
+            accepted = [
+                (source_index, event_index, test.arguments)
+                for source_index, tests in (self.event_tests or {}).items()
+                for event_index, test in tests.items()
+            ]
+            groups = tuple([source.events for source in self.definition.sources])
+            self.__dict__["_matcher"] = EventMatcher(groups, accepted)
+        matcher: EventMatcher = self.__dict__["_matcher"]
+        return matcher
+
+    def __getstate__(self) -> dict[str, object]:
+        return {name: value for name, value in self.__dict__.items() if name != "_matcher"}
+
 
 def remove_addresses(definition: ChainDefinition) -> ChainDefinition:
     """Return the definition without its address lists, which a scan in another process does not need."""
@@ -93,20 +109,22 @@ def remove_addresses(definition: ChainDefinition) -> ChainDefinition:
 
 def parse_hex_values(name: str, texts: Sequence[str], size: int) -> ValueSet | None:
     for text in texts:
-        if not re.fullmatch(f"0[xX][0-9a-fA-F]{{{2 * size}}}", text):
+        if len(text) != 2 + 2 * size or not _HEX_VALUE.fullmatch(text):
             raise InvalidFilterError(f"{name} must be 0x and {2 * size} hex digits, not {text[:80]!r}")
     return ValueSet((bytes.fromhex(text[2:]) for text in texts), size) if texts else None
 
 
 def find_sources(definition: ChainDefinition, names: Sequence[str]) -> list[int]:
     """Return the indexes of the named sources, or of all sources if `names` is empty."""
+    if not names:
+        return list(range(len(definition.sources)))
     known_names = [source.name for source in definition.sources]
     for name in names:
         if name not in known_names:
             raise InvalidFilterError(
                 f"unknown source {name[:80]!r}; chain {definition.name} has {', '.join(known_names)}"
             )
-    return [index for index, name in enumerate(known_names) if not names or name in names]
+    return [index for index, name in enumerate(known_names) if name in names]
 
 
 def _list_accepted_texts(
@@ -128,6 +146,17 @@ def _list_accepted_texts(
     return accepted
 
 
+def _parse_argument_key(key: str) -> tuple[str, Operator]:
+    name, _, suffix = key.rpartition(".")
+    return (
+        (name, "gte")
+        if name and suffix == "gte"
+        else (name, "lte")
+        if name and suffix == "lte"
+        else (key, "eq")
+    )
+
+
 def build_event_tests(
     events: Iterable[Event], arguments: Mapping[str, Sequence[str]]
 ) -> dict[Event, EventTest]:
@@ -136,11 +165,7 @@ def build_event_tests(
     # Each argument is validated against all events, so that the order of `arguments` does not matter.
     selected_events = list(tests)
     for key, texts in arguments.items():
-        name, _, suffix = key.rpartition(".")
-        operator: Operator = (
-            "gte" if name and suffix == "gte" else "lte" if name and suffix == "lte" else "eq"
-        )
-        name = key if operator == "eq" else name
+        name, operator = _parse_argument_key(key)
         paths = {
             event: path for event in selected_events if (path := abi.find_argument(event, name)) is not None
         }
@@ -166,23 +191,35 @@ def build_event_tests(
     return tests
 
 
-def list_argument_values(event: Event, test: ArgumentTest) -> list[ColumnValue] | None:
-    """Return indexed values of which every row that passes `test` has one, or None if there are none."""
-    position = test.path[0]
+@lru_cache(maxsize=1024)
+def _find_indexed_column(event: Event, position: int) -> int | None:
+    """Return the column whose index keys include the values of the parameter at `position`."""
     parameter = event.parameters[position]
-    if test.operator != "eq" or len(test.path) > 1:
-        return None
     if (topic_index := abi.get_topic_index(event, position)) is not None:
         # The key of a short bytesN would cover its padding, which the comparison ignores.
         if re.fullmatch(r"bytes\d+|function", parameter.type) and parameter.type != "bytes32":
             return None
-        return [(layout.TOPIC0 + topic_index, abi.encode_topic(parameter, text)) for text in test.texts]
+        return layout.TOPIC0 + topic_index
     preceding = [other.type for other in event.parameters[:position] if not other.indexed]
     may_be_wide = any(re.search(r"^tuple$|\d\]$", type_name) for type_name in preceding)
     if parameter.type != "address" or may_be_wide or len(preceding) >= layout.INDEXED_DATA_WORDS:
         return None
-    words = [abi.encode_topic(parameter, text) for text in test.texts]
-    return [(layout.PACKED_DATA, word) for word in words] if all(map(is_indexed_in_data, words)) else None
+    return layout.PACKED_DATA
+
+
+def list_argument_values(event: Event, test: ArgumentTest) -> list[ColumnValue] | None:
+    """Return indexed values of which every row that passes `test` has one, or None if there are none."""
+    position = test.path[0]
+    if (
+        test.operator != "eq"
+        or len(test.path) > 1
+        or (column := _find_indexed_column(event, position)) is None
+    ):
+        return None
+    words = [abi.encode_topic(event.parameters[position], text) for text in test.texts]
+    if column == layout.PACKED_DATA and not all(map(is_indexed_in_data, words)):
+        return None
+    return [(column, word) for word in words]
 
 
 def build_clause(alternatives: Iterable[tuple[Event, list[ColumnValue] | None]]) -> list[Clause]:
@@ -209,19 +246,33 @@ def build_value_clauses(column: int, values: ValueSet | None) -> list[Clause]:
     return [Clause.from_values((column, value) for value in values.values)] if values else []
 
 
+@lru_cache(maxsize=256)
+def _build_event_clause(events: tuple[Event, ...]) -> list[Clause]:
+    return build_clause((event, None) for event in events)
+
+
+@lru_cache(maxsize=256)
 def _select_events(
-    definition: ChainDefinition, source_indexes: Sequence[int], names: Sequence[str]
+    groups: tuple[tuple[Event, ...], ...],
+    source_indexes: tuple[int, ...],
+    names: tuple[str, ...],
+    argument_keys: tuple[str, ...],
 ) -> list[tuple[int, int, Event]]:
+    """Leave out the events that have none of the arguments, unless all do."""
     events = [
         (source_index, event_index, event)
         for source_index in source_indexes
-        for event_index, event in enumerate(definition.sources[source_index].events)
+        for event_index, event in enumerate(groups[source_index])
     ]
     for name in names:
         if not any(name in (event.name, event.signature) for *_, event in events):
             known_names = ", ".join(sorted({event.name for *_, event in events}))
             raise InvalidFilterError(f"unknown event {name[:80]!r}; the selected sources have {known_names}")
-    return [entry for entry in events if not names or entry[2].name in names or entry[2].signature in names]
+    events = [entry for entry in events if not names or entry[2].name in names or entry[2].signature in names]
+    arguments = [_parse_argument_key(key)[0] for key in argument_keys]
+    return [
+        entry for entry in events if any(abi.find_argument(entry[2], name) for name in arguments)
+    ] or events
 
 
 def build_event_filter(
@@ -258,7 +309,8 @@ def build_event_filter(
     source_indexes = find_sources(definition, sources)
     event_tests: dict[int, dict[int, EventTest]] | None = None
     if events or arguments:
-        selected = _select_events(definition, source_indexes, events)
+        groups = tuple([source.events for source in definition.sources])
+        selected = _select_events(groups, tuple(source_indexes), tuple(events), tuple(arguments or ()))
         tests = build_event_tests((event for *_, event in selected), arguments or {})
         event_tests = {}
         for source_index, event_index, event in selected:
@@ -266,7 +318,7 @@ def build_event_filter(
                 event_tests.setdefault(source_index, {})[event_index] = tests[event]
         source_indexes = list(event_tests)
         clauses += build_argument_clauses(list(tests.values()))
-        clauses += build_clause((event, None) for event in tests)
+        clauses += _build_event_clause(tuple(tests))
     is_restricted = event_tests is not None or len(source_indexes) < len(definition.sources)
     source_mask = sum(1 << index for index in source_indexes) if is_restricted else ALL_SOURCES
     return EventFilter(

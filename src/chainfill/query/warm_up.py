@@ -12,7 +12,9 @@ from chainfill.model.config.model import ChainDefinition, FactoryRule, Source
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.columns import ROW_COLUMNS
 from chainfill.model.matching import ChildSet, Matcher
+from chainfill.query.filters import build_event_filter
 from chainfill.query.planning.index_runs import Run, RunLocation, RunProber, write_merged_run, write_run
+from chainfill.query.scan.row_filter import filter_logs
 from chainfill.storage.format.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSION
 from chainfill.storage.format.whole_segment import decode_segment
 from chainfill.storage.index.keys import Clause
@@ -37,6 +39,13 @@ def warm_up_decoding() -> None:
 
 def _warm_up_rendering() -> None:
     abi.EventRenderer([]).render_json(LogBatch.empty(), -1, b",")
+
+
+def _warm_up_filters() -> None:
+    event = abi.parse_signature("event Logged() anonymous")
+    source = Source("source", "source", (event,), (), True, 0, (), 0)
+    logs = build_zero_log().with_source_mask(np.ones(1, np.uint64))
+    filter_logs(logs, build_event_filter(ChainDefinition("warm-up", 1, "", (source,)), events=[event.name]))
 
 
 def _warm_up_indexes() -> None:
@@ -80,6 +89,7 @@ def warm_up_matching() -> None:
 WARM_UP_STEPS: Steps = (
     warm_up_decoding,
     _warm_up_rendering,
+    _warm_up_filters,
     _warm_up_key_runs,
     _warm_up_indexes,
     warm_up_merging,

@@ -12,10 +12,10 @@ from chainfill.model.abi import (
     compare_argument,
     extract_addresses,
     find_argument,
-    identify_events,
     parse_signature,
 )
 from chainfill.model.abi.columns import ColumnDecoder
+from chainfill.model.abi.selection import EventMatcher
 from tests.model.abi.generators import encode_log, generate_integer
 from tests.model.logs.builders import Log, build_batch
 
@@ -101,7 +101,10 @@ def test_unsuitable_filter_value_is_refused(declaration, comparison, text, messa
 def test_rows_of_other_events_are_identified_and_left_out_of_the_columns():
     events = [parse_signature("A(uint64 x, int8 y)"), parse_signature("B(bool z)")]
     batch = build_batch([encode_log(events[1], [True]), encode_log(events[0], [2**64 - 1, -1]), Log()])
-    assert identify_events(batch, np.arange(3), events)[0].tolist() == [1, 0, -1]
+    for event_index, expected in enumerate([[0, 1, 0], [1, 0, 0]]):
+        masks = np.ones(3, np.uint64)
+        EventMatcher((tuple(events),), [(0, event_index, ())]).clear_rejected_sources(batch, masks)
+        assert masks.tolist() == expected
     rows, _, columns = ColumnDecoder(events, events[0], ["x"]).decode(batch, np.arange(3))
     assert rows.tolist() == [1]
     assert {name: column.to_pylist() for name, column in columns.items()} == {"x": [2**64 - 1]}

@@ -21,13 +21,12 @@ from chainfill.model.abi.types import format_type, get_value_slice, is_hashed
 
 if TYPE_CHECKING:
     from chainfill.model.abi.renderer import EventRenderer
-    from chainfill.model.abi.selection import compare_argument, extract_addresses, identify_events
+    from chainfill.model.abi.selection import compare_argument, extract_addresses
 else:
     _LAZY_MODULES = {
         "EventRenderer": "renderer",
         "compare_argument": "selection",
         "extract_addresses": "selection",
-        "identify_events": "selection",
     }
 
     def __getattr__(name: str) -> object:
@@ -53,7 +52,6 @@ __all__ = [
     "get_parameter",
     "get_topic_index",
     "get_value_slice",
-    "identify_events",
     "is_hashed",
     "load_abi",
     "parse_signature",

@@ -66,6 +66,11 @@ def encode_topic(parameter: Parameter, text: str) -> bytes:
 
 def encode_operands(parameter: Parameter, operator: Operator, texts: Sequence[str]) -> list[bytes]:
     """Encode filter values as a log holds them: one word each, or the content of a string or bytes."""
+    return list(_encode_operands(parameter, operator, tuple(texts)))
+
+
+@lru_cache(maxsize=64)
+def _encode_operands(parameter: Parameter, operator: Operator, texts: tuple[str, ...]) -> list[bytes]:
     if operator != "eq" and (is_hashed(parameter) or not get_integer_format(get_base_type(parameter))):
         raise ArgumentError(
             f"{operator} compares integers, but argument {parameter.name!r} has type "

@@ -5,6 +5,7 @@ A token is a step of the program and a 32-byte word. The word is the value itsel
 integers: the position in the data and the length of a string, bytes or array.
 """
 
+import threading
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,8 @@ from chainfill.model.abi import program as layout
 from chainfill.model.abi.program import Program
 from chainfill.model.abi.types import MAX_TYPE_DEPTH, WORD_SIZE
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
+from chainfill.model.logs.columns import DATA, DATA_OFFSETS, TOPIC_COUNT, TOPICS
+from chainfill.model.logs.gather import get_column_address
 from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
 from chainfill.runtime.memory import (
     Address,
@@ -40,9 +43,27 @@ ERROR_MESSAGES = {
     (WRONG_TOPIC_COUNT := 8): "the number of topics does not match the indexed parameters of the event",
     (UNKNOWN_EVENT := 9): "the first topic is not that of a declared event",
 }
-_TOKENS_FULL = -1
+TOKENS_FULL = -1
 _OVERSIZE = 1 << 36
 """Stands for every larger offset or length. Its product with an element size fits 64 bits."""
+
+
+Workspace = tuple[Integers, Integers, Bytes]
+"""The decoder's stack, and the steps and the words of its tokens."""
+
+
+def create_workspace(token_capacity: int) -> Workspace:
+    stack = np.empty((MAX_TYPE_DEPTH + 1, 4), np.int64)
+    return stack, np.empty(token_capacity, np.int64), np.empty(token_capacity * WORD_SIZE, np.uint8)
+
+
+class _RowWorkspace(threading.local):
+    def __init__(self) -> None:
+        self.arrays = create_workspace(1024)
+
+
+row_workspace = _RowWorkspace()
+"""For one kernel call that decodes a row at a time."""
 
 
 class Tokens(NamedTuple):
@@ -77,8 +98,7 @@ def decode_rows(program: Program, logs: LogBatch, rows: Integers, groups: Intege
         np.empty(capacity, np.int64),
         np.empty(capacity * WORD_SIZE, np.uint8),
     )
-    stack = np.empty((MAX_TYPE_DEPTH + 1, 4), np.int64)
-    tables = (program.steps, program.events, program.group_offsets)
+    stack, tables = row_workspace.arrays[0], program.tables
     columns = (logs.topic_count, logs.topics, logs.data_offsets, get_writable(logs.data))
     done_count = 0
     while True:
@@ -107,54 +127,76 @@ def _decode_rows(
     tokens: tuple[Integers, Integers, Integers, Integers, Bytes],
 ) -> int:
     """Decode from `rows[first_index]` on. Return the index at which the token arrays were full."""
-    steps, events, group_offsets = tables
     topic_counts, all_topics, data_offsets, data = columns
     event_indexes, statuses, token_offsets, token_steps, word_array = tokens
-    token_words = get_address(word_array)
+    workspace = stack, token_steps, word_array
     for index in range(first_index, len(rows)):
         row = rows[index]
         topics = get_address(all_topics) + row * MAX_TOPIC_COUNT * WORD_SIZE
-        first_event, stop_event = group_offsets[groups[index]], group_offsets[groups[index] + 1]
-        best_rank, best_event = 3, -1
-        for event in range(first_event, stop_event):
-            rank = _rank_event(events, event, topic_counts[row], topics)
-            if rank < best_rank:
-                best_rank, best_event = rank, event
-        best_status = UNKNOWN_EVENT if best_rank == 3 else WRONG_TOPIC_COUNT
-        token_count = token_offsets[index]
-        if best_rank < 2:
-            is_ambiguous = False
-            for event in range(best_event, stop_event):
-                if _rank_event(events, event, topic_counts[row], topics) != best_rank:
-                    continue
-                # A later candidate is decoded behind the best one so far, and moved if it wins.
-                status, token_stop = _decode_event(
-                    steps,
-                    events[event, layout.FIRST_STEP],
-                    topics,
-                    get_address(data),
-                    data_offsets[row],
-                    data_offsets[row + 1],
-                    stack,
-                    token_steps,
-                    token_words,
-                    token_count,
-                )
-                if status == _TOKENS_FULL:
-                    return index
-                if status < best_status:
-                    best_status, best_event, is_ambiguous = status, event, False
-                    token_count = _move_tokens(
-                        token_steps, token_words, token_count, token_stop, token_offsets[index]
-                    )
-                elif status == best_status:
-                    is_ambiguous = status <= LOSSY
-            if is_ambiguous:
-                best_status = AMBIGUOUS
-        event_indexes[index] = best_event
-        statuses[index] = best_status
-        token_offsets[index + 1] = token_count if best_status <= LOSSY else token_offsets[index]
+        row_data = get_address(data), data_offsets[row], data_offsets[row + 1]
+        event, status, token_stop = decode_row(
+            tables, groups[index], topic_counts[row], topics, row_data, workspace, token_offsets[index]
+        )
+        if status == TOKENS_FULL:
+            return index
+        event_indexes[index], statuses[index], token_offsets[index + 1] = event, status, token_stop
     return len(rows)
+
+
+@inline_subroutine
+def decode_row(
+    tables: tuple[Integers, Integers, Integers],
+    group: int,
+    topic_count: int,
+    topics: Address,
+    data: tuple[Address, int, int],
+    workspace: Workspace,
+    first_token: int,
+) -> tuple[int, int, int]:
+    """Return the index of the log's event or -1, its status or `TOKENS_FULL`, and the end of its tokens.
+
+    `data` is an address, and the offsets of the log's data from it.
+    """
+    steps, events, group_offsets = tables
+    stack, token_steps, word_array = workspace
+    token_words = get_address(word_array)
+    stop_event, best_rank, best_event = group_offsets[group + 1], 3, -1
+    for event in range(group_offsets[group], stop_event):
+        rank = _rank_event(events, event, topic_count, topics)
+        if rank < best_rank:
+            best_rank, best_event = rank, event
+    if best_rank >= 2:
+        return best_event, UNKNOWN_EVENT if best_rank == 3 else WRONG_TOPIC_COUNT, first_token
+    best_status, token_count, is_ambiguous = WRONG_TOPIC_COUNT, first_token, False
+    for event in range(best_event, stop_event):
+        if _rank_event(events, event, topic_count, topics) != best_rank:
+            continue
+        # A later candidate is decoded behind the best one so far, and moved if it wins.
+        step = events[event, layout.FIRST_STEP]
+        status, token_stop = _decode_event(
+            steps, step, topics, data[0], data[1], data[2], stack, token_steps, token_words, token_count
+        )
+        if status == TOKENS_FULL:
+            return -1, TOKENS_FULL, first_token
+        if status < best_status:
+            best_status, best_event, is_ambiguous = status, event, False
+            token_count = _move_tokens(token_steps, token_words, token_count, token_stop, first_token)
+        elif status == best_status:
+            is_ambiguous = status <= LOSSY
+    best_status = AMBIGUOUS if is_ambiguous else best_status
+    return best_event, best_status, token_count if best_status <= LOSSY else first_token
+
+
+@inline_subroutine
+def decode_batch_row(
+    tables: tuple[Integers, Integers, Integers], group: int, logs: Address, row: int, workspace: Workspace
+) -> tuple[int, int, int]:
+    """`decode_row` for the batch with the descriptor `logs`. The tokens start at 0."""
+    offsets = get_column_address(logs, DATA_OFFSETS) + 8 * row
+    data = get_column_address(logs, DATA), load64(offsets), load64(offsets + 8)
+    topics = get_column_address(logs, TOPICS) + row * MAX_TOPIC_COUNT * WORD_SIZE
+    topic_count = load8(get_column_address(logs, TOPIC_COUNT) + row)
+    return decode_row(tables, group, topic_count, topics, data, workspace, 0)
 
 
 @kernel
@@ -238,7 +280,7 @@ def _decode_event(
             step = steps[step, layout.MATCHING_STEP] + 1
             continue
         if token == len(token_steps):
-            return _TOKENS_FULL, token
+            return TOKENS_FULL, token
         token_steps[token] = step
         word = token_words + token * WORD_SIZE
         token += steps[step, layout.RECORDED]

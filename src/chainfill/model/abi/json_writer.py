@@ -3,10 +3,21 @@
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
-from chainfill.model.abi.decoder import ERROR_MESSAGES, LOSSY, Bytes, Integers, Tokens, get_writable
-from chainfill.model.abi.program import TEXT_PADDING, Program, pad_text
+from chainfill.model.abi.decoder import (
+    ERROR_MESSAGES,
+    LOSSY,
+    TOKENS_FULL,
+    Bytes,
+    Integers,
+    Tokens,
+    Workspace,
+    create_workspace,
+    decode_batch_row,
+    get_writable,
+    row_workspace,
+)
+from chainfill.model.abi.program import Program, pad_text
 from chainfill.model.abi.text import (
     OUTPUT_SLACK,
     measure_value,
@@ -16,9 +27,10 @@ from chainfill.model.abi.text import (
     write_text,
 )
 from chainfill.model.abi.types import WORD_SIZE
-from chainfill.model.logs import LogBatch
-from chainfill.runtime.jit import kernel, subroutine
-from chainfill.runtime.memory import Address, get_address, load64
+from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch, columns
+from chainfill.model.logs.gather import get_column_address, get_row_count
+from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
+from chainfill.runtime.memory import Address, count_trailing_zeros, get_address, load8, load32, load64, store8
 
 _FIXED_FRAGMENTS = {
     (_BLOCK_NUMBER := 0): '{"block_number":',
@@ -43,58 +55,57 @@ _MAX_FIXED_SIZE = 900
 
 
 class JsonWriter:
-    """Writes the event objects of the API."""
+    """Decodes logs and writes the event objects of the API, a row at a time."""
 
     def __init__(self, program: Program, labels: Sequence[str]) -> None:
-        """Each label is the JSON text of the `source` and `event` members."""
+        """Each label is the JSON text of the `source` and `event` members.
+
+        There is one for each event of `program`, and then one for each group's logs of no event. A log is
+        decoded by the group of its lowest source bit, or by the last group.
+        """
         fragments = [
             *_FIXED_FRAGMENTS.values(),
             *(f'null,"decode_error":"{message}"' for message in ERROR_MESSAGES.values()),
             *(f'",{label},"args":' for label in labels),
         ]
         self._program = program
-        self._fragment_offsets = np.cumsum([0, *map(len, fragments)], dtype=np.int64)
-        self._fragments = pad_text("".join(fragments).encode("ascii"))
+        self._fragments = (
+            pad_text("".join(fragments).encode("ascii")),
+            np.cumsum([0, *map(len, fragments)], dtype=np.int64),
+            program.text,
+        )
         self._max_row_size = _MAX_FIXED_SIZE + max(map(len, fragments))
 
-    def write_events(
-        self,
-        logs: LogBatch,
-        tokens: Tokens,
-        label_indexes: Integers,
-        finalized_block: int,
-        separator: bytes,
-    ) -> memoryview:
-        """`tokens` and `label_indexes` have one row per row of `logs`."""
-        size = len(logs) * (self._max_row_size + len(separator)) + 2 * len(logs.data)
-        output = _allocate_output(self._program, tokens, size)
-        size = _write_events(
-            output,
-            (self._fragments, self._fragment_offsets),
-            (self._program.steps, self._program.text),
-            (tokens.statuses, tokens.offsets, tokens.steps, tokens.words),
-            (logs.block_number, logs.block_timestamp, logs.transaction_index, logs.log_index),
-            (logs.block_hash, logs.transaction_hash, logs.address),
-            (logs.topic_count, logs.topics, logs.data_offsets, get_writable(logs.data)),
-            label_indexes,
+    def write_events(self, logs: LogBatch, finalized_block: int, separator: bytes) -> memoryview:
+        row_size, row_count, workspace = self._max_row_size + len(separator), len(logs), row_workspace.arrays
+        text = np.empty((row_count + 4) * row_size + 3 * logs.data_size, np.uint8)
+        arguments = (
+            self._fragments,
+            self._program.tables,
+            logs.descriptor,
+            separator,
             int(finalized_block),
-            pad_text(separator),
+            row_size,
         )
-        return output[:size].data
+        row = size = 0
+        while True:
+            row, size, missing_size = _write_events(text, size, row, workspace, *arguments)
+            if row == row_count:
+                return text.data[:size]
+            if missing_size:
+                text, written = np.empty(2 * len(text) + missing_size, np.uint8), text[:size]
+                text[:size] = written
+            else:
+                workspace = create_workspace(4 * len(workspace[1]))
 
 
 def write_argument_objects(program: Program, tokens: Tokens, data: Bytes) -> tuple[Integers, Bytes]:
     """Return the offsets and text of each row's `args` object. It is empty where the row has no tokens."""
-    output = _allocate_output(program, tokens, 0)
+    output = np.empty(_measure_tokens(program.steps, tokens.steps, tokens.words) + OUTPUT_SLACK, np.uint8)
     offsets = np.zeros(len(tokens.offsets), np.int64)
     token_arrays = (tokens.offsets, tokens.steps, tokens.words)
     _write_argument_objects(output, offsets, program.steps, program.text, token_arrays, get_writable(data))
     return offsets, output[: offsets[-1]]
-
-
-def _allocate_output(program: Program, tokens: Tokens, extra_size: int) -> Bytes:
-    size = _measure_tokens(program.steps, tokens.steps, tokens.words)
-    return np.empty(size + extra_size + OUTPUT_SLACK, np.uint8)
 
 
 @kernel
@@ -131,60 +142,76 @@ def _write_fragment(output: Address, fragments: tuple[Address, Address], index: 
     return write_text(output, text + start, load64(offsets + 8 * index + 8) - start)
 
 
+@inline_subroutine
+def _write_hex_value(output: Address, logs: Address, column: int, size: int, row: int) -> Address:
+    return write_hex(output, get_column_address(logs, column) + size * row, size)
+
+
 @kernel
 def _write_events(
     text: Bytes,
-    fragment_arrays: tuple[Bytes, Integers],
-    program: tuple[Integers, Bytes],
-    tokens: tuple[Integers, Integers, Integers, Bytes],
-    numbers: tuple[Integers, Integers, NDArray[np.uint32], NDArray[np.uint32]],
-    identifiers: tuple[Bytes, Bytes, Bytes],
-    contents: tuple[Bytes, Bytes, Integers, Bytes],
-    label_indexes: Integers,
+    size: int,
+    first_row: int,
+    workspace: Workspace,
+    texts: tuple[Bytes, Integers, Bytes],
+    tables: tuple[Integers, Integers, Integers],
+    descriptor: bytes,
+    separator: bytes,
     finalized_block: int,
-    separator: Bytes,
-) -> int:
-    fragments = (get_address(fragment_arrays[0]), get_address(fragment_arrays[1]))
-    steps, keys = program[0], get_address(program[1])
-    statuses, token_offsets, token_steps, words = tokens[0], tokens[1], tokens[2], get_address(tokens[3])
-    block_numbers, timestamps, transaction_indexes, log_indexes = numbers
-    block_hashes, transaction_hashes, addresses = identifiers
-    topic_counts, topics, data_offsets, data = contents[0], contents[1], contents[2], get_address(contents[3])
-    output = get_address(text)
-    for row in range(len(block_numbers)):
-        output = _write_fragment(output, fragments, _BLOCK_NUMBER)
-        output = write_integer(output, block_numbers[row])
+    max_row_size: int,
+) -> tuple[int, int, int]:
+    """Return the next row, the size of the text, and the room that the row needs, or 0 if it is tokens."""
+    fragments, keys = (get_address(texts[0]), get_address(texts[1])), get_address(texts[2])
+    steps, token_steps, words = tables[0], workspace[1], get_address(workspace[2])
+    logs, output = get_address(descriptor), get_address(text) + size
+    data, last_group = get_column_address(logs, columns.DATA), len(tables[2]) - 2
+    for row in range(first_row, get_row_count(logs)):
+        source_mask = load64(get_column_address(logs, columns.SOURCE_MASK) + 8 * row)
+        group = min(count_trailing_zeros(source_mask), last_group)
+        event, status, token_count = decode_batch_row(tables, group, logs, row, workspace)
+        if status == TOKENS_FULL:
+            return row, output - get_address(text), 0
+        offsets = get_column_address(logs, columns.DATA_OFFSETS) + 8 * row
+        data_size = load64(offsets + 8) - load64(offsets)
+        row_size = max_row_size + 2 * data_size + OUTPUT_SLACK
+        for token in range(token_count):
+            row_size += measure_value(steps, token_steps[token], words + token * WORD_SIZE)
+        if output + row_size > get_address(text) + len(text):
+            return row, output - get_address(text), row_size
+
+        block_number = load64(get_column_address(logs, columns.BLOCK_NUMBER) + 8 * row)
+        output = write_integer(_write_fragment(output, fragments, _BLOCK_NUMBER), block_number)
         output = _write_fragment(output, fragments, _BLOCK_HASH)
-        output = write_hex(output, get_address(block_hashes) + 32 * row, 32)
+        output = _write_hex_value(output, logs, columns.BLOCK_HASH, 32, row)
         output = _write_fragment(output, fragments, _TIMESTAMP)
-        if timestamps[row] > 0:
-            output = write_integer(output, timestamps[row])
-        else:
-            output = _write_fragment(output, fragments, _NULL)
+        timestamp = load64(get_column_address(logs, columns.BLOCK_TIMESTAMP) + 8 * row)
+        output = (
+            write_integer(output, timestamp) if timestamp > 0 else _write_fragment(output, fragments, _NULL)
+        )
         output = _write_fragment(output, fragments, _TRANSACTION_INDEX)
-        output = write_integer(output, transaction_indexes[row] & 0xFFFFFFFF)
+        output = write_integer(output, load32(get_column_address(logs, columns.TRANSACTION_INDEX) + 4 * row))
         output = _write_fragment(output, fragments, _TRANSACTION_HASH)
-        output = write_hex(output, get_address(transaction_hashes) + 32 * row, 32)
+        output = _write_hex_value(output, logs, columns.TRANSACTION_HASH, 32, row)
         output = _write_fragment(output, fragments, _LOG_INDEX)
-        output = write_integer(output, log_indexes[row] & 0xFFFFFFFF)
+        output = write_integer(output, load32(get_column_address(logs, columns.LOG_INDEX) + 4 * row))
         output = _write_fragment(output, fragments, _ADDRESS)
-        output = write_hex(output, get_address(addresses) + 20 * row, 20)
-        output = _write_fragment(output, fragments, _FIRST_LABEL + label_indexes[row])
-        if statuses[row] <= LOSSY:
-            first, stop = token_offsets[row], token_offsets[row + 1]
-            output = write_arguments(output, steps, keys, token_steps, words, first, stop, data)
+        output = _write_hex_value(output, logs, columns.ADDRESS, 20, row)
+        label = event if event >= 0 else len(tables[1]) + group
+        output = _write_fragment(output, fragments, _FIRST_LABEL + label)
+        if status <= LOSSY:
+            output = write_arguments(output, steps, keys, token_steps, words, 0, token_count, data)
         else:
-            output = _write_fragment(output, fragments, _FIRST_ERROR + statuses[row])
-        if statuses[row] >= LOSSY:
+            output = _write_fragment(output, fragments, _FIRST_ERROR + status)
+        if status >= LOSSY:
             output = _write_fragment(output, fragments, _TOPICS)
-            for topic in range(topic_counts[row]):
+            for topic in range(load8(get_column_address(logs, columns.TOPIC_COUNT) + row)):
                 output = _write_fragment(output, fragments, _NEXT_TOPIC if topic else _QUOTE)
-                output = write_hex(output, get_address(topics) + 32 * (4 * row + topic), 32)
+                output = _write_hex_value(output, logs, columns.TOPICS, 32, MAX_TOPIC_COUNT * row + topic)
                 output = _write_fragment(output, fragments, _QUOTE)
-            output = _write_fragment(output, fragments, _DATA)
-            output = write_hex(output, data + data_offsets[row], data_offsets[row + 1] - data_offsets[row])
+            output = write_hex(_write_fragment(output, fragments, _DATA), data + load64(offsets), data_size)
             output = _write_fragment(output, fragments, _QUOTE)
-        is_finalized = block_numbers[row] <= finalized_block
+        is_finalized = block_number <= finalized_block
         output = _write_fragment(output, fragments, _FINALIZED if is_finalized else _UNFINALIZED)
-        output = write_text(output, get_address(separator), len(separator) - TEXT_PADDING)
-    return output - get_address(text)
+        for index in range(len(separator)):
+            output = store8(output, separator[index])
+    return get_row_count(logs), output - get_address(text), 0

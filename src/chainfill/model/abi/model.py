@@ -6,7 +6,7 @@ ArgumentFilter = tuple[tuple[bytes, ...], ...]
 """The accepted values of each topic after the first. An empty list accepts any, and is never the last."""
 
 
-class Parameter(Struct, frozen=True, omit_defaults=True):
+class Parameter(Struct, frozen=True, cache_hash=True, omit_defaults=True):
     name: str
     """`argN` for an unnamed parameter at position N."""
     type: str
@@ -15,7 +15,7 @@ class Parameter(Struct, frozen=True, omit_defaults=True):
     components: tuple["Parameter", ...] = ()
 
 
-class Event(Struct, frozen=True, omit_defaults=True):
+class Event(Struct, frozen=True, cache_hash=True, omit_defaults=True):
     name: str
     signature: str
     """Canonical form, such as `Sync(uint112,uint112)`."""

@@ -72,6 +72,7 @@ class Program:
         self.events = np.array(rows, np.int64).reshape(-1, TOPIC0 + 4)
         self.group_offsets = np.cumsum([0, *map(len, groups)], dtype=np.int64)
         self.steps = np.array(self._steps, np.int64).reshape(-1, STEP_COLUMN_COUNT)
+        self.tables = self.steps, self.events, self.group_offsets
         self.text = pad_text(self._text)
         self.max_recorded_steps = int(
             np.add.reduceat(self.steps[:, RECORDED], self.events[:, FIRST_STEP]).max() if events else 0
@@ -133,10 +134,14 @@ class Program:
         self._steps[first][MATCHING_STEP], self._steps[last][MATCHING_STEP] = last, first
 
 
-@lru_cache(maxsize=1024)
 def compile_events(events: tuple[Event, ...], paths: tuple[ArgumentPath, ...] | None) -> Program:
     """Return the program for one group of events."""
-    return Program([events], paths)
+    return compile_groups((events,), paths)
+
+
+@lru_cache(maxsize=1024)
+def compile_groups(groups: tuple[tuple[Event, ...], ...], paths: tuple[ArgumentPath, ...] | None) -> Program:
+    return Program(groups, paths)
 
 
 def pad_text(text: bytes | bytearray) -> NDArray[np.uint8]:

@@ -64,8 +64,7 @@ class EventRenderer:
 
     def render_json_view(self, logs: LogBatch, finalized_block: int, separator: bytes) -> memoryview:
         """Like `render_json`, without the copy that takes half of its time on a large batch."""
-        tokens, labels = self._decode_logs(self._program, logs)
-        return self._writer.write_events(logs, tokens, labels, finalized_block, separator)
+        return self._writer.write_events(logs, finalized_block, separator)
 
     def to_arrow(self, logs: LogBatch, finalized_block: int, include_args: bool = True) -> pa.RecordBatch:
         """Return a batch of `arrow_schema`. Without `include_args`, `args` and `decode_error` are null."""
