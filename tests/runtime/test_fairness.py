@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import random
 import socket
 import time
@@ -57,6 +58,13 @@ def test_backlog_rejects_after_a_burst_and_never_for_heavier_clients():
     assert next(iter(backlog)).level == 2
     assert backlog.find_overdue(15.0) is entries[0]
     assert backlog.find_overdue(15.0, max_priority=4) is None
+
+
+@contextlib.contextmanager
+def track_lookup(pacer, ticket):
+    level = pacer.start_lookup(ticket)
+    yield
+    pacer.end_lookup(level)
 
 
 async def test_light_client_overtakes_the_long_requests_of_a_heavy_one(monkeypatch):
@@ -135,7 +143,8 @@ async def test_cancellation_reaches_a_request_that_waits_for_a_time_slice(iterat
     assert await scheduler.run(Account("d", 0), asyncio.sleep(0, "answer")) == "answer"
 
 
-async def test_scheduler_rejects_the_excess_of_a_burst():
+async def test_scheduler_rejects_the_excess_of_a_burst(monkeypatch):
+    monkeypatch.setattr(cpu_scheduler, "SHARED_SLICE_SECONDS", 0)
     scheduler = CpuScheduler()
     requests = [scheduler.run(Account("a", 1), asyncio.sleep(0)) for _ in range(MAX_BURST_WEIGHT + 11)]
     requests += [scheduler.run(Account("a", 1), asyncio.sleep(0), can_reject=False)]
@@ -207,7 +216,7 @@ async def test_transfer_waits_only_for_the_lookups_of_a_lighter_client(monkeypat
             sender.send_message(message)
             return await receiver.receive_message()
 
-    with pacer.track_lookup(Ticket("medium", 4.0)):
+    with track_lookup(pacer, Ticket("medium", 4.0)):
         heavy_transfers = asyncio.gather(transfer_message(HEAVY), transfer_message(HEAVY))
         assert await transfer_message(LIGHT) == message
         assert await transfer_message(Ticket("medium", 16.0)) == message
@@ -222,5 +231,5 @@ async def test_transfer_in_progress_notices_a_new_client(monkeypatch):
     waiter = asyncio.create_task(transfer_pacer.wait_for_contention(asyncio.Future()))
     await asyncio.sleep(0.05)
     assert not waiter.done()
-    with pacer.track_lookup(LIGHT):
+    with track_lookup(pacer, LIGHT):
         assert await waiter is pacer

@@ -10,7 +10,7 @@ from aiohttp.typedefs import Handler
 
 from chainfill.api.admission.early_rejection import RejectingProtocol
 from chainfill.api.admission.ledger import LedgerAccount
-from chainfill.api.context import CLIENT, CONTEXT, OPEN_REQUEST
+from chainfill.api.context import CLIENT, CONTEXT, OPEN_REQUEST, Context
 from chainfill.api.jsonrpc.calls import WATCH_START_METHODS, refuse_calls
 from chainfill.api.responses import (
     COMMON_HEADERS,
@@ -106,15 +106,19 @@ async def _call_handler(request: web.Request, handler: Handler) -> web.StreamRes
     return response
 
 
-async def _admit_request(request: web.Request, handler: Handler, route: str) -> web.StreamResponse:
-    access, admission = request.app[CONTEXT].access, request.app[CONTEXT].admission
+async def _admit_request(
+    context: Context, request: web.Request, handler: Handler, route: str
+) -> web.StreamResponse:
+    access, admission = context.access, context.admission
     query_token = request.query.get("access_token", "") if route in (STREAM_ROUTE, RPC_ROUTE) else ""
     is_stream = route == STREAM_ROUTE or (route, request.method) == (RPC_ROUTE, hdrs.METH_GET)
     request[CLIENT] = client = await access.authenticate_with_lease(request, query_token)
     admission.ledger.count_request(client.slot)
     try:
         access.charge(client)
-        can_reject = route in QUERY_ROUTES and not (is_stream or await _is_light_rpc(request, route))
+        can_reject = route in QUERY_ROUTES and not is_stream
+        if can_reject and route == RPC_ROUTE:
+            can_reject = not await _is_light_rpc(request, route)
         if can_reject and admission.is_overloaded(client):
             raise OverloadedError
         async with access.open_request(client, is_stream) as request[OPEN_REQUEST]:
@@ -126,18 +130,20 @@ async def _admit_request(request: web.Request, handler: Handler, route: str) -> 
             admission.ledger.count_rejection(client.slot)
         if OPEN_REQUEST not in request and await _starts_watch(request, route):
             refusal = error if isinstance(error, QueryError) else UnavailableError(str(error))
-            body = refuse_calls(request.app[CONTEXT].get_chain(request), await request.read(), refusal)
+            body = refuse_calls(context.get_chain(request), await request.read(), refusal)
             return web.Response(body=body, content_type="application/json")
         raise
 
 
-async def _run_handler(request: web.Request, handler: Handler, route: str) -> tuple[web.StreamResponse, str]:
+async def _run_handler(
+    context: Context, request: web.Request, handler: Handler, route: str
+) -> tuple[web.StreamResponse, str]:
     """Return the response and its outcome label."""
     try:
         if request.method == hdrs.METH_OPTIONS:
             return web.Response(status=web.HTTPNoContent.status_code, headers=PREFLIGHT_HEADERS), "ok"
         return await (
-            handler(request) if route in OPEN_ROUTES else _admit_request(request, handler, route)
+            handler(request) if route in OPEN_ROUTES else _admit_request(context, request, handler, route)
         ), "ok"
     except OverloadedError as error:
         return create_query_error_response(UnavailableError(str(error))), UnavailableError.code
@@ -170,7 +176,7 @@ async def handle_request(request: web.Request, handler: Handler) -> web.StreamRe
     route = "unknown" if resource is None else resource.canonical
     context = request.app[CONTEXT]
     try:
-        response, outcome = await _run_handler(request, handler, route)
+        response, outcome = await _run_handler(context, request, handler, route)
     except asyncio.CancelledError:
         context.metrics.record_response(route, "disconnected", None)
         raise

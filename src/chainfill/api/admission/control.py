@@ -1,11 +1,10 @@
 """The queues in which the clients of one API process share its capacity."""
 
-import asyncio
-import contextlib
 import math
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from pathlib import Path
+from typing import Self
 
 from chainfill.api.admission.ledger import Ledger
 from chainfill.api.auth.access import Client
@@ -17,6 +16,7 @@ from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.runtime.fairness.transfer_pacer import TransferPacer
+from chainfill.runtime.interruptions import Interruption, TimeoutQueue
 
 LOOKUP_TIMEOUT_SECONDS = 30.0
 MIN_LOOKUP_SLOTS = 64
@@ -39,21 +39,57 @@ def is_large_page(logs: LogBatch) -> bool:
     return len(logs) > MAX_SMALL_PAGE_ROWS or logs.data_size > MAX_SMALL_PAGE_DATA_BYTES
 
 
-class LargePageSlot:
-    """Limits the large pages that are being read or rendered, which do not count as unread responses yet."""
+class Lookup:
+    """A context manager for one read. It raises `UnavailableError` after an overload or a timeout.
 
-    def __init__(self, queue: FairQueue, stack: contextlib.AsyncExitStack) -> None:
-        self._queue = queue
-        self._stack = stack
-        self._is_acquired = False
+    It is a class, since the generators of `contextlib` would be a tenth of a lookup's time.
+    """
+
+    __slots__ = ("_control", "_has_large_slot", "_pacer_level", "_ticket", "_timeout")
+
+    def __init__(self, control: "AdmissionControl") -> None:
+        self._control = control
+        self._has_large_slot = False
+
+    async def __aenter__(self) -> Self:
+        control = self._control
+        self._ticket = ticket = get_ticket()
+        try:
+            await control._lookups.take_slot(ticket)
+        except OverloadedError as error:
+            raise UnavailableError(str(error)) from error
+        control._resize_lookup_queue(ended_count=0)
+        self._timeout = Interruption()
+        control._timeouts.add(self._timeout, time.monotonic() + LOOKUP_TIMEOUT_SECONDS)
+        self._pacer_level = control.transfer_pacer.start_lookup(ticket)
+        return self
+
+    async def __aexit__(self, _: object, error: BaseException | None, __: object) -> None:
+        control = self._control
+        control._timeouts.remove(self._timeout)
+        if self._has_large_slot:
+            control._large_pages.release_slot(self._ticket.client)
+        control.transfer_pacer.end_lookup(self._pacer_level)
+        if error is None:
+            control._resize_lookup_queue(ended_count=1)
+        control._lookups.release_slot(self._ticket.client)
+        if self._timeout.finish(error) or isinstance(error, TimeoutError):
+            raise UnavailableError(f"The read took more than {LOOKUP_TIMEOUT_SECONDS:g} seconds.") from None
+        if isinstance(error, OverloadedError):
+            control._record_holder_rejection(get_ticket().load)
+            raise UnavailableError(str(error)) from error
 
     async def acquire(self, before_wait: Callable[[], None] = lambda: None) -> None:
-        """Hold a slot until the lookup ends. Further calls do nothing."""
-        if not self._is_acquired:
-            if not self._queue.has_slot(get_ticket().client):
+        """Hold a slot for large pages until the lookup ends. Further calls do nothing.
+
+        The slots limit the pages that are being read or rendered, which do not count as unread responses yet.
+        """
+        if not self._has_large_slot:
+            queue = self._control._large_pages
+            if not queue.has_slot(self._ticket.client):
                 before_wait()
-            await self._stack.enter_async_context(self._queue.acquire(get_ticket()))
-            self._is_acquired = True
+            await queue.take_slot(get_ticket())
+            self._has_large_slot = True
 
 
 class AdmissionControl:
@@ -68,6 +104,7 @@ class AdmissionControl:
         """Exports that hold partitions in memory."""
         self._large_pages = FairQueue(LARGE_PAGE_SLOTS, max_delay=None)
         self._lookups = FairQueue(MIN_LOOKUP_SLOTS, MAX_LOOKUP_DELAY_SECONDS)
+        self._timeouts = TimeoutQueue()
         self._recent_lookup_count = self._lookup_end_time = 0.0
         self._rejection_end_times = [0.0] * LEVEL_COUNT
         self._next_rebalance_time = 0.0 if process_count > 1 else math.inf
@@ -86,23 +123,8 @@ class AdmissionControl:
             or self._lookups.is_full(Ticket(client.name, load))
         )
 
-    @contextlib.asynccontextmanager
-    async def admit_lookup(self) -> AsyncIterator[LargePageSlot]:
-        try:
-            async with self._lookups.acquire(get_ticket()), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
-                self._resize_lookup_queue(ended_count=0)
-                try:
-                    with self.transfer_pacer.track_lookup(get_ticket()):
-                        async with contextlib.AsyncExitStack() as stack:
-                            yield LargePageSlot(self._large_pages, stack)
-                except OverloadedError:
-                    self._record_holder_rejection(get_ticket().load)
-                    raise
-                self._resize_lookup_queue(ended_count=1)
-        except OverloadedError as error:
-            raise UnavailableError(str(error)) from error
-        except TimeoutError:
-            raise UnavailableError(f"The read took more than {LOOKUP_TIMEOUT_SECONDS:g} seconds.") from None
+    def admit_lookup(self) -> Lookup:
+        return Lookup(self)
 
     def _record_holder_rejection(self, load: float) -> None:
         for level in range(get_level(load), LEVEL_COUNT):

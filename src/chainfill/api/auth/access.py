@@ -8,9 +8,10 @@ import math
 import time
 import zlib
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 from urllib.parse import urlsplit
 
 from aiohttp import web
@@ -25,6 +26,7 @@ from chainfill.query.errors import QueryError, UnavailableError
 from chainfill.runtime.boot_clock import read_boot_clock
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import decrement_count
+from chainfill.runtime.interruptions import Interruption
 from chainfill.settings import ProcessSettings
 
 BURST_SECONDS = 2.0
@@ -57,6 +59,7 @@ class Client:
 
 
 LOCAL_CLIENT = Client("local")
+_get_address_client = functools.lru_cache(maxsize=4096)(Client)
 
 
 def is_loopback(host: str | None) -> bool:
@@ -106,33 +109,58 @@ class QuotaTable:
 
 
 class OpenRequest:
-    """A request from its admission until its last byte is written."""
+    """A request from its admission until its last byte is written, as a context manager.
 
-    def __init__(self, client: Client, unsent_byte_counts: Counter[str], timeout: asyncio.Timeout) -> None:
+    It applies the client's limits. The block is interrupted once the client loses its access.
+    """
+
+    __slots__ = ("_access", "_held_byte_count", "_interruption", "_is_stream", "client", "error")
+
+    def __init__(self, access: "AccessControl", client: Client, is_stream: bool) -> None:
         self.client = client
         self.error: QueryError | None = None
         """The argument of `interrupt`."""
-        self._unsent_byte_counts = unsent_byte_counts
-        self._timeout = timeout
+        self._access = access
+        self._is_stream = is_stream
         self._held_byte_count = 0
+
+    async def __aenter__(self) -> Self:
+        access = self._access
+        (access._add_stream if self._is_stream else access._add_request)(self.client)
+        self._interruption = Interruption()
+        access._open_requests.add(self)
+        return self
+
+    async def __aexit__(self, _: object, error: BaseException | None, __: object) -> None:
+        access = self._access
+        access._open_requests.discard(self)
+        self.hold_response(0)
+        if self._is_stream:
+            access._remove_stream(self.client)
+        else:
+            decrement_count(access._request_counts, self.client.name)
+        if self._interruption.finish(error) and self.error is not None:
+            raise self.error from None
 
     def hold_response(self, byte_count: int) -> None:
         """Set the size of what the request has rendered and not sent. One response may exceed the limit."""
-        name = self.client.name
-        decrement_count(self._unsent_byte_counts, name, self._held_byte_count)
+        if not self._held_byte_count and byte_count <= LARGE_RESPONSE_BYTES:
+            return
+        name, unsent_byte_counts = self.client.name, self._access._unsent_byte_counts
+        decrement_count(unsent_byte_counts, name, self._held_byte_count)
         self._held_byte_count = 0
         if byte_count > LARGE_RESPONSE_BYTES:
-            other_count = self._unsent_byte_counts[name]
+            other_count = unsent_byte_counts[name]
             if other_count and other_count + byte_count > MAX_UNSENT_BYTES_PER_CLIENT:
                 raise _create_unread_error() from OverloadedError()
             self._held_byte_count = byte_count
-            self._unsent_byte_counts[name] += byte_count
+            unsent_byte_counts[name] += byte_count
 
     def interrupt(self, error: QueryError) -> None:
-        """Cancel the request's handler, and raise `error` in its place."""
+        """Cancel the request's handler from another task, and raise `error` in its place."""
         if self.error is None:
             self.error = error
-            self._timeout.reschedule(-math.inf)
+            self._interruption.request()
 
 
 def _create_unread_error() -> UnavailableError:
@@ -229,12 +257,12 @@ class AccessControl:
                 raise UnauthorizedError("The API key is unknown or revoked.")
             return client
         if self._config.public:
-            return Client(request.remote or "")
+            return _get_address_client(request.remote or "")
         # The Host and Origin checks keep out web pages, also those whose DNS name resolves to loopback.
         if self.is_local_only and _is_loopback_url(f"//{request.host}"):
             origin = request.headers.get("Origin")
             if origin is None or self.allows_origin(origin):
-                return Client(request.remote or "")
+                return _get_address_client(request.remote or "")
         raise UnauthorizedError(
             "Send an API key in the header 'Authorization: Bearer KEY'. The operator creates one with "
             "'chainfill keys create', or sets 'public = true' under [api] in the config."
@@ -255,47 +283,33 @@ class AccessControl:
 
     @contextlib.contextmanager
     def count_stream(self, client: Client) -> Iterator[None]:
+        self._add_stream(client)
+        try:
+            yield
+        finally:
+            self._remove_stream(client)
+
+    def open_request(self, client: Client, is_stream: bool) -> OpenRequest:
+        return OpenRequest(self, client, is_stream)
+
+    def _add_stream(self, client: Client) -> None:
         if client.key is not None and self._stream_counts[client.name] >= client.key.max_streams:
             raise RateLimitedError(f"The key's quota is {client.key.max_streams} open streams.")
         if self.stream_count >= MAX_STREAMS_PER_PROCESS:
             raise UnavailableError(f"The server has its maximum of {MAX_STREAMS_PER_PROCESS} open streams.")
         self._stream_counts[client.name] += 1
         self.stream_count += 1
-        try:
-            yield
-        finally:
-            self.stream_count -= 1
-            decrement_count(self._stream_counts, client.name)
 
-    @contextlib.contextmanager
-    def _count_request(self, client: Client) -> Iterator[None]:
+    def _remove_stream(self, client: Client) -> None:
+        self.stream_count -= 1
+        decrement_count(self._stream_counts, client.name)
+
+    def _add_request(self, client: Client) -> None:
         name = client.name
-        if self._request_counts[name] >= MAX_OPEN_REQUESTS_PER_CLIENT:
+        if (count := self._request_counts.get(name, 0)) >= MAX_OPEN_REQUESTS_PER_CLIENT:
             raise OverloadedError(
                 f"The client has its maximum of {MAX_OPEN_REQUESTS_PER_CLIENT} open requests."
             )
-        if self._unsent_byte_counts[name] > MAX_UNSENT_BYTES_PER_CLIENT:
+        if self._unsent_byte_counts.get(name, 0) > MAX_UNSENT_BYTES_PER_CLIENT:
             raise _create_unread_error() from OverloadedError()
-        self._request_counts[name] += 1
-        try:
-            yield
-        finally:
-            decrement_count(self._request_counts, name)
-
-    @contextlib.asynccontextmanager
-    async def open_request(self, client: Client, is_stream: bool) -> AsyncIterator[OpenRequest]:
-        """Apply the client's limits. The block is interrupted once the client loses its access."""
-        timeout = asyncio.timeout(None)
-        request = OpenRequest(client, self._unsent_byte_counts, timeout)
-        try:
-            with self.count_stream(client) if is_stream else self._count_request(client):
-                async with timeout:
-                    self._open_requests.add(request)
-                    yield request
-        except TimeoutError:
-            if request.error is None:
-                raise
-            raise request.error from None
-        finally:
-            self._open_requests.discard(request)
-            request.hold_response(0)
+        self._request_counts[name] = count + 1

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 
-from chainfill.api.admission.control import LargePageSlot, is_large_page
+from chainfill.api.admission.control import Lookup, is_large_page
 from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import Chain, Context
 from chainfill.api.jsonrpc.coverage import UncoveredFilterError
@@ -208,7 +208,7 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
         return await reader.read(RangeRequest(to_block="finalized"), selection, search_range)
 
     async def _scan_logs(
-        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange, slot: LargePageSlot
+        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange, slot: Lookup
     ) -> LogBatch:
         batches: list[LogBatch] = []
         row_count = data_size = 0

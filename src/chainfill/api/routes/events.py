@@ -5,7 +5,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from chainfill.api.admission.control import LargePageSlot, is_large_page
+from chainfill.api.admission.control import Lookup, is_large_page
 from chainfill.api.context import CONTEXT, OPEN_REQUEST
 from chainfill.api.export import export_events
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, Query
@@ -23,7 +23,7 @@ routes = web.RouteTableDef()
 
 
 async def _render_events(
-    slot: LargePageSlot, renderer: EventRenderer, logs: LogBatch, finalized_block: int
+    slot: Lookup, renderer: EventRenderer, logs: LogBatch, finalized_block: int
 ) -> msgspec.Raw:
     """A large page is rendered in a thread, by kernels that release the GIL."""
     if is_large_page(logs):

@@ -16,6 +16,8 @@ from chainfill.runtime.fairness.backlog import Backlog, Entry, get_level
 from chainfill.runtime.fairness.errors import OverloadedError
 
 TIME_SLICE_SECONDS = 0.001
+SHARED_SLICE_SECONDS = TIME_SLICE_SECONDS
+"""Until requests have used this much together, the next one starts without a pause."""
 SHORT_REQUEST_SECONDS = 0.006
 """A request is not preempted before it has used this much, so that few are half done. Beyond it, each
 doubling lowers its priority as a doubling of its client's load does."""
@@ -51,13 +53,15 @@ class CpuScheduler:
         self._grant_count = 0
         self._unscheduled_seconds = 0.0
         """Since the last grant, of steps that used the rest of an earlier time slice."""
+        self._slice_seconds = 0.0
+        """Of all steps since the last pause."""
 
     @property
     def waiting_count(self) -> int:
         return self._backlog.length
 
     def is_full(self, load: float) -> bool:
-        return self._backlog.is_full(get_level(load), time.monotonic())
+        return self._backlog.length > 0 and self._backlog.is_full(get_level(load), time.monotonic())
 
     async def run(
         self, account: Account, coroutine: Coroutine[Any, Any, Result], can_reject: bool = True
@@ -68,7 +72,8 @@ class CpuScheduler:
         """
         token = current_account.set(account)
         try:
-            if not self._is_dispatching:
+            has_time_left = not self._backlog.length and self._slice_seconds < SHARED_SLICE_SECONDS
+            if has_time_left or not self._is_dispatching:
                 self._schedule_dispatch()
             elif (can_reject and self.is_full(account.load)) or not await self._request_slice(
                 account, can_reject
@@ -96,6 +101,7 @@ class CpuScheduler:
                 seconds = time.thread_time() - start_time
                 account.charge(seconds)
                 self._idle_count = 0
+                self._slice_seconds += seconds
                 self._unscheduled_seconds += seconds if used_seconds else 0.0
             used_seconds += seconds
             try:
@@ -124,10 +130,13 @@ class CpuScheduler:
         where it can be reordered and rejected, and not in the kernel's buffers."""
         self._is_dispatching = False
         if not self._backlog.length:
+            self._slice_seconds = 0.0
             return
         self._idle_count += 1
         if self._idle_count > IDLE_ITERATIONS or self._unscheduled_seconds >= TIME_SLICE_SECONDS:
-            self._idle_count, self._unscheduled_seconds = 0, 0.0
+            self._idle_count, self._unscheduled_seconds, self._slice_seconds = 0, 0.0, 0.0
+            self._grant_slices(time.monotonic())
+        elif self._slice_seconds < SHARED_SLICE_SECONDS:
             self._grant_slices(time.monotonic())
         self._schedule_dispatch()
 

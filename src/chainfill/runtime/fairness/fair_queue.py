@@ -15,9 +15,10 @@ _Waiter = tuple[str, asyncio.Future[None]]
 
 def decrement_count(counts: Counter[str], client: str, amount: int = 1) -> None:
     """Remove a count that reaches zero, so that `counts` does not grow with the number of past clients."""
-    counts[client] -= amount
-    if not counts[client]:
-        del counts[client]
+    if count := counts.get(client, 0) - amount:
+        counts[client] = count
+    else:
+        counts.pop(client, None)
 
 
 class FairQueue:
@@ -49,14 +50,18 @@ class FairQueue:
     @contextlib.asynccontextmanager
     async def acquire(self, ticket: Ticket) -> AsyncIterator[None]:
         """Raises `OverloadedError` at once if the backlog is full, or after `max_delay` seconds."""
+        await self.take_slot(ticket)
+        try:
+            yield
+        finally:
+            self.release_slot(ticket.client)
+
+    async def take_slot(self, ticket: Ticket) -> None:
+        """`acquire` for a caller that calls `release_slot` itself."""
         if self.has_slot(ticket.client):
             self._take_slot(ticket.client)
         else:
             await self._wait_for_slot(ticket)
-        try:
-            yield
-        finally:
-            self._release_slot(ticket.client)
 
     async def _wait_for_slot(self, ticket: Ticket) -> None:
         if self.is_full(ticket):
@@ -72,7 +77,7 @@ class FairQueue:
             if entry in self._backlog:
                 self._backlog.remove(entry)
             else:
-                self._release_slot(ticket.client)
+                self.release_slot(ticket.client)
             if isinstance(error, TimeoutError):
                 raise OverloadedError from None
             raise
@@ -82,9 +87,9 @@ class FairQueue:
 
     def _take_slot(self, client: str) -> None:
         self.running_count += 1
-        self._running_counts[client] += 1
+        self._running_counts[client] = self._running_counts.get(client, 0) + 1
 
-    def _release_slot(self, client: str) -> None:
+    def release_slot(self, client: str) -> None:
         self.running_count -= 1
         decrement_count(self._running_counts, client)
         while self._backlog.length and self.running_count < self.capacity:

@@ -9,7 +9,7 @@ import contextlib
 import math
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any
 
@@ -43,16 +43,16 @@ class TransferPacer:
         self._turn = asyncio.Lock()
         self._connection_turn = asyncio.Lock()
 
-    @contextlib.contextmanager
-    def track_lookup(self, ticket: Ticket) -> Iterator[None]:
+    def start_lookup(self, ticket: Ticket) -> int:
+        """Return the argument for `end_lookup`."""
         level = get_level(ticket.load)
         self._last_lookups[level] = ticket.client, time.monotonic(), self._get_last_time(level, ticket.client)
         self._lookup_counts[level] += 1
-        try:
-            yield
-        finally:
-            self._lookup_counts[level] -= 1
-            self._lookup_ended.set()
+        return level
+
+    def end_lookup(self, level: int) -> None:
+        self._lookup_counts[level] -= 1
+        self._lookup_ended.set()
 
     def is_contended(self, ticket: Ticket) -> bool:
         """Return whether another client with at most this load has recently made a lookup."""
