@@ -45,6 +45,7 @@ TARGET_SECONDS = 0.05
 MAX_CHECKED_SAMPLES = 300
 BLOCK_SECONDS = 2.0
 CONNECT_SECONDS = 8.0
+CONNECT_SECONDS_PER_SUBSCRIBER = 0.001
 LIGHT_CLIENT_RATE = 50
 STEADY_CACHE_GROWTH_BYTES = 20e6
 
@@ -64,6 +65,7 @@ def parse_options():
     add("--warmup-seconds", type=float, default=10, help="of lookups as the backfill ends")
     add("--faults", action="store_true", help="repeat the lookups, killing an API server and a storage node")
     add("--overload-rate", type=float, help="also run a light client beside a heavy one at this rate")
+    add("--websocket", action="store_true", help="announce blocks, so that no delay includes a poll interval")
     add("--subscribers", type=int, default=4000)
     add("--subscriber-kinds", nargs="+", choices=CLIENTS, default=["stream"], help="one measurement each")
     add("--unfiltered-share", type=float, default=0.05, help="of the streams")
@@ -90,7 +92,10 @@ def start_deployment(options, directory, stack):
     second = stack.enter_context(Simulator(directory / "second", "full", settings, seed=options.seed + 1))
     second_text = second.config_path.read_text().replace("chains.sim", "chains.second")
     second_text = re.sub(r'(\[sources\.|source = ")', r"\1Second", second_text)
-    main.config_path.write_text(f"{main.config_path.read_text()}\n{second_text}")
+    main_text = main.config_path.read_text()
+    if options.websocket:
+        main_text = re.sub(r'"http(://[^"]+)"', r'{ url = "http\1", websocket_url = "ws\1" }', main_text)
+    main.config_path.write_text(f"{main_text}\n{second_text}")
     arguments = [f"--api-processes={options.api_processes}"]
     arguments += [f"--cache-gib={options.cache_gib}"] if options.cache_gib else []
     indexer = Indexer(main.config_path, directory, options.mode, options.workers, arguments=arguments)
@@ -205,7 +210,7 @@ class Benchmark:
         head = chain.run_action("pause")
         wait_until(lambda: self._clients[0].get_status()["watermark_hash"] == head["head_hash"], "the head")
         first_block, block_count = head["head_block"] + 1, round(options.seconds / BLOCK_SECONDS)
-        recent_events = chain.list_events(from_block=max(0, first_block - 500))
+        recent_events = chain.list_events(from_block=max(0, first_block - 100))
         topics = {
             (source["name"], event["name"]): event["topic0"]
             for source in self._clients[0].get("sources")["sources"]
@@ -217,13 +222,14 @@ class Benchmark:
             else Selection(event["address"], event["event"], topics[event["source"], event["event"]])
             for event in self._random.choices(recent_events, k=options.subscribers)
         ]
-        end_time = time.time() + CONNECT_SECONDS + 1.1 * block_count * BLOCK_SECONDS + 2 + POLL_SECONDS
+        connect_seconds = CONNECT_SECONDS + CONNECT_SECONDS_PER_SUBSCRIBER * options.subscribers
+        end_time = time.time() + connect_seconds + 1.1 * block_count * BLOCK_SECONDS + 2 + POLL_SECONDS
         shares = [selections[index :: options.client_processes] for index in range(options.client_processes)]
         futures = [
             self._executor.submit(run_subscribers, kind, self._chain_urls, share, first_block, end_time)
             for share in shares
         ]
-        time.sleep(CONNECT_SECONDS)
+        time.sleep(connect_seconds)
         cpu_seconds = self._get_api_cpu_seconds()
         mining_times = self._mine_blocks(first_block, block_count)
         cpu_seconds = self._get_api_cpu_seconds() - cpu_seconds

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth.access import AccessControl, Client, OpenRequest
+from chainfill.api.broadcast import Broadcaster
 from chainfill.api.jsonrpc.arrival_clock import ArrivalClock
 from chainfill.api.jsonrpc.deployments import ShownDeployments
 from chainfill.api.jsonrpc.filter_store import FilterStore
@@ -67,6 +68,7 @@ class Chain:
         self.children = ChildIndex(blobs)
         self.deployments = ShownDeployments(self.reader.replica)
         self.feed = LiveFeed(self.reader, scanner)
+        self.broadcaster = Broadcaster(self.reader, self.feed)
         self.views = ChainViews(self.reader, view_engine, shared_directory / VIEW_DIRECTORY)
         self.reported = reported
         self.boundary = FaultBoundary(f"Chain {self.name} on this API server")

@@ -11,7 +11,7 @@ from typing import Generic, NamedTuple
 import msgspec
 
 from chainfill.api.context import Chain, Context
-from chainfill.api.live_feed import MAX_SHARED_BLOCKS, ContentT, RenderedEvents
+from chainfill.api.live_feed import MAX_SHARED_BLOCKS, ContentT, RenderedEvents, SharedRead
 from chainfill.metastore.manifest import Change
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
@@ -97,16 +97,24 @@ class Follower(Generic[ContentT]):
             resume = get_position(prefix, len(prefix) - 1)
         return RenderedEvents(self._renderer.render(pinned, prefix), resume, is_truncated)
 
+    def render_shared_read(
+        self, snapshot: Snapshot, scan_range: ScanRange, shared: SharedRead
+    ) -> RenderedEvents[ContentT]:
+        key = (self._renderer.key, snapshot.finalized_block)
+        if (events := shared.rendered.get(key)) is None:
+            logs = filter_logs(shared.logs, self._selection.get_filter(snapshot.definition))
+            events = self._render_events(
+                PinnedRange(snapshot, scan_range, self._selection), logs, shared.resume
+            )
+            shared.cache_events(key, events)
+        return events
+
     async def _read_events(self, pinned: PinnedRange) -> RenderedEvents[ContentT]:
         snapshot, scan_range = pinned.snapshot, pinned.scan_range
         event_filter = self._selection.get_filter(snapshot.definition)
         if scan_range.last_block - scan_range.first_block < MAX_SHARED_BLOCKS and not self._has_large_logs:
             shared = await self._chain.feed.read_shared(snapshot, scan_range)
-            key = (self._renderer.key, pinned.finalized_block)
-            if (events := shared.rendered.get(key)) is None:
-                events = self._render_events(pinned, filter_logs(shared.logs, event_filter), shared.resume)
-                shared.cache_events(key, events)
-            return events
+            return self.render_shared_read(snapshot, scan_range, shared)
         async with self._context.admission.admit_lookup() as slot, self._chain.reader.guard_reads():
             logs, resume = await self._context.scanner.read_page(
                 snapshot,

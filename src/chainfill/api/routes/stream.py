@@ -7,10 +7,19 @@ import hashlib
 import msgspec
 from aiohttp import web
 
+from chainfill.api.broadcast import get_history_version, get_last_block
 from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain
 from chainfill.api.follower import Follower, Renderer, create_cursor
+from chainfill.api.live_feed import SharedRead
 from chainfill.api.parameters import STREAM_PARAMETERS, Query
-from chainfill.api.responses import abort_connection, join_json_array, send_chunk
+from chainfill.api.responses import (
+    LARGE_RESPONSE_BYTES,
+    abort_connection,
+    drain_connection,
+    join_json_array,
+    send_chunk,
+    write_chunk,
+)
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import find_deepest_change
 from chainfill.metastore.manifest import Change, ChangeReason
@@ -20,9 +29,7 @@ from chainfill.query.cursor_checks import get_covered_scope
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.errors import InvalidRequestError, QueryError
 from chainfill.query.filters import EventFilter, InvalidFilterError
-from chainfill.query.positions import (
-    get_block_end,
-)
+from chainfill.query.positions import ScanRange, get_block_end
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest
 from chainfill.runtime.fairness.accounts import start_next_message
@@ -62,18 +69,20 @@ class _Subscription:
         self._request = request
         self._chain = chain
         self._selection = selection
-        renderer = Renderer(
-            ("events", hashlib.sha256(query.filter_key.encode()).digest()), self._render_events
-        )
+        self._filter_key = hashlib.sha256(query.filter_key.encode()).digest()
+        renderer = Renderer(("events", self._filter_key), self._render_events)
         self._follower = Follower(request.app[CONTEXT], chain, selection, cursor, renderer)
         self._finalized_only = finalized_only
         self._finalized_block = -1
         self._heartbeat_count = -1
         self._is_stale = False
         self._messages: list[bytes] = []
+        self._encoded_cursor: tuple[Cursor | None, bytes] = None, b""
 
     def _add_message(self, name: bytes, **fields: object) -> None:
-        event_id, data = encode_cursor(self._follower.cursor).encode(), msgspec.json.encode(fields)
+        if (cursor := self._follower.cursor) is not self._encoded_cursor[0]:
+            self._encoded_cursor = cursor, encode_cursor(cursor).encode()
+        event_id, data = self._encoded_cursor[1], msgspec.json.encode(fields)
         self._messages.append(b"event: %b\nid: %b\ndata: %b\n\n" % (name, event_id, data))
 
     def _follow_changes(self, snapshot: Snapshot) -> None:
@@ -105,15 +114,16 @@ class _Subscription:
 
     async def _advance(self, snapshot: Snapshot) -> bool:
         """Add the next events to the messages. Return False if there is nothing to read yet."""
-        reader = self._chain.reader
-        last_block = (
-            snapshot.finalized_block if self._finalized_only else reader.get_confirmed_block(snapshot)
-        )
+        last_block = get_last_block(self._chain.reader, snapshot, self._finalized_only)
         if last_block is None or last_block < self._follower.next_block:
             return False
         events, position = await self._follower.read_next_page(snapshot, last_block)
         self._request[OPEN_REQUEST].hold_response(len(events))
         self._follower.move_cursor(position, snapshot)
+        self._add_events(snapshot, events)
+        return True
+
+    def _add_events(self, snapshot: Snapshot, events: bytes | memoryview) -> None:
         if events:
             self._add_message(
                 b"events",
@@ -121,7 +131,6 @@ class _Subscription:
                 to_block=self._follower.complete_block,
                 finalized_block=snapshot.finalized_block,
             )
-        return True
 
     def _add_status_messages(self, snapshot: Snapshot) -> None:
         feed = self._chain.feed
@@ -150,6 +159,47 @@ class _Subscription:
             await send_chunk(self._request, data)
             self._request[OPEN_REQUEST].hold_response(0)
 
+    def skip_blocks(self, snapshot: Snapshot, last_block: int) -> None:
+        if self._follower.cursor.covered_block <= last_block:
+            self._follower.move_cursor(get_block_end(last_block), snapshot)
+
+    def send_events(self, snapshot: Snapshot, scan_range: ScanRange, shared: SharedRead) -> bool:
+        if self._follower.cursor.covered_block >= scan_range.last_block:
+            return True
+        events, resume, _ = self._follower.render_shared_read(snapshot, scan_range, shared)
+        if resume is not None or len(events) > LARGE_RESPONSE_BYTES:
+            return False
+        if not events:
+            return True
+        self._follower.move_cursor(get_block_end(scan_range.last_block), snapshot)
+        self._add_events(snapshot, events)
+        return self.send_status(snapshot)
+
+    def send_status(self, snapshot: Snapshot) -> bool:
+        if (transport := self._request.transport) is None or transport.is_closing():
+            return False
+        self._add_status_messages(snapshot)
+        if self._messages:
+            write_chunk(self._request, b"".join(self._messages))
+            self._messages.clear()
+        return not transport.get_write_buffer_size()
+
+    async def _follow_broadcast(self, snapshot: Snapshot) -> bool:
+        """Return False if the cursor cannot join, and otherwise when the broadcast releases it."""
+        cursor = self._follower.cursor
+        # The start of a stream may lie above the head, and a cursor without an entry is checked at each step.
+        is_at_block_end = cursor.position == get_block_end(self._follower.next_block - 1)
+        if not is_at_block_end or cursor.entry is None:
+            return False
+        event_filter = self._selection.get_filter(snapshot.definition)
+        has_joined = await self._chain.broadcaster.serve_subscriber(
+            self, self._filter_key, event_filter, cursor.covered_block, self._finalized_only
+        )
+        if has_joined:
+            start_next_message()
+            await drain_connection(self._request)
+        return has_joined
+
     async def run(self) -> None:
         reader = self._chain.reader
         while not self._chain.feed.is_closed:
@@ -159,6 +209,7 @@ class _Subscription:
                 await reader.load_config_changes(self._follower.cursor, self._selection)
             snapshot = reader.select_snapshot(self._selection, self._follower.cursor)
             self._follow_changes(snapshot)
+            history_version = get_history_version(reader)
             if self._messages:
                 await self._flush_messages()
                 continue
@@ -171,7 +222,11 @@ class _Subscription:
             await self._flush_messages()
             if not has_advanced:
                 start_next_message()
-                await self._chain.feed.wait_for_update(version)
+                is_cursor_valid = history_version is not None and history_version == get_history_version(
+                    reader
+                )
+                if not (is_cursor_valid and await self._follow_broadcast(snapshot)):
+                    await self._chain.feed.wait_for_update(version)
             elif self._follower.complete_block < (snapshot.finalized_block or 0):
                 await asyncio.sleep(0)  # Reading history need not suspend, so it would keep the event loop.
 
