@@ -1,0 +1,29 @@
+# One task for the streams that have caught up
+
+## The problem
+
+Each stream was a task that woke at each block and each heartbeat, took a snapshot, checked its cursor against the change feed and filtered the block.
+4,000 streams of one API process took 0.74 cores on a chain with 2 s blocks, and a block reached the last one about a second after the first.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A cheaper step in each task | Not built. 10,000 streams in 250 ms leave 25 µs for each, which one write to a socket uses up. Streams without an event in the block must not run at all |
+| One task that also handles rollbacks, repairs and config changes | Not built. It would repeat the cursor checks for a group, and those are where wrong answers come from |
+| One task for appended blocks only | Chosen. Any other change releases the members to their own loops, which then rejoin |
+
+## The design
+
+- A stream joins when its cursor is at the group's block. Its own task then sleeps, and keeps its key, quota and account.
+- `FilterIndex` maps an address, a transaction hash or an argument's value to the filters that need it. A block's values select the candidates, which get the exact filter as before.
+- Equal filters share their JSON. Events are encoded once for each distinct filter that matches, not once in all: filtering and encoding together were 1% of the profile.
+- The cursors of the other members move when they get their next heartbeat. Those messages are sent in slices of 1 ms between blocks, so they delay no event.
+- The history version is compared at each slice, and the confirmation before each write.
+- A member is released if its socket does not take a message whole, or if the message is large. The limits on slow readers then apply unchanged.
+
+With 10,000 streams, half of the profile is the kernel's `write`, for about 16,000 heartbeats and `finalized` messages a second.
+
+## What it leaves
+
+A rollback takes every stream through its own loop, at the old cost. `eth_subscribe` keeps a task for each subscription, since each records the logs that it has sent.
