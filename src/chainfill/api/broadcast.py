@@ -20,6 +20,7 @@ from chainfill.query.filter_index import FilterIndex
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import ScanRange
 from chainfill.query.snapshots import ChainReader
+from chainfill.query.transactions.scans import find_joinable_block, needs_transactions
 from chainfill.runtime.fairness.accounts import charge_cpu
 from chainfill.runtime.fairness.cpu_scheduler import TIME_SLICE_SECONDS
 
@@ -59,7 +60,13 @@ def get_last_block(reader: ChainReader, snapshot: Snapshot, finalized_only: bool
 
 class _Group:
     def __init__(
-        self, reader: ChainReader, feed: LiveFeed, snapshot: Snapshot, last_block: int, finalized_only: bool
+        self,
+        reader: ChainReader,
+        feed: LiveFeed,
+        snapshot: Snapshot,
+        last_block: int,
+        finalized_only: bool,
+        is_joined: bool,
     ) -> None:
         self.history_version = get_history_version(reader)
         self.last_block = last_block
@@ -68,6 +75,7 @@ class _Group:
         self._reader = reader
         self._feed = feed
         self._finalized_only = finalized_only
+        self._is_joined = is_joined
         self._snapshot, self._complete_block = snapshot, last_block
         """Every member has its events through that block, although its cursor may not have moved yet."""
         self._members: dict[Hashable, set[_Member]] = {}
@@ -113,7 +121,7 @@ class _Group:
         if last_block - scan_range.first_block >= MAX_SHARED_BLOCKS:
             return False
         self.last_block = last_block
-        shared = await self._feed.read_shared(snapshot, scan_range)
+        shared = await self._feed.read_shared(snapshot, scan_range, self._is_joined)
         if shared.resume is not None or not self._start_slice():
             return False
         keys = self._index.find_candidates(shared.logs)
@@ -148,6 +156,8 @@ class _Group:
             version, snapshot = self._feed.version, self._reader.get_active_snapshot()
             assert snapshot is not None
             last_block = get_last_block(self._reader, snapshot, self._finalized_only)
+            if last_block is not None and self._is_joined:
+                last_block = find_joinable_block(snapshot, self._complete_block + 1, last_block)
             if last_block is None or last_block <= self._complete_block:
                 self._snapshot = snapshot
             elif not (await self._send_blocks(snapshot, last_block) and self._start_slice()):
@@ -175,8 +185,8 @@ class Broadcaster:
     def __init__(self, reader: ChainReader, feed: LiveFeed) -> None:
         self._reader = reader
         self._feed = feed
-        self._groups: dict[bool, _Group] = {}
-        """By whether the members get only finalized events."""
+        self._groups: dict[tuple[bool, bool], _Group] = {}
+        """By whether the members get only finalized events, and whether they get transaction fields."""
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve_subscriber(
@@ -194,12 +204,13 @@ class Broadcaster:
         reader, snapshot = self._reader, self._reader.get_active_snapshot()
         if snapshot is None or snapshot.definition.cache_key != event_filter.definition.cache_key:
             return False
-        group = self._groups.get(finalized_only)
+        key = finalized_only, needs_transactions(event_filter)
+        group = self._groups.get(key)
         if group is None or group.is_closed:
             if complete_block != get_last_block(reader, snapshot, finalized_only):
                 return False
-            group = _Group(reader, self._feed, snapshot, complete_block, finalized_only)
-            self._groups[finalized_only] = group
+            group = _Group(reader, self._feed, snapshot, complete_block, *key)
+            self._groups[key] = group
             task = asyncio.create_task(group.run(), context=contextvars.Context())
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)

@@ -20,9 +20,9 @@ from chainfill.query.cursors import Cursor
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end, get_position
 from chainfill.query.scan.data_limits import split_by_data_size
-from chainfill.query.scan.row_filter import filter_logs
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange
+from chainfill.query.transactions import scans
 
 HISTORY_PAGE_ROWS = 1000
 FIRST_PAGE_ROWS = 16
@@ -36,6 +36,7 @@ class Renderer(NamedTuple, Generic[ContentT]):
     key: Hashable
     """Followers with equal keys have equal filters and formats, and share their output."""
     render: Callable[[PinnedRange, LogBatch], ContentT]
+    has_transaction_fields: bool = False
 
 
 def create_cursor(
@@ -102,7 +103,7 @@ class Follower(Generic[ContentT]):
     ) -> RenderedEvents[ContentT]:
         key = (self._renderer.key, snapshot.finalized_block)
         if (events := shared.rendered.get(key)) is None:
-            logs = filter_logs(shared.logs, self._selection.get_filter(snapshot.definition))
+            logs = scans.filter_joined_logs(shared.logs, self._selection.get_filter(snapshot.definition))
             events = self._render_events(
                 PinnedRange(snapshot, scan_range, self._selection), logs, shared.resume
             )
@@ -112,11 +113,13 @@ class Follower(Generic[ContentT]):
     async def _read_events(self, pinned: PinnedRange) -> RenderedEvents[ContentT]:
         snapshot, scan_range = pinned.snapshot, pinned.scan_range
         event_filter = self._selection.get_filter(snapshot.definition)
+        is_joined = self._renderer.has_transaction_fields and scans.needs_transactions(event_filter)
         if scan_range.last_block - scan_range.first_block < MAX_SHARED_BLOCKS and not self._has_large_logs:
-            shared = await self._chain.feed.read_shared(snapshot, scan_range)
+            shared = await self._chain.feed.read_shared(snapshot, scan_range, is_joined)
             return self.render_shared_read(snapshot, scan_range, shared)
         async with self._context.admission.admit_lookup() as slot, self._chain.reader.guard_reads():
-            logs, resume = await self._context.scanner.read_page(
+            page = await scans.read_page(
+                self._context.scanner,
                 snapshot,
                 event_filter,
                 scan_range,
@@ -124,6 +127,9 @@ class Follower(Generic[ContentT]):
                 allows_short_page=True,
                 admit_large_page=slot.acquire,
             )
+            if is_joined:
+                page = await scans.join_page(self._context.scanner, snapshot, page, allows_short_page=True)
+            logs, resume = page
             fitting_rows = (
                 len(logs) * MAX_MESSAGE_DATA_BYTES // logs.data_size if logs.data_size else HISTORY_PAGE_ROWS
             )

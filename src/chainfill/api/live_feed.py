@@ -15,6 +15,7 @@ from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import Position, ScanRange
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
+from chainfill.query.transactions.scans import join_page
 
 HEARTBEAT_SECONDS = 1.0
 CHECK_INTERVAL_SECONDS = 0.1
@@ -152,6 +153,7 @@ class LiveFeed:
                 confirmed_block,
                 confirmed_block is not None and reader.replica.is_confirmed(confirmed_block),
                 state.feed.epoch,
+                [timeline.ranges for timeline in state.derived.values()],
                 state.finalized_block,
                 self.is_stale,
                 self.heartbeat_count,
@@ -160,20 +162,22 @@ class LiveFeed:
                 previous_summary = summary
                 await self._wake_subscribers()
 
-    async def _read_range(self, snapshot: Snapshot, scan_range: ScanRange) -> SharedRead:
+    async def _read_range(self, snapshot: Snapshot, scan_range: ScanRange, is_joined: bool) -> SharedRead:
         event_filter = build_event_filter(snapshot.definition)
         async with self._reader.guard_reads():
-            return SharedRead(
-                *await self._scanner.read_page(
-                    snapshot, event_filter, scan_range, MAX_SHARED_ROWS, allows_short_page=True
-                )
+            page = await self._scanner.read_page(
+                snapshot, event_filter, scan_range, MAX_SHARED_ROWS, allows_short_page=True
             )
+            if is_joined:
+                page = await join_page(self._scanner, snapshot, page, allows_short_page=True)
+        return SharedRead(*page)
 
-    async def read_shared(self, snapshot: Snapshot, scan_range: ScanRange) -> SharedRead:
-        key = (snapshot.definition.cache_key, snapshot.feed_position.epoch, scan_range)
+    async def read_shared(self, snapshot: Snapshot, scan_range: ScanRange, is_joined: bool) -> SharedRead:
+        """With `is_joined`, the logs have their transaction fields."""
+        key = (snapshot.definition.cache_key, snapshot.feed_position.epoch, scan_range, is_joined)
         task = self._reads.get(key)
         if task is None or (task.done() and task.exception()):
-            task = self._reads[key] = asyncio.create_task(self._read_range(snapshot, scan_range))
+            task = self._reads[key] = asyncio.create_task(self._read_range(snapshot, scan_range, is_joined))
             if len(self._reads) > RETAINED_READS:
                 self._reads.popitem(last=False)
         return task.result() if task.done() else await asyncio.shield(task)

@@ -105,6 +105,9 @@ def format_forecast(forecast: Forecast) -> str:
             _format_row("All calls", portal.calls),
             _format_row("Time", portal.seconds, _format_seconds),
         ]
+    if forecast.transaction_calls:
+        title = "Transaction fields without the portal" if forecast.portal else "Transaction fields"
+        lines += [f"{title}, behind the events", *_format_calls(forecast.transaction_calls)]
     if forecast.contract_calls:
         lines += ["eth_call for [calls], behind the events", *_format_calls(forecast.contract_calls)]
     if forecast.recheck_calls:

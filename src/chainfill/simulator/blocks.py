@@ -13,8 +13,6 @@ from chainfill.simulator.columns import (
     BLOCK_SLOT,
     compute_columns,
     compute_hash,
-    compute_router,
-    compute_sender,
     identify_hash,
 )
 from chainfill.simulator.dialects import RefusalError
@@ -27,9 +25,9 @@ from chainfill.simulator.receipts_root import GAS_PER_TRANSACTION, ReceiptColumn
 from chainfill.simulator.rendering import render_receipts, render_transaction_hashes
 from chainfill.simulator.runtime import Backend
 from chainfill.simulator.settings import Route
+from chainfill.simulator.transactions import GAS_PRICE, compute_fields
 
 ZERO_HASH = "0x" + "00" * 32
-GAS_PRICE = "0x3b9aca00"
 
 BlockReference = tuple[BranchView, int]
 
@@ -122,22 +120,22 @@ def _read_block(backend: Backend, view: BranchView, block: int, route: Route) ->
 
 def _describe_transaction(view: BranchView, block: int, index: int) -> dict[str, Any]:
     chain, branch = view.chain, view.get_branch(block)
-    key = compute_hash(chain.seed, branch, block, index)[0]
+    fields = compute_fields(chain, compute_hash(chain.seed, branch, block, index)[0])
     return {
         "blockHash": view.format_block_hash(block),
         "blockNumber": hex(block),
         "transactionIndex": hex(index),
-        "from": chain.format_address(compute_sender(key)),
-        "to": chain.format_address(compute_router(key)),
+        "from": fields.sender,
+        "to": fields.recipient,
         "type": "0x2",
         "hash": chain.format_hash(branch, block, index),
         "chainId": hex(view.chain.chain_id),
         "nonce": hex(block),
-        "value": "0x0",
+        "value": hex(fields.value),
         "input": "0x",
         "gas": hex(GAS_PER_TRANSACTION),
-        "gasPrice": GAS_PRICE,
-        "maxFeePerGas": GAS_PRICE,
+        "gasPrice": hex(GAS_PRICE),
+        "maxFeePerGas": hex(GAS_PRICE),
         "maxPriorityFeePerGas": "0x0",
         "accessList": [],
         "v": "0x0",
@@ -191,7 +189,7 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
         "size": hex(600 + 120 * transaction_count),
         "gasLimit": hex(GAS_PER_TRANSACTION * BLOCK_SLOT),
         "gasUsed": hex(GAS_PER_TRANSACTION * transaction_count),
-        "baseFeePerGas": GAS_PRICE,
+        "baseFeePerGas": hex(GAS_PRICE),
         "uncles": [],
         "transactions": transactions,
     }

@@ -42,6 +42,7 @@ class Query(msgspec.Struct, forbid_unknown_fields=True):
     timestamps: bool = True
     indexes: bool = True
     raw: bool = False
+    transactions: bool = False
     hash: str = ""
     address: str = ""
 
@@ -165,7 +166,9 @@ class ChainControl:
 
     async def get_events(self) -> Any:
         return {
-            "events": await asyncio.to_thread(truth.list_events, self._get_event_scope(), self._query.raw)
+            "events": await asyncio.to_thread(
+                truth.list_events, self._get_event_scope(), self._query.raw, self._query.transactions
+            )
         }
 
     async def get_swaps(self) -> Any:

@@ -1,5 +1,6 @@
 """Renders the lines of a portal's stream: one JSON object for each block."""
 
+from collections import defaultdict
 from collections.abc import Collection
 from typing import Any
 
@@ -19,10 +20,12 @@ from chainfill.simulator.primitives import (
     store_text,
 )
 from chainfill.simulator.runtime import Backend
+from chainfill.simulator.transactions import compute_fields, read_hash_key
 
 KERNEL_HEADER_FIELDS = ("number", "hash", "timestamp")
 HEADER_FIELDS = (*KERNEL_HEADER_FIELDS, "parentHash", "receiptsRoot", "logsBloom", "gasUsed", "gasLimit")
 LOG_FIELDS = ("logIndex", "transactionIndex", "transactionHash", "address", "data", "topics")
+TRANSACTION_FIELDS = ("transactionIndex", "hash", "from", "to", "value", "gasUsed", "effectiveGasPrice")
 MAX_BYTES_WITHOUT_DATA = 700
 
 
@@ -96,6 +99,31 @@ def _select_fields(
             {name: log[name] for name in LOG_FIELDS if name in log_fields} for log in block["logs"]
         ]
     return msgspec.json.encode(block) + b"\n"
+
+
+def add_transactions(backend: Backend, rows: Rows, text: bytes, names: Collection[str]) -> bytes:
+    """Return the lines of `text`, which have their block's number, with the transactions of `rows`."""
+    chain = backend.view.chain
+    logs = compute_columns(chain.seed, rows, chain.schedule)
+    transactions = defaultdict[int, dict[int, dict[str, object]]](dict)
+    for number, index, hash_bytes in zip(
+        logs.block_number.tolist(), logs.transaction_index.tolist(), logs.transaction_hash, strict=True
+    ):
+        sender, recipient, *quantities = compute_fields(chain, read_hash_key(hash_bytes))
+        values = (
+            index,
+            f"0x{hash_bytes.tobytes().hex()}",
+            sender,
+            recipient,
+            *(f"{item:#x}" for item in quantities),
+        )
+        items = zip(TRANSACTION_FIELDS, values, strict=True)
+        transactions[number][index] = {name: value for name, value in items if name in names}
+    lines = list(map(msgspec.json.decode, text.splitlines()))
+    for line in lines:
+        if (number := line["header"]["number"]) in transactions:
+            line["transactions"] = list(transactions[number].values())
+    return b"".join(msgspec.json.encode(line) + b"\n" for line in lines)
 
 
 def render_lines(

@@ -18,7 +18,13 @@ from chainfill.simulator.filters import FilterParameters, LogFilter
 from chainfill.simulator.generator import BLOCK, LOG_INDEX, TRANSACTION, Rows
 from chainfill.simulator.log_faults import FilterShape
 from chainfill.simulator.log_queries import build_endpoint_filter
-from chainfill.simulator.portal_rendering import HEADER_FIELDS, LOG_FIELDS, render_lines
+from chainfill.simulator.portal_rendering import (
+    HEADER_FIELDS,
+    LOG_FIELDS,
+    TRANSACTION_FIELDS,
+    add_transactions,
+    render_lines,
+)
 from chainfill.simulator.rpc_server import (
     GZIP_WINDOW_BITS,
     HTML_ERROR_PAGE,
@@ -55,6 +61,7 @@ class LogRequest(msgspec.Struct, forbid_unknown_fields=True):
     topic1: list[str] | None = None
     topic2: list[str] | None = None
     topic3: list[str] | None = None
+    transaction: bool = False
 
 
 class FieldSelection(msgspec.Struct, rename="camel", forbid_unknown_fields=True):
@@ -63,7 +70,7 @@ class FieldSelection(msgspec.Struct, rename="camel", forbid_unknown_fields=True)
     transaction: dict[str, bool] = {}
     trace: dict[str, bool] = {}
     state_diff: dict[str, bool] = {}
-    """SQD's client always selects some fields of these. No request can select their items here."""
+    """SQD's client always selects some fields of the last two. No request can select their items here."""
 
 
 class StreamQuery(msgspec.Struct, rename="camel", forbid_unknown_fields=True):
@@ -221,8 +228,14 @@ class PortalExchange:
             if backend.draw_fault(provider.empty_share):
                 rows = rows[:0]
             included = chunk if query.include_all_blocks else {chunk[0], chunk[-1]}
-            backend.record_served_logs(backend.view, rows, chunk[-1])
-            yield render_lines(backend, rows, list(filter(backend.view.chain.has_block, included)), *fields)
+            if fields[1]:
+                backend.record_served_logs(backend.view, rows, chunk[-1])
+            text = render_lines(backend, rows, list(filter(backend.view.chain.has_block, included)), *fields)
+            if any(item.transaction for item in query.logs):
+                text = add_transactions(
+                    backend, rows, text, _list_fields(query.fields.transaction, TRANSACTION_FIELDS)
+                )
+            yield text
             if chunk_count == provider.portal_max_chunks or backend.draw_fault(
                 provider.portal_early_end_share
             ):

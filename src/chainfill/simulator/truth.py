@@ -28,6 +28,7 @@ from chainfill.simulator.generator import BLOCK, COLUMN_COUNT, EVENT, Rows
 from chainfill.simulator.primitives import kernel
 from chainfill.simulator.settings import SimulatorError
 from chainfill.simulator.timestamps import Schedule
+from chainfill.simulator.transactions import compute_fields, read_hash_key
 
 MAX_LISTED_EVENTS = 200_000
 MIN_BLOCKS_PER_PART = 5_000
@@ -163,7 +164,7 @@ def _format_argument(parameter: Parameter, word: bytes) -> str | bool:
     return bool(number) if parameter.type == "bool" else str(number)
 
 
-def _describe_rows(chain: Chain, rows: Rows, raw: bool) -> Iterator[dict[str, Any]]:
+def _describe_rows(chain: Chain, rows: Rows, raw: bool, has_transactions: bool) -> Iterator[dict[str, Any]]:
     logs = compute_columns(chain.seed, rows, chain.schedule)
     for index, event_index in enumerate(rows[:, EVENT].tolist()):
         shape = EVENTS[event_index]
@@ -180,6 +181,10 @@ def _describe_rows(chain: Chain, rows: Rows, raw: bool) -> Iterator[dict[str, An
             "source": shape.kind.name,
             "event": shape.name,
         }
+        if has_transactions:
+            event["transaction"] = compute_fields(
+                chain, read_hash_key(logs.transaction_hash[index])
+            ).to_json()
         if raw:
             event |= {"topics": ["0x" + topic.hex() for topic in topics], "data": "0x" + data.hex()}
         else:
@@ -194,7 +199,7 @@ def _describe_rows(chain: Chain, rows: Rows, raw: bool) -> Iterator[dict[str, An
         yield event
 
 
-def list_events(scope: Scope, raw: bool = False) -> list[dict[str, Any]]:
+def list_events(scope: Scope, raw: bool = False, has_transactions: bool = False) -> list[dict[str, Any]]:
     """The events in the API's JSON form, without `finalized`."""
     parts = []
     event_count = 0
@@ -205,7 +210,9 @@ def list_events(scope: Scope, raw: bool = False) -> list[dict[str, Any]]:
             raise SimulatorError(
                 f"Blocks {scope.first_block} to {scope.last_block} have over {MAX_LISTED_EVENTS:,} events"
             )
-    return [event for rows in parts for event in _describe_rows(scope.view.chain, rows, raw)]
+    return [
+        event for rows in parts for event in _describe_rows(scope.view.chain, rows, raw, has_transactions)
+    ]
 
 
 def find_children(scope: Scope) -> NDArray[np.int64]:

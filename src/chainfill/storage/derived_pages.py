@@ -63,7 +63,8 @@ def encode_rows(rows: pa.Table) -> tuple[bytes, bytes]:
     """Return the Parquet file and the filter."""
     import pyarrow.parquet  # Only in the processes of a chain with derived rows.
 
-    encodings = {"block_number": "DELTA_BINARY_PACKED"}
+    encodings = {field.name: "BYTE_STREAM_SPLIT" for field in rows.schema if pa.types.is_integer(field.type)}
+    encodings["block_number"] = "DELTA_BINARY_PACKED"
     sink = pa.BufferOutputStream()
     pyarrow.parquet.write_table(
         rows,
@@ -74,6 +75,7 @@ def encode_rows(rows: pa.Table) -> tuple[bytes, bytes]:
         dictionary_pagesize_limit=64 << 20,
         write_statistics=False,
         compression="zstd",
+        compression_level=6,
     )
     has_filter = INDEXED_COLUMN in rows.column_names
     return sink.getvalue().to_pybytes(), _build_filter(rows[INDEXED_COLUMN]) if has_filter else b""

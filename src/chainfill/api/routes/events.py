@@ -12,11 +12,13 @@ from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, Query
 from chainfill.api.responses import create_json_response, encode_in_slices, join_json_array
 from chainfill.model.abi import EventRenderer
 from chainfill.model.logs import LogBatch
+from chainfill.model.transactions.columns import render_events
 from chainfill.query.children import ChildPage
 from chainfill.query.cursors import encode_cursor
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.positions import Position, get_block_end
 from chainfill.query.snapshots import PinnedRange
+from chainfill.query.transactions import scans
 from chainfill.runtime.fairness.accounts import run_in_thread
 
 routes = web.RouteTableDef()
@@ -29,8 +31,10 @@ async def _render_events(
     if is_large_page(logs):
         await slot.acquire()
         return await run_in_thread(
-            lambda: join_json_array(renderer.render_json_view(logs, finalized_block, b","))
+            lambda: join_json_array(render_events(renderer, logs, finalized_block, b","))
         )
+    if logs.transactions is not None:
+        return join_json_array(render_events(renderer, logs, finalized_block, b","))
     return join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
 
 
@@ -72,7 +76,8 @@ async def get_events(request: web.Request) -> web.StreamResponse:
         definition = pinned.snapshot.definition
         renderer = chain.get_renderer(definition)
         async with context.admission.admit_lookup() as slot:
-            logs, resume = await context.scanner.read_page(
+            page = await scans.read_page(
+                context.scanner,
                 pinned.snapshot,
                 selection.get_filter(definition),
                 pinned.scan_range,
@@ -80,6 +85,7 @@ async def get_events(request: web.Request) -> web.StreamResponse:
                 allows_short_page=pinned.is_overdue,
                 admit_large_page=slot.acquire,
             )
+            logs, resume = await scans.join_page(context.scanner, pinned.snapshot, page, pinned.is_overdue)
             events = await _render_events(slot, renderer, logs, pinned.finalized_block)
         # The page may still have to wait for the confirmation of its blocks.
         request[OPEN_REQUEST].hold_response(len(events))

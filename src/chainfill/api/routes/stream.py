@@ -25,6 +25,7 @@ from chainfill.metastore.change_feed import find_deepest_change
 from chainfill.metastore.manifest import Change, ChangeReason
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
+from chainfill.model.transactions.columns import render_events
 from chainfill.query.cursor_checks import get_covered_scope
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.errors import InvalidRequestError, QueryError
@@ -70,7 +71,7 @@ class _Subscription:
         self._chain = chain
         self._selection = selection
         self._filter_key = hashlib.sha256(query.filter_key.encode()).digest()
-        renderer = Renderer(("events", self._filter_key), self._render_events)
+        renderer = Renderer(("events", self._filter_key), self._render_events, has_transaction_fields=True)
         self._follower = Follower(request.app[CONTEXT], chain, selection, cursor, renderer)
         self._finalized_only = finalized_only
         self._finalized_block = -1
@@ -110,6 +111,8 @@ class _Subscription:
 
     def _render_events(self, pinned: PinnedRange, logs: LogBatch) -> bytes | memoryview:
         renderer = self._chain.get_renderer(pinned.snapshot.definition)
+        if logs and logs.transactions is not None:
+            return render_events(renderer, logs, pinned.finalized_block, b",")
         return renderer.render_json(logs, pinned.finalized_block, b",") if len(logs) else b""
 
     async def _advance(self, snapshot: Snapshot) -> bool:

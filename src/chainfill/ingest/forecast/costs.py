@@ -99,6 +99,8 @@ class Forecast(Struct):
     rate_origin: str | None
     backfill_seconds: Estimate
     recheck_calls: Calls
+    transaction_calls: Calls
+    """For the transaction fields of the finalized blocks, without the portal."""
     contract_calls: Calls
     """Of `eth_call` for the finalized blocks, by the name of their table."""
     head_calls_per_day: Calls
@@ -254,6 +256,15 @@ def _estimate_head_calls(chain: ChainConfig, survey: Survey) -> Calls:
     return {method: estimate * HEAD_VARIATION * SECONDS_PER_DAY for method, estimate in calls.items()}
 
 
+def _estimate_transaction_calls(survey: Survey, history: _History) -> Calls:
+    samples = [counts.transaction_calls for _, counts in survey.windows]
+    return {
+        method: estimate_total(history.scales * [item.get(method, 0) for item in samples], history.scales)
+        * Estimate(1, 1, 1 / survey.listed_share)
+        for method in sorted({method for item in samples for method in item})
+    }
+
+
 def _estimate_contract_calls(definition: ChainDefinition, survey: Survey, history: _History) -> Calls:
     calls = {}
     for index, call in enumerate(definition.calls or () if survey.windows else ()):
@@ -384,6 +395,7 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
         rate_origin=rate_origin,
         backfill_seconds=seconds + START_SECONDS,
         recheck_calls=_add_calls(recheck),
+        transaction_calls=_estimate_transaction_calls(survey, history),
         contract_calls=_estimate_contract_calls(definition, survey, history),
         head_calls_per_day={} if definition.end_block is not None else _estimate_head_calls(chain, survey),
         portal=None if unused_reason else _forecast_portal(survey, history, fixed_calls, rate, cpu_seconds),

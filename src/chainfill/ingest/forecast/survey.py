@@ -1,6 +1,7 @@
 """Samples a chain: its head, its provider's caps, its children and the density of its logs."""
 
 import random
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -9,6 +10,7 @@ import numpy as np
 from chainfill.ingest.forecast.contract_calls import CallKeys, list_call_keys
 from chainfill.ingest.forecast.portal_survey import PortalSurvey, survey_portal
 from chainfill.ingest.forecast.sampler import Sampler
+from chainfill.ingest.forecast.transactions import count_transaction_calls
 from chainfill.ingest.forecast.windows import Caps, Window, WindowSampler
 from chainfill.metastore.coverage import split_by_depth
 from chainfill.model.config.model import (
@@ -53,6 +55,8 @@ class LogCounts(NamedTuple):
     """The blocks of the candidates."""
     has_timestamps: bool
     call_keys: CallKeys = ()
+    transaction_calls: Mapping[str, int] = {}
+    """By method."""
 
 
 @dataclass
@@ -198,7 +202,8 @@ async def _survey_history(sampler: Sampler, windows: WindowSampler, survey: Surv
             encoded_batches.append(rows)
         block_count = len(np.unique(rows.block_number))
         has_timestamps, call_keys = bool(rows.block_timestamp.all()), list_call_keys(definition, rows)
-        return LogCounts(len(logs), event_count, len(rows), block_count, has_timestamps, call_keys)
+        calls = count_transaction_calls(definition, rows, sampler.endpoint.get_weight)
+        return LogCounts(len(logs), event_count, len(rows), block_count, has_timestamps, call_keys, calls)
 
     sampler.reserved_count = 0 if caps.max_results else CAP_CALL_COUNT * CAP_SEARCH_COUNT
     stratum_count = max(1, int((1 - RETRY_SHARE) * sampler.remaining_count))

@@ -12,7 +12,7 @@ import asyncio
 import math
 import time
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby, islice
 from operator import attrgetter
@@ -38,6 +38,8 @@ from chainfill.rpc.errors import RpcError
 from chainfill.storage.blob_store import gather_or_cancel
 
 Blocks = list[list[Transaction]]
+Downloader = Callable[[Sequence[Transaction], Sequence[TransactionField], int], Awaitable[None]]
+"""See `TransactionDownloader.complete_transactions`."""
 
 CONCURRENT_GROUPS = 16
 """For each endpoint."""

@@ -1,6 +1,6 @@
 """Builds the rows of a transaction timeline, from what is known already and else from the endpoints."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from itertools import groupby
 from operator import attrgetter
 
@@ -9,19 +9,17 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from chainfill.ingest.derived import FetchRequest
+from chainfill.ingest.transactions.downloader import Downloader
+from chainfill.ingest.transactions.portal import PortalTransactions
 from chainfill.ingest.transactions.responses import Transaction, read_block_receipts, read_receipt
 from chainfill.metastore.derived import Timelines
 from chainfill.metastore.manifest import TimelineIdentity
-from chainfill.model.config.derived import TransactionField
 from chainfill.model.logs import LogBatch
 from chainfill.model.transactions.rows import build_schema, find_rows
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import ObjectStoreError
 from chainfill.storage.derived_pages import DerivedReader
-
-Downloader = Callable[[Sequence[Transaction], Sequence[TransactionField], int], Awaitable[None]]
-"""See `TransactionDownloader.complete_transactions`."""
 
 MAX_UNSAVED_COUNT = 100_000
 _ZERO_HASH = f"0x{bytes(32).hex()}"
@@ -36,6 +34,9 @@ class TransactionFetcher:
         self._fields = identity.transaction_fields
         self._reader = reader
         self._download = download
+        self._portal = (
+            PortalTransactions(client.chain.portal, self._fields, download) if client.chain.portal else None
+        )
         self._unsaved: dict[tuple[str, str], Transaction] = {}
         """What failed fetches have received, by block hash and transaction hash."""
 
@@ -53,6 +54,8 @@ class TransactionFetcher:
             is_unique = ~is_continued & ~np.append(is_continued[1:], False)
             await self._copy_stored_values(request.reusable_timelines, logs, is_unique, transactions)
             self._read_recent_receipts(transactions)
+            if self._portal is not None and request.priority > 0:
+                await self._portal.add_values(logs, transactions, request.priority)
         try:
             await self._download(transactions, self._fields, request.priority)
         except RpcError:

@@ -29,8 +29,8 @@ class Transaction:
     hash: str
     """Both are lower-case hex with 0x."""
     values: dict[TransactionField, FieldValue] = field(default_factory=dict)
-    has_receipt: bool = False
-    """Its receipt was read, so a missing `effective_gas_price` is the transaction's `gasPrice`."""
+    lacks_receipt_price: bool = False
+    """Its receipt has no `effectiveGasPrice`, so that is the transaction's `gasPrice`."""
     is_absent: bool = False
     """An endpoint has served its block without it."""
 
@@ -84,6 +84,14 @@ def read_transaction(value: Any, transaction: Transaction) -> None:
             _apply_transaction(value, transaction)
 
 
+def read_portal_transaction(item: dict[str, Any], transaction: Transaction) -> None:
+    """A value that the portal lacks stays missing."""
+    _apply_addresses(item.get("from"), item.get("to"), transaction)
+    _apply_gas(item.get("gasUsed"), item.get("effectiveGasPrice"), transaction)
+    if (value := _read_integer(item.get("value"))) is not None:
+        transaction.values["value"] = value.to_bytes(_WORD_SIZE)
+
+
 def _apply_receipt(receipt: _Receipt, transaction: Transaction) -> None:
     # On some chains, such as XDC, logs have another block hash than their receipt and their header.
     if str(receipt.block_hash).lower() != transaction.block_hash and not any(
@@ -91,12 +99,15 @@ def _apply_receipt(receipt: _Receipt, transaction: Transaction) -> None:
     ):
         return
     _apply_addresses(receipt.sender, receipt.to, transaction)
-    gas_used, price = _read_integer(receipt.gas_used), _read_integer(receipt.effective_gas_price)
-    if gas_used is not None and gas_used < 1 << 63:
+    _apply_gas(receipt.gas_used, receipt.effective_gas_price, transaction)
+    transaction.lacks_receipt_price |= receipt.effective_gas_price is None
+
+
+def _apply_gas(gas_used: Any, price: Any, transaction: Transaction) -> None:
+    if (gas_used := _read_integer(gas_used)) is not None and gas_used < 1 << 63:
         transaction.values["gas_used"] = gas_used
-    if price is not None:
+    if (price := _read_integer(price)) is not None:
         transaction.values["effective_gas_price"] = price.to_bytes(_WORD_SIZE)
-    transaction.has_receipt |= price is not None or receipt.effective_gas_price is None
 
 
 def _decode_logs(text: msgspec.Raw) -> Iterable[dict[str, Any]]:
@@ -112,7 +123,9 @@ def _apply_transaction(item: dict[str, Any], transaction: Transaction) -> None:
     keys: dict[TransactionField, str] = {"value": "value", "effective_gas_price": "gasPrice"}
     for name, key in keys.items():
         number = _read_integer(item.get(key))
-        if (number is not None or item.get(key) is None) and (name == "value" or transaction.has_receipt):
+        if (number is not None or item.get(key) is None) and (
+            name == "value" or transaction.lacks_receipt_price
+        ):
             transaction.values.setdefault(name, None if number is None else number.to_bytes(_WORD_SIZE))
 
 

@@ -30,7 +30,7 @@ class Route(NamedTuple):
 def list_methods(transaction: Transaction, fields: Collection[TransactionField]) -> tuple[str, ...]:
     """Return the methods of which the transaction needs one next, or none if it is complete."""
     missing = [name for name in fields if name not in transaction.values]
-    if "gas_used" in missing or ("effective_gas_price" in missing and not transaction.has_receipt):
+    if "gas_used" in missing or ("effective_gas_price" in missing and not transaction.lacks_receipt_price):
         return _RECEIPT_METHODS
     if "value" in missing or "effective_gas_price" in missing:
         return _TRANSACTION_METHODS
@@ -62,18 +62,20 @@ def choose_route(
     return Route(BLOCK, unexplained) if unexplained else None
 
 
-def compute_block_weight(
+def count_block_calls(
     transaction_count: int, fields: Collection[TransactionField], get_weight: Callable[[str], float]
-) -> float:
-    """Return the weight of the calls for a block, at an endpoint that serves every method."""
+) -> dict[str, int]:
+    """Return the calls by method that `choose_route` makes for a block, if every method works."""
     groups: list[tuple[str, ...]] = (
-        [_RECEIPT_METHODS] if {"gas_used", "effective_gas_price"} & set(fields) else []
+        [_RECEIPT_METHODS] if {"gas_used", "effective_gas_price"} & {*fields} else []
     )
     groups += [_TRANSACTION_METHODS] if "value" in fields else []
-    return sum(
-        min(get_weight(method) * (1 if method in BLOCK_METHODS else transaction_count) for method in methods)
+    counts = {method: 1 if method in BLOCK_METHODS else transaction_count for method in _ADDRESS_METHODS}
+    chosen = (
+        min(methods, key=lambda name: get_weight(name) * counts[name])
         for methods in groups or [_ADDRESS_METHODS]
     )
+    return {method: counts[method] for method in chosen}
 
 
 def _weigh(route: Route, get_weight: Callable[[str], float]) -> float:

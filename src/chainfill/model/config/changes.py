@@ -42,6 +42,10 @@ def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[
             yield f"source {name} removed"
         elif old_sources[name] != new_sources[name]:
             yield f"source {name} changed"
+    old_fields = {source.name: source.transaction_fields for source in old_chain.definition.sources}
+    for source in new_chain.definition.sources:
+        if old_fields.get(source.name, source.transaction_fields) != source.transaction_fields:
+            yield f"transaction_fields of source {source.name} changed"
     if [name for name in old_sources if name in new_sources] != [
         name for name in new_sources if name in old_sources
     ]:

@@ -238,6 +238,7 @@ class _Division:
             discovery_end_block=min(parent_end_block, rule.end_block) if factories else MAX_BLOCK,
             parent_start_block=parent_start_block if parent_start_block < rule.start_block else UNSET,
             depth=self._depths[rule],
+            transaction_fields=self._parts.get(rule, source).transaction_fields or source.transaction_fields,
         )
 
 

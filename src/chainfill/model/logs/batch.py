@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache
 from operator import attrgetter
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, ClassVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -31,6 +31,9 @@ from chainfill.model.logs.serialization import (
     serialize_columns,
 )
 from chainfill.runtime.errors import ChainfillError
+
+if TYPE_CHECKING:
+    import pyarrow as pa
 
 _FORMAT_TAG = b"CFL1"
 MIN_LAZY_ROW_COUNT = 3072
@@ -68,6 +71,9 @@ class LogBatch:
     data_offsets: NDArray[np.int64]
     """Row i has `data[data_offsets[i]:data_offsets[i + 1]]`. The first offset is 0."""
     data: NDArray[np.uint8]
+
+    transactions: ClassVar["pa.Table | None"] = None
+    """Set only on the result of `with_transactions`, and on its slices and concatenations."""
 
     if TYPE_CHECKING:
 
@@ -124,7 +130,18 @@ class LogBatch:
         batches = list(filter(None, batches))
         if len(batches) <= 1:
             return batches[0] if batches else LogBatch.empty()
-        return _copy_batches(batches)
+        logs = _copy_batches(batches)
+        if batches[0].transactions is None:
+            return logs
+        import pyarrow
+
+        return logs.with_transactions(pyarrow.concat_tables([batch.transactions for batch in batches]))
+
+    def with_transactions(self, transactions: "pa.Table") -> "LogBatch":
+        """Return a view that also has a row of transaction fields for each log."""
+        logs = LogBatch.view_rows(*self._rows)
+        logs.__dict__["transactions"] = transactions
+        return logs
 
     def get_data(self, row: int) -> bytes:
         return self.data[self.data_offsets[row] : self.data_offsets[row + 1]].tobytes()
@@ -160,7 +177,10 @@ class LogBatch:
     def slice(self, start: int, stop: int) -> "LogBatch":
         """Return a view of the rows `[start:stop]`."""
         rows = range(*self._rows[1:])[start:stop]
-        return self._view_range(rows.start, rows.stop)
+        logs = self._view_range(rows.start, rows.stop)
+        if self.transactions is None or logs is self:
+            return logs
+        return logs.with_transactions(self.transactions.slice(rows.start, len(rows)))
 
     def slice_blocks(self, first_block: int, last_block: int) -> "LogBatch":
         """Return a view of the rows from `first_block` through `last_block`. The batch must be sorted."""

@@ -6,6 +6,7 @@ from contextlib import aclosing
 from dataclasses import replace
 from typing import Any, ClassVar, Generic, NamedTuple, Protocol, TypeVar
 
+from chainfill.metastore.derived import get_timeline, get_transaction_spec
 from chainfill.metastore.manifest import ObjectBlob, RecordKind
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
@@ -14,8 +15,8 @@ from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter, remove_addresses
 from chainfill.query.planning.catalog import find_overlap
 from chainfill.query.positions import Position, ScanRange, get_position
-from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.transactions.scans import scan_events
 from chainfill.storage.reader import is_segment
 from chainfill.storage.timestamp_reader import list_time_bounds
 
@@ -48,6 +49,11 @@ class Encoder(ABC, Generic[Batch]):
 
     partition_bytes: ClassVar[int] = 16 << 20
     """The target for the size of a partition's batches."""
+
+    @property
+    def needs_transactions(self) -> bool:
+        """Whether the logs are joined to their transaction fields, if their chain has any."""
+        return False
 
     @abstractmethod
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> Batch: ...
@@ -92,11 +98,15 @@ class ScanTask(NamedTuple):
         records = self.snapshot.get_records(RecordKind.EVENTS, *self.scan_range.narrow_blocks()[:2])
         return [record.logs for record in records if is_segment(record.logs)]
 
-    async def read_batches(self, scanner: Scanner) -> AsyncGenerator[LogBatch]:
-        async with aclosing(scanner.scan(self.snapshot, self.event_filter, self.scan_range)) as scan:
-            async for logs in scan:
-                for batch in split_by_data_size(logs, MAX_ENCODED_DATA_BYTES, self.scan_range.descending):
-                    yield batch
+    def read_batches(self, scanner: Scanner) -> AsyncGenerator[LogBatch]:
+        return scan_events(
+            scanner,
+            self.snapshot,
+            self.event_filter,
+            self.scan_range,
+            MAX_ENCODED_DATA_BYTES,
+            self.encoder.needs_transactions,
+        )
 
     async def run(self, scanner: Scanner) -> "Partition":
         encoder = self.encoder
@@ -152,10 +162,14 @@ def narrow_snapshot(snapshot: Snapshot, first_block: int, last_block: int) -> Sn
         if key[0] is RecordKind.EVENTS and (overlap := find_overlap(records, first_block, last_block))
     }
     definition = remove_addresses(snapshot.definition)
+    derived = {}
+    if spec := get_transaction_spec(snapshot.definition):
+        derived[spec.key] = get_timeline(snapshot.derived, spec).slice_blocks(first_block, last_block)
     return replace(
         snapshot,
         definition=definition,
         partitions=partitions,
         row_counts={},
         rollbacks=(),
+        derived=derived,
     )

@@ -49,6 +49,7 @@ from chainfill.query.scan.timestamps import (
     narrow_by_time,
 )
 from chainfill.storage import BlobStore
+from chainfill.storage.derived_pages import DerivedReader
 from chainfill.storage.format import layout
 from chainfill.storage.index.keys import Clause
 from chainfill.storage.reader import SegmentReader
@@ -136,6 +137,7 @@ class Scanner:
         self._client = LookupClient(self._reader, holders)
         self.key_lookups = KeyLookups(blobs, self._client, holders, node)
         self._timestamps = TimestampReader(blobs)
+        self.derived_reader = DerivedReader(blobs)
         self._indexes: dict[str, MergedIndex] = {}
         self._lookup_times: dict[str, float] = {}
         """By chain key, of the last page that could use an index."""

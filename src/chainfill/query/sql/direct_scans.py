@@ -10,6 +10,7 @@ from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.messages import EMPTY_PARTITION, Scan
 from chainfill.query.sql.scans import has_key_clause, plan_task
 from chainfill.query.sql.tables import Table
+from chainfill.query.transactions.scans import join_page, read_page
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fairness.accounts import run_in_thread
 
@@ -31,12 +32,14 @@ async def read_direct_scan(
     if not has_key_clause(task.event_filter) and _estimate_stored_rows(task) > MAX_DIRECT_STORED_ROWS:
         return []
     try:
-        logs, resume = await scanner.read_page(snapshot, task.event_filter, task.scan_range, MAX_DIRECT_ROWS)
+        page = await read_page(scanner, snapshot, task.event_filter, task.scan_range, MAX_DIRECT_ROWS)
+        if page.resume is None and task.encoder.needs_transactions:
+            page = await join_page(scanner, snapshot, page, allows_short_page=False)
     except ChainfillError:
         return []  # The split query raises it again, unless it stops before these rows.
-    if resume is not None:
+    if page.resume is not None:
         return []
-    return await run_in_thread(task.encoder.encode_logs, logs, task.finalized_block) or [EMPTY_PARTITION]
+    return await run_in_thread(task.encoder.encode_logs, page.logs, task.finalized_block) or [EMPTY_PARTITION]
 
 
 def _estimate_stored_rows(task: ScanTask) -> float:

@@ -18,6 +18,7 @@ from chainfill.query.sql.shared_scan import SharedInput
 from chainfill.query.sql.table_encoder import TableEncoder
 from chainfill.query.sql.tables import Table, list_tables
 from chainfill.query.sql.tasks import PartitionTask
+from chainfill.query.transactions.senders import SenderFilter
 from chainfill.storage.format import layout
 
 
@@ -59,7 +60,8 @@ def plan_task(
 
 
 def has_key_clause(event_filter: EventFilter) -> bool:
-    return any(clause.column_mask != 1 << layout.TOPIC0 for clause in event_filter.clauses)
+    has_senders = isinstance(event_filter, SenderFilter)
+    return has_senders or any(clause.column_mask != 1 << layout.TOPIC0 for clause in event_filter.clauses)
 
 
 def _plan_inputs(snapshot: Snapshot, last_block: int, request: Scan) -> list[SharedInput]:

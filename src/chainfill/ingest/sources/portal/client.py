@@ -165,6 +165,15 @@ class PortalClient:
         if next_block == blocks.start:
             raise self._build_error(f"its response for block {next_block} has no line")
 
+    def stream_transactions(
+        self, log_filter: LogFilter, blocks: range, keys: Sequence[str]
+    ) -> AsyncGenerator[bytes, None]:
+        """Yield the lines of one response, with the fields `keys` of the matching logs' transactions."""
+        fields = {"block": {"number": True, "hash": True}, "transaction": dict.fromkeys(keys, True)}
+        query = {"type": "evm", "fromBlock": blocks[0], "toBlock": blocks[-1], "fields": fields}
+        requests = [{**request, "transaction": True} for request in encode_log_requests([log_filter])]
+        return self._read_lines(msgspec.json.encode(query | {"logs": requests}))
+
     def _build_error(self, cause: str, retry_after: float | None = 0.0) -> PortalError:
         self._counts.error_count += 1
         return PortalError(redact_secrets(cause, self._portal)[:MAX_MESSAGE_LENGTH], retry_after)

@@ -1,0 +1,1 @@
+"""Reads of the transaction fields: their join to logs, and lookups by sender."""

@@ -1,0 +1,279 @@
+"""The routes to transaction fields, against endpoints that are plain objects."""
+
+import asyncio
+import hashlib
+from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from chainfill.ingest.derived import FetchRequest
+from chainfill.ingest.transactions.downloader import TransactionDownloader
+from chainfill.ingest.transactions.fetcher import TransactionFetcher
+from chainfill.ingest.transactions.responses import BLOCK, BLOCK_RECEIPTS, RECEIPT, TRANSACTION
+from chainfill.ingest.transactions.routes import count_block_calls
+from chainfill.metastore.derived import DerivedTimeline
+from chainfill.metastore.manifest import TimelineIdentity
+from chainfill.model.config.derived import TRANSACTION_FIELDS
+from chainfill.model.config.model import Endpoint
+from chainfill.model.transactions.rows import find_rows
+from chainfill.rpc.calls import Call, CallResult
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.parser.responses import parse_response
+from chainfill.rpc.recent_receipts import RecentReceipts
+from chainfill.storage.derived_pages import DerivedReader, write_pages
+from tests.model.logs.builders import Log, build_batch
+
+GAS_FIELDS = "from", "to", "gas_used", "effective_gas_price"
+TRANSACTIONS_PER_BLOCK = 40
+PARTS = frozenset({"part"})
+INLINE_BLOBS = SimpleNamespace(read_bytes=lambda blob: asyncio.sleep(0, blob.data))
+
+
+def compute_hash(*values):
+    return hashlib.sha256(repr(values).encode()).digest()
+
+
+def get_values(block, index):
+    """The first transaction of each block creates a contract."""
+    return {
+        "from": compute_hash("from", block, index)[:20],
+        "to": compute_hash("to", block, index)[:20] if index else None,
+        "value": (block << 70 | index).to_bytes(32),
+        "gas_used": 21_000 + block + index,
+        "effective_gas_price": (10**9 + index).to_bytes(32),
+    }
+
+
+def build_logs(counts, extra_logs=()):
+    """Block i has two logs of each of its first `counts[i]` transactions."""
+    logs = [
+        build_log(block, index, 2 * index + offset, compute_hash(block, index))
+        for block, count in enumerate(counts)
+        for index in range(count)
+        for offset in (0, 1)
+    ]
+    return build_batch([*logs, *extra_logs]).sort_unique()
+
+
+def build_log(block, index, log_index, transaction_hash):
+    return Log(
+        block_number=block,
+        transaction_index=index,
+        log_index=log_index,
+        block_hash=compute_hash(block),
+        transaction_hash=transaction_hash,
+    )
+
+
+class Node:
+    def __init__(self, weights="equal", refusals=(), omitted_keys=(), pruned_before=0, branch=()):
+        self.endpoint = Endpoint("http://node", "node", method_weights=weights)
+        self.limits, self.calls = EndpointLimits(), Counter()
+        self.refusals, self.omitted_keys = dict(refusals), omitted_keys
+        """By method, a failure's outcome, or None for a null result."""
+        self.pruned_before, self.branch = pruned_before, branch
+        self._positions = {
+            f"0x{compute_hash(block, index).hex()}": (block, index)
+            for block in range(300)
+            for index in range(TRANSACTIONS_PER_BLOCK)
+        }
+
+    async def call(self, calls, is_final):
+        self.calls.update(call.method for call in calls)
+        return list(map(self.answer_call, calls))
+
+    def answer_call(self, call):
+        if call.method in self.refusals:
+            outcome = self.refusals[call.method]
+            return CallResult(failure=outcome and Failure(outcome, "refused"))
+        is_receipt = call.method in (RECEIPT, BLOCK_RECEIPTS)
+        if call.method in (RECEIPT, TRANSACTION):
+            block, index = self._positions.get(call.params[0], (-1, 0))
+            is_known = block >= self.pruned_before * is_receipt
+            return CallResult(self._describe(block, index, is_receipt) if is_known else None)
+        if is_receipt and int(call.params[0], 16) < self.pruned_before:
+            return CallResult(failure=Failure(Outcome.PRUNED, "history is pruned"))
+        items = [
+            self._describe(int(call.params[0], 16), index, is_receipt)
+            for index in range(TRANSACTIONS_PER_BLOCK)
+        ]
+        if not is_receipt:
+            return CallResult({"hash": items[0]["blockHash"], "gasUsed": "0x1", "transactions": items})
+        [reply] = parse_response(msgspec.json.encode({"id": 1, "result": items}))
+        return CallResult(receipts=reply.receipts, receipts_text=reply.receipts_text)
+
+    def _describe(self, block, index, is_receipt):
+        values, hash_text = get_values(block, index), f"0x{compute_hash(block, index).hex()}"
+        price = hex(int.from_bytes(values["effective_gas_price"]))
+        item = {name: values[name] and f"0x{values[name].hex()}" for name in ("from", "to")}
+        item["blockHash"] = f"0x{compute_hash(block, *self.branch).hex()}"
+        if is_receipt:
+            item |= {
+                "transactionHash": hash_text,
+                "gasUsed": hex(values["gas_used"]),
+                "effectiveGasPrice": price,
+            }
+            item |= {"cumulativeGasUsed": "0x1", "logs": []}
+        else:
+            item |= {"hash": hash_text, "value": hex(int.from_bytes(values["value"])), "gasPrice": price}
+        return {key: value for key, value in item.items() if not (is_receipt and key in self.omitted_keys)}
+
+
+class Fetcher:
+    def __init__(self, fields, *nodes, parts=PARTS):
+        self.receipts, self.identity = RecentReceipts(), TimelineIdentity(parts, False, fields)
+        endpoints = [node.endpoint for node in nodes]
+        client = SimpleNamespace(
+            chain=SimpleNamespace(endpoints=endpoints, portal=None, definition=SimpleNamespace(name="test")),
+            transport=SimpleNamespace(recent_receipts=self.receipts),
+            select_endpoint=lambda index, _: nodes[index],
+        )
+        download = TransactionDownloader(client).complete_transactions
+        self._fetcher = TransactionFetcher(client, self.identity, DerivedReader(INLINE_BLOBS), download)
+
+    async def fetch_rows(self, logs, timelines=()):
+        request = FetchRequest(
+            logs,
+            1,
+            DerivedTimeline(self.identity),
+            dict(timelines),
+            *[None] * (len(FetchRequest._fields) > 4),
+        )
+        return await self._fetcher.fetch_rows(request)
+
+    async def fetch_values(self, logs, timelines=()):
+        """Return those of each log."""
+        rows = await self.fetch_rows(logs, timelines)
+        return rows.select(self.identity.transaction_fields).take(find_rows(rows, logs)).to_pylist()
+
+    async def check_values(self, logs, timelines=()):
+        positions = zip(logs.block_number.tolist(), logs.transaction_index.tolist(), strict=True)
+        names = self.identity.transaction_fields
+        expected = [{name: get_values(*position)[name] for name in names} for position in positions]
+        assert await self.fetch_values(logs, timelines) == expected
+
+
+@pytest.mark.parametrize(
+    ("fields", "weights", "expected"),
+    [
+        (("from",), "equal", {TRANSACTION: 1, BLOCK: 3}),
+        (GAS_FIELDS, "equal", {RECEIPT: 1, BLOCK_RECEIPTS: 3}),
+        (GAS_FIELDS, "alchemy", {RECEIPT: 1 + 2 + 25, BLOCK_RECEIPTS: 1}),
+        (("value",), "equal", {TRANSACTION: 1, BLOCK: 3}),
+        (TRANSACTION_FIELDS, "equal", {RECEIPT: 1, BLOCK_RECEIPTS: 3, TRANSACTION: 1, BLOCK: 3}),
+    ],
+)
+async def test_each_block_takes_its_cheapest_route(fields, weights, expected):
+    node, counts = Node(weights), [1, 2, 0, 25, 26]
+    await Fetcher(fields, node).check_values(build_logs(counts))
+    assert node.calls == expected
+    forecasts = (
+        Counter(count_block_calls(count, fields, node.endpoint.get_weight)) for count in counts if count
+    )
+    assert sum(forecasts, Counter()) == expected
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"refusals": {BLOCK_RECEIPTS: Outcome.UNSUPPORTED_METHOD}},
+        {"refusals": {BLOCK_RECEIPTS: Outcome.UNKNOWN_ERROR, BLOCK: Outcome.UNKNOWN_ERROR}},
+        {"refusals": {RECEIPT: None, TRANSACTION: None}},
+        {"omitted_keys": ["effectiveGasPrice"]},
+        {"omitted_keys": ["from", "to"]},
+    ],
+)
+@pytest.mark.parametrize("fields", [GAS_FIELDS, TRANSACTION_FIELDS])
+async def test_another_method_gives_what_one_lacks(fields, options):
+    await Fetcher(fields, Node(**options)).check_values(build_logs([1, 3, 1, 5]))
+
+
+@pytest.mark.parametrize(
+    ("refusals", "count"), [({BLOCK_RECEIPTS: Outcome.UNSUPPORTED_METHOD}, 2), ({RECEIPT: None}, 1)]
+)
+async def test_a_failing_method_is_not_tried_again(refusals, count):
+    node, logs = Node(refusals=refusals), build_logs([count] * 200)
+    fetcher = Fetcher(GAS_FIELDS, node)
+    await fetcher.check_values(logs.slice_blocks(190, 199))
+    node.calls.clear()
+    await fetcher.check_values(logs)
+    assert node.calls.keys().isdisjoint(refusals)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (
+            {"pruned_before": 2},
+            "gas_used, effective_gas_price of transaction .* in block 0 .*history is pruned",
+        ),
+        ({"branch": ["fork"]}, "no result with the hash of the stored block"),
+        ({"omitted_keys": ["gasUsed"]}, "no endpoint serves gas_used of"),
+        ({"refusals": dict.fromkeys([RECEIPT, BLOCK_RECEIPTS], Outcome.TIMEOUT)}, "refused"),
+    ],
+)
+async def test_a_missing_value_stalls_unless_another_endpoint_has_it(options, message):
+    logs = build_logs([2, 1, 3] * 20)
+    with pytest.raises(RpcError, match=message):
+        await Fetcher(GAS_FIELDS, Node(**options)).fetch_rows(logs)
+    await Fetcher(GAS_FIELDS, Node(**options), Node()).check_values(logs)
+    await Fetcher(GAS_FIELDS, Node(), Node(**options)).check_values(logs)
+
+
+async def test_a_failed_fetch_keeps_what_it_has_received():
+    node, logs = Node(pruned_before=1), build_logs([2] * 10)
+    fetcher = Fetcher(GAS_FIELDS, node)
+    with pytest.raises(RpcError):
+        await fetcher.fetch_rows(logs)
+    node.pruned_before, node.calls = 0, Counter()
+    await fetcher.check_values(logs)
+    assert node.calls == {BLOCK_RECEIPTS: 1}
+
+
+@pytest.mark.parametrize("transaction_hash", [bytes(32), compute_hash("state sync")])
+async def test_a_system_log_has_null_fields_even_with_the_index_of_a_transaction(transaction_hash):
+    logs = build_logs([1, 2], [build_log(0, 0, 9, transaction_hash), build_log(1, 7, 9, transaction_hash)])
+    values = await Fetcher(TRANSACTION_FIELDS, Node()).fetch_values(logs)
+    nulls = dict.fromkeys(TRANSACTION_FIELDS)
+    assert values == [*[get_values(0, 0)] * 2, nulls, *[get_values(1, 0)] * 2, *[get_values(1, 1)] * 2, nulls]
+
+
+async def test_a_block_without_its_body_does_not_make_system_logs():
+    node = Node(refusals=dict.fromkeys([RECEIPT, BLOCK_RECEIPTS, TRANSACTION]))
+    answer_call = node.answer_call
+    node.answer_call = lambda call: CallResult(
+        (value := answer_call(call).value) and {**value, "transactions": []}
+    )
+    with pytest.raises(RpcError):
+        await Fetcher(("from",), node).fetch_rows(build_logs([3]))
+
+
+async def test_receipts_of_the_head_are_used_only_for_their_block_hash():
+    node, logs = Node(), build_logs([3, 3, 1])
+    fetcher = Fetcher(GAS_FIELDS, node)
+    calls = Call(BLOCK_RECEIPTS, ["0x0"]), Call(BLOCK_RECEIPTS, ["0x1"])
+    calls += (Call(RECEIPT, [f"0x{compute_hash(2, 0).hex()}"]),)
+    for call, reader in zip(calls, [Node(), Node(branch=["fork"]), Node()], strict=True):
+        fetcher.receipts.add_result("test", call, reader.answer_call(call))
+    await fetcher.check_values(logs)
+    assert node.calls == {BLOCK_RECEIPTS: 1}
+
+
+@pytest.mark.parametrize(
+    ("fields", "parts", "expected"),
+    [
+        (("from", "gas_used"), {"part", "added"}, {RECEIPT: 1}),
+        (TRANSACTION_FIELDS, {"part"}, {RECEIPT: 1, BLOCK: 2}),
+        (GAS_FIELDS, {"fetched again"}, {BLOCK_RECEIPTS: 2}),
+    ],
+)
+async def test_a_new_timeline_copies_the_values_of_an_earlier_one(fields, parts, expected):
+    earlier, node = Fetcher(GAS_FIELDS, Node()), Node()
+    pages = await write_pages(None, "", [(0, 1)], await earlier.fetch_rows(build_logs([3, 3])), True)
+    timelines = {"earlier": DerivedTimeline(earlier.identity, pages, ((0, 1),))}
+    await Fetcher(fields, node, parts=frozenset(parts)).check_values(build_logs([3, 4]), timelines)
+    assert node.calls == expected
