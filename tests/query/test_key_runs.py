@@ -18,6 +18,7 @@ from chainfill.query.key_runs.builder import NodeRuns, RunBuilder
 from chainfill.query.positions import ScanRange
 from chainfill.query.scan import scanner
 from chainfill.storage import BlobStore, MissingObjectError
+from chainfill.storage.format.layout import BLOCK_HASH
 from chainfill.storage.key_runs import layout, runs
 from tests.model.logs.builders import Log, build_batch, format_hex
 from tests.query.holders.holder_cluster import HolderCluster
@@ -123,6 +124,17 @@ async def test_answers_are_equal_before_during_and_after_the_build(
     await assert_random_queries_match(chain, random, entries, 30)
     monkeypatch.setattr(scanner, "PAGE_BUDGET", -1_000_000)
     await assert_lookups_match(chain, logs, random, 10)
+
+
+async def test_copies_of_a_log_agree_if_only_one_partition_has_runs_and_columns_are_skipped(
+    tmp_path, entries
+):
+    chain, logs = StoredChain(tmp_path, DEFINITION, 49), select_logs(entries, 0, 49)
+    await chain.add_record(logs, 0, 49, [0, None, 2])
+    await chain.add_record(logs, 0, 49, [None, 1], form="inline")
+    event_filter = build_event_filter(DEFINITION, addresses=[format_hex(STABLE)])
+    actual = await chain.read_logs(replace(event_filter, skipped_columns=1 << BLOCK_HASH), ScanRange(0, 49))
+    assert actual.log_index.tolist() == [log.log_index for log in logs if log.address == STABLE]
 
 
 async def test_lookup_reads_no_segment(chain, entries):

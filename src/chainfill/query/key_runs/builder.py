@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 THREAD_NICENESS = 19
 POLL_INTERVAL_SECONDS = 0.5
+IDLE_POLL_SECONDS = 1.5
+"""For a chain that gets no runs yet."""
 RETRY_SECONDS = 10.0
 DELETION_DELAY_SECONDS = 3.0
 """API servers learn of a merge's result before its inputs are deleted."""
@@ -144,7 +146,10 @@ class RunBuilder:
     async def _repeat_step(self, step: Callable[[], Awaitable[bool]]) -> None:
         while True:
             try:
-                await asyncio.sleep(0 if await step() else POLL_INTERVAL_SECONDS)
+                if not await step():
+                    await asyncio.sleep(
+                        POLL_INTERVAL_SECONDS if self._inventory.partitions else IDLE_POLL_SECONDS
+                    )
             except OSError as error:
                 logger.warning("cannot write a key run of %s: %s", self._chain_key, error)
                 await asyncio.sleep(RETRY_SECONDS)

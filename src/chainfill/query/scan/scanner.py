@@ -332,7 +332,9 @@ class Scanner:
         if (len(partitions) > 1 or reads_copies) and event_filter.skipped_columns:
             # They tell two logs with one position from two copies of one log.
             skipped_columns = event_filter.skipped_columns & ~(1 << layout.ADDRESS | 1 << layout.TOPIC0)
-            event_filter = replace(event_filter, skipped_columns=skipped_columns)
+            # Key runs return all columns, and the copies of a log have to be equal.
+            uses_runs = event_filter.clauses and event_filter.clauses[0].run_key is not None
+            event_filter = replace(event_filter, skipped_columns=0 if uses_runs else skipped_columns)
         ranges = [scan_range] * len(partitions)
         if event_filter.has_time_bounds:
             ranges = [
