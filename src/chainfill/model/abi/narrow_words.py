@@ -27,7 +27,7 @@ ADDRESS_SIZE = 20
 MAX_ADDRESS_COUNT = 1 << 20
 _ENTRY_SIZE = ADDRESS_SIZE + 4
 """An entry of the hash table is an address and its id plus 1."""
-_MIN_TABLE_BITS = 12
+_MIN_TABLE_BITS = 14
 _PREFETCH_ROWS = 16
 
 
@@ -72,7 +72,7 @@ class AddressIds:
             )
             if row == len(words):
                 return ids
-            self._table = np.zeros((4 * len(self._table), _ENTRY_SIZE), np.uint8)
+            self._table = np.zeros((2 * len(self._table), _ENTRY_SIZE), np.uint8)
             known = self._words[: self._count]
             unused = np.empty(len(known), np.uint32), np.zeros(len(known), np.bool_)
             _assign_ids(known.copy(), 0, self._factors, self._table, self._words, 0, *unused)

@@ -184,7 +184,7 @@ def _list_marked_rows(row_bitmap: int, row_count: int, rows: int) -> int:
 
 
 @subroutine
-def _select_sources(group: int, directory: int, source_mask: int, rows: int, count: int) -> int:
+def select_sources(group: int, directory: int, source_mask: int, rows: int, count: int) -> int:
     masks = group + get_field(directory, layout.SOURCE_MASK, layout.DICTIONARY_OFFSET)
     codes = group + get_field(directory, layout.SOURCE_MASK, layout.VALUES_OFFSET)
     bit_width = get_code_width(directory, layout.SOURCE_MASK)
@@ -225,9 +225,7 @@ def select_rows(
                 _test_rows(group, directory, column, clause, pages, rows, count, row_bitmap, work)
         count = _list_marked_rows(row_bitmap, row_count, rows)
         clause += _KEYS + 4 * load32(clause + _KEY_COUNT)
-    return (
-        count if source_mask == ALL_SOURCES else _select_sources(group, directory, source_mask, rows, count)
-    )
+    return count if source_mask == ALL_SOURCES else select_sources(group, directory, source_mask, rows, count)
 
 
 def encode_clauses(clauses: Sequence[Clause]) -> bytes:

@@ -19,6 +19,7 @@ from chainfill.runtime.memory import (
     load32,
     load64,
     load_big_endian,
+    prefetch,
     store8,
     store64,
 )
@@ -36,10 +37,10 @@ from chainfill.storage.format.decoder import ENTRY_SIZE, FOOTER_HEADER_SIZE, fin
 from chainfill.storage.format.encodings import unpack_value
 from chainfill.storage.format.layout import AFTER_LAST, MAX_ROW_GROUP_ROWS, SCRATCH_SLOT_SIZE, Footer
 from chainfill.storage.format.layout import ROW_GROUP_FIELDS as FIELDS
-from chainfill.storage.format.selection import encode_clauses, select_rows
-from chainfill.storage.index.keys import ADDRESS_SIZE, Clause, hash_value
+from chainfill.storage.format.selection import ALL_SOURCES, encode_clauses, select_rows, select_sources
+from chainfill.storage.index.keys import Clause
 
-BATCH_ROWS = 32_768
+BATCH_ROWS = 16_384
 SKIPPED, PENDING, REJECTED = range(3)
 """The states of a row group. One that has been decoded becomes `SKIPPED`."""
 
@@ -83,9 +84,8 @@ class WordOutput:
         slot_count = layout.PACKED_DATA + (shape.word_count if shape else 0)
         self._program = np.zeros(slot_count * _SLOT_SIZE, np.uint8)
         self._fields = self._program.view(np.int64)
-        topic_clause = Clause.from_values([(layout.TOPIC0, topic0)])
-        other_clauses = [clause for clause in clauses if clause.column_mask != topic_clause.column_mask]
-        self._clauses = np.frombuffer(encode_clauses([*other_clauses, topic_clause]), np.uint8)
+        other_clauses = [clause for clause in clauses if clause.column_mask != 1 << layout.TOPIC0]
+        self._clauses = np.frombuffer(encode_clauses(other_clauses), np.uint8)
         self._set_field(_CLAUSES, self._clauses.ctypes.data)
         self._set_field(_CLAUSES_STOP, self._clauses.ctypes.data + len(self._clauses))
         self._set_field(_TOPIC_COUNT, shape.topic_count if shape else 0)
@@ -185,17 +185,43 @@ def _is_dirty(slot: int, word: int) -> bool:
 
 
 @subroutine
-def _has_colliding_topic(group: int, directory: int, topic0: int, pages: int, word: int) -> bool:
-    """Rows are selected by a key, which another topic may have too."""
+def _find_topic_code(group: int, directory: int, topic0: int, pages: int, word: int) -> int:
+    """Return -1 if no log of the row group has `topic0`."""
     references = group + get_field(directory, layout.TOPIC0, layout.DICTIONARY_OFFSET)
-    key = hash_value(layout.TOPIC0, topic0 + WORD_SIZE - ADDRESS_SIZE)
     for code in range(get_field(directory, layout.TOPIC0, layout.DICTIONARY_LENGTH)):
         page_reader.read_word(word, references + words.REFERENCE_SIZE * code, pages)
-        if hash_value(layout.TOPIC0, word + WORD_SIZE - ADDRESS_SIZE) == key:
-            for offset in range(0, WORD_SIZE, 8):
-                if load64(word + offset) != load64(topic0 + offset):
-                    return True
-    return False
+        difference = 0
+        for offset in range(0, WORD_SIZE, 8):
+            difference |= load64(word + offset) ^ load64(topic0 + offset)
+        if not difference:
+            return code
+    return -1
+
+
+@subroutine
+def _select_event_rows(group: int, directory: int, program: int, pages: int, rows: int, work: int) -> int:
+    """List the rows that have the program's topic, clauses and sources, and return their number."""
+    code = _find_topic_code(group, directory, program + _TOPIC0, pages, work)
+    if code < 0:
+        return 0
+    clauses, clauses_stop = load64(program + _CLAUSES), load64(program + _CLAUSES_STOP)
+    count = select_rows(group, directory, clauses, clauses_stop, ALL_SOURCES, pages, rows, work)
+    codes = group + get_field(directory, layout.TOPIC0, layout.VALUES_OFFSET)
+    bitmap_offset = get_field(directory, layout.TOPIC0, layout.BITMAP_OFFSET)
+    bitmap, row_count = group + bitmap_offset, load32(directory + layout.ROW_COUNT_FIELD)
+    bit_width, has_nulls, selected_count = get_code_width(directory, layout.TOPIC0), False, 0
+    if bitmap_offset:
+        index_bitmap(bitmap, row_count, work)
+        has_nulls = get_value_index(bitmap, work, row_count - 1) < row_count - 1
+    for position in range(count):
+        index = row = load64(rows + 8 * position)
+        if has_nulls:
+            if not get_bit(bitmap, row):
+                continue
+            index = get_value_index(bitmap, work, row)
+        store64(rows + 8 * selected_count, row)
+        selected_count += unpack_value(codes, index, bit_width) == code
+    return select_sources(group, directory, load64(program + _SOURCE_MASK), rows, selected_count)
 
 
 @subroutine
@@ -231,14 +257,21 @@ def _read_dictionary_column(
     if bitmap_offset:
         index_bitmap(group + bitmap_offset, load32(directory + layout.ROW_COUNT_FIELD), ranks)
     output, is_checked = load64(slot + _OUTPUT), load64(slot + _IS_CHECKED)
+    # The dictionary exceeds the CPU's cache, so all words are requested before the first is read.
+    sources = work + SCRATCH_SLOT_SIZE
     for position in range(count):
         index = load64(rows + 8 * position)
         if bitmap_offset:
             index = get_value_index(group + bitmap_offset, ranks, index)
+        reference = references + words.REFERENCE_SIZE * unpack_value(codes, index, bit_width)
+        source = page_reader.locate_word(reference, pages)
+        if not source:
+            return False
+        prefetch(source)
+        store64(sources + 8 * position, source)
+    for position in range(count):
         word = output + WORD_SIZE * (start + position) if output else work
-        page_reader.read_word(
-            word, references + words.REFERENCE_SIZE * unpack_value(codes, index, bit_width), pages
-        )
+        words.unpack_word(word, load64(sources + 8 * position))
         if is_checked and _is_dirty(slot, word):
             return False
     return True
@@ -283,8 +316,6 @@ def _decode_rows(
 ) -> bool:
     """Append the listed rows to the program's outputs. Return False if one has another shape."""
     start, topic_count = load64(program + _ROW_COUNT), load64(program + _TOPIC_COUNT)
-    if _has_colliding_topic(group, directory, program + _TOPIC0, pages, work):
-        return False
     if topic_count and not (
         _count_present_rows(group, directory, layout.TOPIC0 + topic_count - 1, rows, count) == count
         and _count_present_rows(group, directory, layout.TOPIC0 + topic_count, rows, count) == 0
@@ -345,9 +376,7 @@ def _decode_words(
             store8(state, REJECTED)
             if not is_readable:
                 continue
-            clauses, source_mask = load64(program + _CLAUSES), load64(program + _SOURCE_MASK)
-            rows, stop = slots, load64(program + _CLAUSES_STOP)
-            count = select_rows(group, directory, clauses, stop, source_mask, pages, rows, work)
+            rows, count = slots, _select_event_rows(group, directory, program, pages, slots, work)
             if count and (first_block < blocks[0] or last_block > blocks[1]):
                 after, end = (blocks[0], -1, -1), (blocks[1], AFTER_LAST, AFTER_LAST)
                 rows, count = trim_rows(group, directory, rows, count, after, end, 1, work)

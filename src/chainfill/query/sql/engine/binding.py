@@ -31,6 +31,17 @@ class _CachedForm(NamedTuple):
     schema_digest: bytes
     query: PreparedQuery | None
     """None if the exact form depends on the values of the slots."""
+    inlined_text: str | None
+    """An equal query that needs no views, which take as long to create and drop as it takes to run."""
+
+
+class BoundQuery(NamedTuple):
+    catalog: Catalog
+    query: PreparedQuery
+    unsplit_query: PreparedQuery
+    """Equals `query`, and can run at once."""
+    needs_views: bool = False
+    """`query` can run only after `Catalog.create_tables`."""
 
 
 _forms: dict[str, _CachedForm] = {}
@@ -49,9 +60,7 @@ def bind_statement(
     return statement, catalog, prepared
 
 
-def bind_query(
-    database: Database, query: str, api: ApiClient, parameters: bytes | None
-) -> tuple[Catalog, PreparedQuery]:
+def bind_query(database: Database, query: str, api: ApiClient, parameters: bytes | None) -> BoundQuery:
     """`bind_statement`, which is skipped if this process has bound the query's shape to the same schemas."""
     parser = database.parser
     if parameters is not None and bind_parameters(parser, tree := parse_statement(parser, query), parameters):
@@ -69,11 +78,16 @@ def bind_query(
         prepared = form.query._replace(
             connection=database.connection, text=shape.insert_values(form.query.text)
         )
+        catalog.register_datasets()
+        if form.inlined_text is not None:
+            inlined = prepared._replace(text=shape.insert_values(form.inlined_text))
+            return BoundQuery(catalog, prepared, inlined, needs_views=True)
         catalog.create_tables(prepared.text)
-        return catalog, prepared
+        return BoundQuery(catalog, prepared, prepared)
     catalog.create_placeholders()
     if form is None or form.schema_digest != digest:
-        form = _CachedForm(references, digest, _bind_shape(database, catalog, shape))
+        exact = _bind_shape(database, catalog, shape)
+        form = _CachedForm(references, digest, exact, exact and _inline_tables(database, catalog, exact))
     if form.query is None:
         prepared = _bind_tree(database, catalog, query, parse_statement(parser, query))[1]
     else:
@@ -82,7 +96,20 @@ def bind_query(
         make_room(_forms)
         _forms[shape.text] = form
     catalog.replace_placeholders(prepared.text)
-    return catalog, prepared
+    return BoundQuery(catalog, prepared, prepared)
+
+
+def _inline_tables(database: Database, catalog: Catalog, query: PreparedQuery) -> str | None:
+    parser = database.parser
+    # This fails for a column that is qualified by its chain.
+    with suppress(InvalidRequestError, duckdb.Error):
+        if (
+            catalog.reads_rows
+            and catalog.inline_tables(tree := parser.parse_query(query.text))
+            and database.connection.sql(text := parser.format_query(tree)).types == query.types
+        ):
+            return text
+    return None
 
 
 def _bind_shape(database: Database, catalog: Catalog, shape: Shape) -> PreparedQuery | None:

@@ -8,7 +8,13 @@ from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.batches import BatchDataset
 from chainfill.query.sql.engine.database import CATALOG, UNION_SCHEMA, Database
 from chainfill.query.sql.engine.datasets import TableDataset
-from chainfill.query.sql.engine.syntax import Node, find_nodes
+from chainfill.query.sql.engine.syntax import (
+    Node,
+    create_subquery,
+    find_common_table,
+    find_nodes,
+    walk_scopes,
+)
 from chainfill.query.sql.identifiers import quote_identifier, quote_string
 from chainfill.query.sql.messages import References
 
@@ -65,9 +71,36 @@ class Catalog:
             self._placeholder_names.append(dataset.internal_name)
         self._create_views()
 
+    def inline_tables(self, tree: Node) -> bool:
+        """Replace each table by the query of its view. Return False if the query needs the views."""
+        if self._may_exclude_tables or self._references.reads_catalog or find_nodes(tree, "SHOW_REF"):
+            return False
+        nodes = walk_scopes(tree, {})
+        tables = [
+            node
+            for node, scope in nodes
+            if node.get("type") == "BASE_TABLE" and not find_common_table(node, scope)
+        ]
+        for table in tables:
+            if (
+                not (datasets := self.find_datasets(table))
+                or table["catalog_name"]
+                or table["sample"]
+                or table["at_clause"]
+            ):
+                return False
+            union = self._database.parser.parse_select(
+                format_union({item.internal_name: item for item in datasets})
+            )
+            subquery = create_subquery(
+                union, table["alias"] or table["table_name"], table["column_name_alias"]
+            )
+            table.clear()
+            table.update(subquery)
+        return True
+
     def create_tables(self, query: str) -> None:
-        """Replaces both steps with placeholders, for a query that needs no plan."""
-        self._register_datasets()
+        """Follows `register_datasets` in place of both steps with placeholders, if no plan is needed."""
         self._create_views()
         if self._may_exclude_tables:
             self.replace_placeholders(query)
@@ -100,9 +133,9 @@ class Catalog:
         self._drop_placeholders()
         if self._may_exclude_tables:
             self._mark_excluded_tables(query)
-        self._register_datasets()
+        self.register_datasets()
 
-    def _register_datasets(self) -> None:
+    def register_datasets(self) -> None:
         for dataset in self.datasets:
             self._connection.register(dataset.internal_name, dataset)
 

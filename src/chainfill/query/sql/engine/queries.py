@@ -5,7 +5,7 @@ from contextlib import suppress
 import duckdb
 
 from chainfill.query.sql.engine.api_client import ApiClient
-from chainfill.query.sql.engine.binding import bind_query
+from chainfill.query.sql.engine.binding import BoundQuery, bind_query
 from chainfill.query.sql.engine.catalog import Catalog
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.planner import distribute_query
@@ -13,9 +13,11 @@ from chainfill.query.sql.engine.results import PreparedQuery, encode_file, fetch
 from chainfill.query.sql.messages import Column, QueryRequest, Result
 
 
-def _split_query(database: Database, catalog: Catalog, api: ApiClient, query: PreparedQuery) -> PreparedQuery:
+def _split_query(database: Database, bound: BoundQuery, api: ApiClient) -> PreparedQuery:
     """Move what can run on the storage nodes into fragments."""
-    parser = database.parser
+    parser, catalog, query = database.parser, bound.catalog, bound.query
+    if bound.needs_views:
+        catalog.create_tables(query.text)
     if catalog.reads_rows and distribute_query(
         database, catalog, api, tree := parser.parse_query(query.text)
     ):
@@ -43,13 +45,14 @@ def _fetch_directly(catalog: Catalog, api: ApiClient, query: PreparedQuery, max_
 
 def run_query(database: Database, request: QueryRequest, api: ApiClient) -> Result:
     """Raises `InvalidRequestError` or `duckdb.Error`."""
-    catalog, query = bind_query(database, request.query, api, request.parameters)
+    bound = bind_query(database, request.query, api, request.parameters)
+    query = bound.query
     columns = [Column(name, str(type_)) for name, type_ in zip(query.names, query.types, strict=True)]
     if request.file_format is None:
         max_rows = database.limits.max_rows
-        rows = _fetch_directly(catalog, api, query, max_rows)
-        return Result(columns, rows or fetch_json_rows(_split_query(database, catalog, api, query), max_rows))
-    query = _split_query(database, catalog, api, query)
+        rows = _fetch_directly(bound.catalog, api, bound.unsplit_query, max_rows)
+        return Result(columns, rows or fetch_json_rows(_split_query(database, bound, api), max_rows))
+    query = _split_query(database, bound, api)
     # Other programs do not know DuckDB's extension types.
     database.connection.execute("SET arrow_lossless_conversion = false")
     database.cleanups.callback(database.connection.execute, "SET arrow_lossless_conversion = true")

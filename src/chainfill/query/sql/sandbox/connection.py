@@ -20,6 +20,8 @@ MEMORY_OVERHEAD_MIB = 1536
 """For libraries and scan buffers, which DuckDB's own limit does not count."""
 MAX_FRAME_BYTES = 1 << 30
 MAX_NICENESS = 19
+SEND_BUFFER_BYTES = 1 << 20
+"""A batch fits, so that sending it takes no switch between the two processes."""
 
 
 class SandboxConnection:
@@ -76,9 +78,9 @@ async def connect_sandbox(
     """Leaving early ends the process. It gets the lowest priority once it has used `priority_cpu_seconds`."""
     connection = None
     try:
-        reader, writer = await asyncio.open_unix_connection(
-            sock=await asyncio.to_thread(connect), limit=1 << 20
-        )
+        client = await asyncio.to_thread(connect)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
+        reader, writer = await asyncio.open_unix_connection(sock=client, limit=1 << 20)
         try:
             async with asyncio.timeout(START_TIMEOUT_SECONDS):
                 pid, is_confined = map(int, (await read_frame(reader, 16)).split())
