@@ -27,6 +27,7 @@ from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 
 SETTLING_SECONDS = 10
+MAX_IDLE_CORES = 0.4
 CHECKED_POOL_COUNT = 3
 """Each takes the simulator a pass over the chain. All pools' totals are checked as well."""
 ANALYST_QUERIES = {
@@ -163,12 +164,16 @@ def start_node(stack, directory, options):
     settings = {"chain.child_count": round(9_000_000 * options.scale)}
     simulator = Simulator(directory, "full", settings, seed=options.seed, scale=options.scale, node_count=6)
     stack.enter_context(simulator).chain.run_action("pause")
-    config_text = simulator.config_path.read_text().replace("chain_id =", "recheck = false\nchain_id =")
+    config_text = simulator.config_path.read_text().replace(
+        "chain_id =", f"{options.chain_options}\nchain_id ="
+    )
     api_text = f"[api]\nsql_threads = {options.sql_threads}\nsql_timeout_seconds = 120\n"
     simulator.config_path.write_text(f"{config_text}\n{api_text}")
     indexer = stack.enter_context(Indexer(simulator.config_path, directory, "run", options.workers))
     print(f"{indexer.start().wait_for_head(timeout=3600)['event_count']:,} events, seed {options.seed}")
     time.sleep(SETTLING_SECONDS)
+    while CpuMeter(indexer.process.pid).measure(lambda: time.sleep(2))[1] > 2 * MAX_IDLE_CORES:
+        print("Waiting for the node to finish its indexes", flush=True)
     return indexer.api_urls[0], simulator.chain, indexer.process.pid
 
 
@@ -180,6 +185,7 @@ def main():
     add("--workers", type=int, default=12)
     add("--sql-threads", type=int, default=6)
     add("--repeats", type=int, default=3)
+    add("--chain-options", default="recheck = false", help="TOML; empty for a release without that key")
     add("--only", default="", help="a regular expression for the labels")
     add("--databases", action="store_true", help="also PostgreSQL and ClickHouse; see databases.py")
     add("--api-url", help="of a running node, with --simulator-url and --pid")
