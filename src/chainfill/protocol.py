@@ -15,15 +15,18 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
+from chainfill.ingest.calls.requests import CallRequest
 from chainfill.ingest.sources.portal.messages import PortalAccess, PortalReport
 from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
 from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.config.derived import CallDefinition
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.model.logs.batch import PackedLogs
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Permit, PermitRequest
+from chainfill.rpc.execution_errors import ExecutionError
 
 WORKER_PATH = "/v1/worker"
 STORE_ID_HEADER = "Chainfill-Store-Id"
@@ -362,6 +365,30 @@ class RevokePrefetchedPermits(Struct, frozen=True, tag=17):
     chain: str
 
 
+class ExecuteCalls(Struct, frozen=True, tag=50):
+    """The worker answers with `CallOutputs`, until it leaves the chain."""
+
+    chain: str
+    task_id: str
+    call: CallDefinition
+    requests: list[CallRequest]
+    priority: int
+
+
+class CallOutputs(Struct, frozen=True, tag=51):
+    """Of the task's next requests. An `error` ends the task."""
+
+    chain: str
+    task_id: str
+    outputs: list[bytes | ExecutionError]
+    error: str | None = None
+
+
+class CancelCalls(Struct, frozen=True, tag=52):
+    chain: str
+    task_id: str
+
+
 def list_endpoint_labels(chain: ChainConfig) -> tuple[str, ...]:
     """They are the same on every node, whichever URLs that has for the endpoints."""
     return tuple(endpoint.stored_label or "" for endpoint in chain.endpoints)
@@ -404,6 +431,7 @@ WorkerMessage = (
     | AcquirePermit
     | CancelPermit
     | ReportCall
+    | CallOutputs
 )
 LeaderMessage = (
     LeaderHeartbeat
@@ -419,6 +447,8 @@ LeaderMessage = (
     | GrantPermit
     | ShedTasks
     | RevokePrefetchedPermits
+    | ExecuteCalls
+    | CancelCalls
 )
 
 WORKER_DECODER = msgspec.msgpack.Decoder(list[WorkerMessage])

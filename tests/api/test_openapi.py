@@ -68,8 +68,8 @@ async def check_get_routes(server, description, is_selected):
 async def test_described_parameters_are_accepted_and_responses_match(server, leader):
     await leader.reorganize(108, length=2)
     description = await server.get("/openapi.json")
-    # test_views.py checks the others, on a chain that has a view.
-    await check_get_routes(server, description, lambda path: "{view}" not in path)
+    # test_views.py and test_postgres_calls.py request the others, on chains that have such tables.
+    await check_get_routes(server, description, lambda path: "{view}" not in path and "{name}" not in path)
 
     responses = description["paths"]["/v1/chains/{chain}/events"]["get"]["responses"]
     cursor = (await server.get("events", from_block=110))["poll_cursor"]

@@ -73,3 +73,13 @@ def test_table_is_loaded_through_its_own_last_block_and_a_calls_table_alone():
     loads = plan_loads(update, dict.fromkeys("abcdef", 990))
 
     assert summarize_loads(loads) == [("c", 991, 995), ("ab", 991, 1000), ("e", 991, 1000), ("f", 991, 1000)]
+
+
+def test_range_is_replaced_only_below_the_last_block_and_in_a_calls_table_alone():
+    update = build_update({name: [(10, 20)] for name in "abcd"})
+    update.tables[2].is_call, update.tables[3].last_block = True, 19
+
+    watermarks, replacements = plan_correction(update, dict.fromkeys("abcd", 990))
+
+    assert watermarks == {"a": 990, "b": 990, "c": 990, "d": 9}
+    assert summarize_loads(replacements) == [("ab", 10, 20), ("c", 10, 20)]

@@ -11,6 +11,7 @@ from aiohttp import web
 from chainfill.api import models
 from chainfill.api.middleware import OPEN_ROUTES
 from chainfill.api.parameters import (
+    CALL_PARAMETERS,
     CHANGE_PARAMETERS,
     CHILD_PARAMETERS,
     EVENT_PARAMETERS,
@@ -102,7 +103,7 @@ def _describe_path(
 ) -> tuple[str, Json]:
     path_parameters = [
         {"name": item, "in": "path", "required": True, "schema": {"type": "string"}}
-        for item in ("chain", "view")
+        for item in ("chain", "view", "name")
         if f"{{{item}}}" in path
     ]
     operation: Json = {
@@ -156,6 +157,13 @@ def _describe_paths() -> Json:
             "Contracts that the factories created",
             _describe_json("ChildPage"),
             _describe_filters(CHILD_PARAMETERS),
+        ),
+        _describe_path(
+            f"{chain}/calls/{{name}}",
+            "copyCallRows",
+            "The rows of a calls table, as format=copy has those of events",
+            _describe_text(CONTENT_TYPES["copy"]),
+            _describe_parameters(CALL_PARAMETERS),
         ),
         _describe_path(f"{chain}/views", "listViews", "Views with their columns", _describe_json("ViewList")),
         _describe_path(

@@ -108,6 +108,7 @@ EVENT_PARAMETERS = (
     *_ANCHOR,
 )
 CHANGE_PARAMETERS = ("to_block", "cursor", "timeout")
+CALL_PARAMETERS = ("from_block", "to_block", "timeout", *_ANCHOR)
 VIEW_PARAMETERS = ("to_block", "order", "limit", "cursor", "timeout")
 CHILD_PARAMETERS = (*_COMMON, "parent", "order", "limit", "cursor")
 

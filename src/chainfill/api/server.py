@@ -19,6 +19,7 @@ from chainfill.api.jsonrpc import websocket as websocket_routes
 from chainfill.api.middleware import add_common_headers, handle_request, is_server_error
 from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
 from chainfill.api.responses import IDLE_TIMEOUT_SECONDS
+from chainfill.api.routes import calls as call_routes
 from chainfill.api.routes import changes as change_routes
 from chainfill.api.routes import dashboard as dashboard_routes
 from chainfill.api.routes import events as event_routes
@@ -56,6 +57,7 @@ def create_application(context: Context) -> web.Application:
     application.on_response_prepare.append(add_common_headers)
     application.add_routes(event_routes.routes)
     application.add_routes(view_routes.routes)
+    application.add_routes(call_routes.routes)
     application.add_routes(change_routes.routes)
     application.add_routes(status_routes.routes)
     application.add_routes(stream_routes.routes)

@@ -9,6 +9,7 @@ from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.errors import UnavailableError
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.selection import Selection
+from chainfill.query.sql.call_table import CallTable, list_call_tables
 from chainfill.query.sql.children_table import create_children_table
 from chainfill.query.sql.derived_tables import DerivedTable
 from chainfill.query.sql.identifiers import qualify_table_name
@@ -31,6 +32,7 @@ def list_all_tables(definition: ChainDefinition) -> list[AnyTable]:
         *list_tables(definition),
         create_chain_table(definition),
         create_children_table(definition),
+        *list_call_tables(definition),
     ]
 
 
@@ -78,6 +80,7 @@ class SqlCatalog:
             return
         first_tables: dict[str, EventTable] = {}
         first_views: dict[str, ViewTable] = {}
+        first_calls: dict[str, CallTable] = {}
         for chain, selection in selections.items():
             for table in selection.get_filter(definitions[chain]).values():
                 if isinstance(table, EventTable) and table.name.lower() in names:
@@ -92,6 +95,13 @@ class SqlCatalog:
                     if first_view.sql != table.view.sql:
                         raise UnavailableError(
                             f"View {table.name} differs between the chains until they all have the new "
+                            "config. Name its chain, or retry then."
+                        )
+                elif isinstance(table, CallTable) and table.name.lower() in names:
+                    first_call = first_calls.setdefault(table.name.lower(), table)
+                    if first_call.declaration != table.declaration:
+                        raise UnavailableError(
+                            f"calls.{table.name} differs between the chains until they all have the new "
                             "config. Name its chain, or retry then."
                         )
 

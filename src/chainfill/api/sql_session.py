@@ -18,6 +18,7 @@ from chainfill.query.bulk.sockets import Role
 from chainfill.query.errors import (
     IncompleteRangeError,
     InvalidRequestError,
+    MissingDerivedRowsError,
     MissingTimestampsError,
     QueryError,
     UnavailableError,
@@ -86,6 +87,9 @@ class SqlSession:
     async def wait_for_chain(self, error: ChainNotReadyError) -> None:
         """Return when another run may succeed, or raise a `QueryError` at the request's deadline."""
         chain, request = error.chain, self._range_requests[error.chain]
+        if isinstance(error.cause, MissingDerivedRowsError):
+            # These trail the watermark, so a run at a newer block would wait again.
+            self._range_requests[chain] = replace(request, to_block=self.pins[chain].last_block)
         if not isinstance(error.cause, MissingTimestampsError):
             await chain.reader.pin(request, self._selections[chain])
         elif not await chain.reader.wait_for_timestamps(self.pins[chain].snapshot, request.deadline):
@@ -221,6 +225,7 @@ class SqlSession:
         return TableContext(
             snapshot=pinned.snapshot,
             last_block=pinned.last_block,
+            blobs=self._context.blobs,
             readers=self._context.readers,
             child_lister=self._context.child_lister,
             child_index=chain.children,

@@ -9,6 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from chainfill.coordinator.call_delegation import CallDelegator
 from chainfill.coordinator.committer import CommitCallback, Committer, PutsContext
 from chainfill.coordinator.deployment_checker import check_deployments
 from chainfill.coordinator.derived.driver import DerivedDriver
@@ -173,8 +174,13 @@ class ChainLeader:
             self._head.network_guard.call_when_verified,
             self._has_backlog,
         )
+        self.calls = CallDelegator(replica.chain_key, self._client)
         self.derived = DerivedDriver(
-            replica, self.committer, blobs, partial(create_fetcher, self._client), self._has_backlog
+            replica,
+            self.committer,
+            blobs,
+            partial(create_fetcher, self._client, self.calls.execute_calls),
+            self._has_backlog,
         )
         self.verification = VerificationDriver(
             chain,

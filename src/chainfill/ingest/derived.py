@@ -1,11 +1,14 @@
 """What the fetchers of transaction fields and of contract calls have in common."""
 
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple, Protocol
 
 import pyarrow as pa
 
-from chainfill.metastore.derived import DerivedTimeline, Timelines
+from chainfill.metastore.derived import DerivedTimeline, Timelines, TimelineSpec
 from chainfill.model.logs import LogBatch
+
+PrefixCommitter = Callable[[int, pa.Table], Awaitable[None]]
 
 
 class FetchRequest(NamedTuple):
@@ -17,6 +20,9 @@ class FetchRequest(NamedTuple):
     """If it is ordered, it is complete below `logs`. Its rows from their first block on must be ignored."""
     reusable_timelines: Timelines | None
     """All of the chain, as of the same state as `logs`. None if stored rows may be wrong."""
+    spec: TimelineSpec
+    commit_prefix: PrefixCommitter | None = None
+    """Takes a last block and the rows through it, which the result then omits. It may raise."""
 
 
 class RowFetcher(Protocol):

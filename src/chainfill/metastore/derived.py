@@ -28,6 +28,7 @@ from chainfill.metastore.manifest import (
     TimelineIdentity,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog
+from chainfill.model.abi.model import Event
 from chainfill.model.config.derived import TRANSACTION_FIELDS, CallDefinition
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 
@@ -43,6 +44,8 @@ class TimelineSpec(NamedTuple):
     start_block: int
     call: CallDefinition | None = None
     """None for transaction fields."""
+    source_events: tuple[Event, ...] = ()
+    """Of the call's source."""
 
     @property
     def is_volatile(self) -> bool:
@@ -111,9 +114,10 @@ def _build_spec(
     used_fields = {name for source in sources for name in source.transaction_fields or ()}
     fields = () if call else tuple(name for name in TRANSACTION_FIELDS if name in used_fields)
     key = sha256(" ".join([call.fingerprint if call else "", *fields, *sorted(parts)]).encode())
-    identity = TimelineIdentity(parts, call is not None and call.timing != "every_event", fields)
+    function = f"{call.function.inputs.signature}{' latest' * (call.timing == 'latest')}" if call else ""
+    identity = TimelineIdentity(parts, call is not None and call.timing != "every_event", fields, function)
     names, start_block = tuple(item.name for item in sources), min(item.start_block for item in sources)
-    return TimelineSpec(key.hexdigest()[:16], identity, names, start_block, call)
+    return TimelineSpec(key.hexdigest()[:16], identity, names, start_block, call, sources[0].events)
 
 
 def get_timeline(timelines: Timelines, spec: TimelineSpec) -> DerivedTimeline:

@@ -514,6 +514,8 @@ class TimelineIdentity(Struct, frozen=True, array_like=True):
     """The rows of a block also depend on the logs of all earlier blocks."""
     transaction_fields: tuple[TransactionField, ...] = ()
     """Empty for a contract call."""
+    function: str = ""
+    """Timelines with the same one have the same result for a block, a contract and arguments."""
 
 
 class SaveDerivedPages(Struct, frozen=True, array_like=True, tag=100):

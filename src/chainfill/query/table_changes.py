@@ -9,15 +9,19 @@ from msgspec import Struct
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope
 from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.derived import get_frontier, list_timeline_specs
 from chainfill.metastore.manifest import Change, ChangeReason
 from chainfill.metastore.refetched_rows import find_row_changes
+from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.changed_rows import narrow_change
 from chainfill.query.cursor_checks import list_data_changes
+from chainfill.query.export.call_copy import list_call_columns
 from chainfill.query.export.copy_encoder import list_copy_columns
 from chainfill.query.filters import build_event_filter
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.selection import Selection
+from chainfill.query.sql.call_table import list_call_tables
 from chainfill.query.sql.tables import EventTable, list_tables
 from chainfill.table_feed import ChangedBlocks, TableUpdate
 
@@ -31,6 +35,8 @@ class FeedCursor(Struct, frozen=True, array_like=True):
     config_version: str
     position: FeedPosition
     to_block: int | None
+    frontiers: tuple[int, ...] = ()
+    """Of the derived timelines, so that the cursor changes when one of them advances."""
 
 
 async def narrow_table_changes(
@@ -81,16 +87,64 @@ def list_table_updates(
             changes = data_changes + (narrowed or {}).get(table.name, config_changes)
             relevant = filter(_build_scope(table, (previous, definition)).is_affected_by, changes)
             ranges = [(change.ancestor_block + 1, change.last_block) for change in relevant]
-        # The watermark has fallen below these blocks, which are known to lack logs.
-        if (first_block := state.get_first_incomplete_block()) < MAX_BLOCK:
-            ranges.append((first_block, MAX_BLOCK))
-        blocks = [
-            ChangedBlocks(first, last if last < MAX_BLOCK else None) for first, last in BlockSet(ranges)
-        ]
+        blocks = _list_changed_blocks(state, ranges)
         updates.append(
             TableUpdate(table.name, table.source, table.event.name, list_copy_columns(table), blocks)
         )
     return updates
+
+
+def list_frontiers(snapshot: Snapshot, to_block: int | None) -> tuple[int, ...]:
+    """Return that of each of `list_timeline_specs`, or -1 for none."""
+    frontiers = (
+        get_frontier(snapshot.derived, [spec], to_block) for spec in list_timeline_specs(snapshot.definition)
+    )
+    return tuple(-1 if frontier is None else frontier for frontier in frontiers)
+
+
+def list_call_updates(
+    state: ChainState, definition: ChainDefinition, cursor: FeedCursor | None, next_cursor: FeedCursor
+) -> list[TableUpdate]:
+    """Like `list_table_updates`, for the `[calls]` tables."""
+    changes: list[Change] = []
+    previous_keys = {}
+    if cursor is not None and (previous := state.find_definition(cursor.config_version)):
+        changes = list_data_changes(state, cursor.position, cursor.config_version)
+        changes += state.list_lost_blocks(cursor.position, cursor.to_block or 0)
+        previous_keys = {table: table.get_spec(previous).key for table in list_call_tables(previous)}
+    frontiers = dict(
+        zip((spec.key for spec in list_timeline_specs(definition)), next_cursor.frontiers, strict=True)
+    )
+    updates = []
+    for table in list_call_tables(definition):
+        spec, ranges = table.get_spec(definition), [(0, MAX_BLOCK)]
+        if previous_keys.get(table) == spec.key:
+            relevant = (
+                item for item in changes if item.sources is None or item.sources & spec.identity.parts
+            )
+            ranges = [
+                (item.ancestor_block + 1, MAX_BLOCK if spec.identity.is_ordered else item.last_block)
+                for item in relevant
+            ]
+        update = TableUpdate(
+            table.name,
+            table.call.source_name,
+            table.call.event.name,
+            list_call_columns(table),
+            _list_changed_blocks(state, ranges),
+            is_call=True,
+        )
+        if frontiers[spec.key] != next_cursor.to_block:
+            update.last_block = frontiers[spec.key]
+        updates.append(update)
+    return updates
+
+
+def _list_changed_blocks(state: ChainState, ranges: list[tuple[int, int]]) -> list[ChangedBlocks]:
+    # The watermark has fallen below these blocks, which are known to lack logs.
+    if (first_block := state.get_first_incomplete_block()) < MAX_BLOCK:
+        ranges = [*ranges, (first_block, MAX_BLOCK)]
+    return [ChangedBlocks(first, last if last < MAX_BLOCK else None) for first, last in BlockSet(ranges)]
 
 
 def find_reorg_block(state: ChainState, cursor: FeedCursor) -> int | None:

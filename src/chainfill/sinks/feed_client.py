@@ -79,7 +79,7 @@ class FeedClient:
         if has_all_tables or len(urlencode(parameters, doseq=True)) > MAX_FILTER_BYTES:
             parameters = {}
         resource, parameters = "events", parameters | {"format": "copy"}
-        if tables[0].is_call:
+        if any(table.is_call for table in tables):
             resource, parameters = f"calls/{quote(tables[0].name, safe='')}", {}
         parameters |= {"from_block": first_block, "to_block": last_block}
         parameters |= {"branch_epoch": update.branch_epoch, "anchor_block": last_block}

@@ -65,26 +65,30 @@ class Correction(NamedTuple):
     """Ranges below the watermarks, whose rows are replaced in the same transaction."""
 
 
+def _get_request_key(table: TableUpdate) -> str:
+    """One request has the rows of several event tables, or of one `[calls]` table."""
+    return table.name if table.is_call else ""
+
+
 def plan_correction(update: ChainUpdate, watermarks: Mapping[str, int]) -> Correction:
     """Return what brings the tables with `watermarks` to the state of `update`.
 
-    Only finalized ranges are replaced, since a rollback must not wait for rows that may be refused.
+    Only finalized ranges with their derived data are replaced, since a rollback must not wait for rows.
     """
     finalized_block = NO_WATERMARK if update.finalized_block is None else update.finalized_block
     corrected = {}
-    replacements: dict[tuple[int, int], Load] = {}
+    replacements: dict[tuple[int, int, str], Load] = {}
     for table in update.tables:
         watermark = watermarks.get(table.name, NO_WATERMARK)
+        end_block = finalized_block if table.last_block is UNSET else min(finalized_block, table.last_block)
         for change in table.changed_blocks:
-            if (
-                change.last_block is None
-                or change.last_block >= watermark
-                or change.last_block > finalized_block
-            ):
+            if change.last_block is None or change.last_block >= watermark or change.last_block > end_block:
                 watermark = min(watermark, change.first_block - 1)
                 break
             blocks = change.first_block, change.last_block
-            replacements.setdefault(blocks, Load([], *blocks)).tables.append(table)
+            replacements.setdefault((*blocks, _get_request_key(table)), Load([], *blocks)).tables.append(
+                table
+            )
         corrected[table.name] = watermark
     return Correction(corrected, list(replacements.values()))
 
@@ -117,8 +121,7 @@ def plan_loads(
             last_block = (
                 update.to_block if table.last_block is UNSET else min(update.to_block, table.last_block)
             )
-            # One request has the rows of several event tables, or of one `[calls]` table.
-            groups[watermarks[table.name], last_block, table.name if table.is_call else ""].append(table)
+            groups[watermarks[table.name], last_block, _get_request_key(table)].append(table)
     for (watermark, last_block, _), tables in sorted(groups.items()):
         if last_block <= watermark:
             continue

@@ -18,9 +18,11 @@ from chainfill.model.config.model import ChainConfig, Config, Endpoint
 from chainfill.protocol import (
     AssignTask,
     AssignVerification,
+    CancelCalls,
     CancelTask,
     ChainFailed,
     ChainUpdate,
+    ExecuteCalls,
     Heartbeat,
     Hello,
     JoinChain,
@@ -52,6 +54,7 @@ from chainfill.storage import (
 )
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.tasks.calls import CallRunner
 from chainfill.worker.tasks.runner import TaskRunner, WorkerResources
 from chainfill.worker.tasks.sinks import SinkPool
 from chainfill.worker.tasks.spool import SpoolSpace
@@ -92,6 +95,7 @@ class Worker:
             SpoolSpace(settings.scratch_directory),
             MergeBudget(spill_directory=settings.scratch_directory),
         )
+        self._calls = CallRunner(self._resources, group, self._report_failure)
         self._chains: dict[str, ChainConfig] = {}
         """By chain key, as of its last join."""
         self._views: dict[str, ChainView] = {}
@@ -159,6 +163,8 @@ class Worker:
         for task_id, (verification, _) in list(self._verifications.items()):
             if verification.chain == chain_key:
                 self._cancel_task(self._verifications.pop(task_id)[1])
+        for task in self._calls.list_tasks(chain_key):
+            self._cancel_task(task)
         for key in [key for key in self._probes if key[0] == chain_key]:
             self._cancel_task(self._probes.pop(key))
 
@@ -264,6 +270,10 @@ class Worker:
             case AssignVerification(verification) if verification.chain not in self._discarded_chains:
                 with self._guard_view(verification.chain):
                     self._start_verification(verification)
+            case ExecuteCalls(chain_key):
+                self._calls.start_task(message, self._chains.get(chain_key))
+            case CancelCalls(_, task_id):
+                self._calls.cancel_task(task_id)
             case CancelTask(task_id) if task_id in self._verifications:
                 self._verifications.pop(task_id)[1].cancel()
             case CancelTask(task_id) if task_id in self._runners:

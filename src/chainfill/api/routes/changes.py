@@ -17,6 +17,8 @@ from chainfill.query.snapshots import ChainReader
 from chainfill.query.table_changes import (
     FeedCursor,
     find_reorg_block,
+    list_call_updates,
+    list_frontiers,
     list_table_updates,
     narrow_table_changes,
 )
@@ -34,7 +36,13 @@ def _read_position(
     if previous is not None and previous.namespace == namespace:
         reader.check_epoch(previous.position.epoch)
     to_block = snapshot.finalized_block if is_finalized_only else reader.get_confirmed_block(snapshot)
-    return snapshot, FeedCursor(namespace, snapshot.definition.version, snapshot.feed_position, to_block)
+    return snapshot, FeedCursor(
+        namespace,
+        snapshot.definition.version,
+        snapshot.feed_position,
+        to_block,
+        list_frontiers(snapshot, to_block),
+    )
 
 
 def _is_current(reader: ChainReader) -> bool:
@@ -74,7 +82,10 @@ async def get_changes(request: web.Request) -> web.Response:
             related = None  # The first entry after the loss has arrived meanwhile.
         latest_block = snapshot.watermark if to_block == "finalized" else cursor.to_block
         update = ChainUpdate(
-            tables=list_table_updates(reader.replica.state, snapshot.definition, related, narrowed),
+            tables=[
+                *list_table_updates(reader.replica.state, snapshot.definition, related, narrowed),
+                *list_call_updates(reader.replica.state, snapshot.definition, related, cursor),
+            ],
             cursor=encode_cursor(cursor),
             to_block=cursor.to_block,
             finalized_block=snapshot.finalized_block,

@@ -18,11 +18,15 @@ STEP_SECONDS = 1.0
 class StepSizer:
     """Chooses the number of logs whose rows are fetched and committed together."""
 
-    def __init__(self) -> None:
-        self.log_count = FIRST_STEP_LOG_COUNT
+    def __init__(self, commits_prefixes: bool = False) -> None:
+        """With `commits_prefixes`, a slow step still progresses, so only failures shrink the steps."""
+        self._commits_prefixes = commits_prefixes
+        self.log_count = MAX_STEP_LOG_COUNT if commits_prefixes else FIRST_STEP_LOG_COUNT
 
     def record_success(self, log_count: int, seconds: float) -> None:
-        if seconds > 4 * STEP_SECONDS:
+        if self._commits_prefixes:
+            self.log_count = min(16 * self.log_count, MAX_STEP_LOG_COUNT)
+        elif seconds > 4 * STEP_SECONDS:
             self.log_count = max(1, min(self.log_count, log_count) // 2)
         elif seconds < 2 * STEP_SECONDS:
             factor = 4 if seconds < STEP_SECONDS / 2 else 2

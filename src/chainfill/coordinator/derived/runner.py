@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from chainfill.coordinator.derived.planning import StepSizer, choose_merge
 from chainfill.coordinator.timestamps.fetcher import BACKGROUND_PRIORITY, URGENT_PRIORITY_BEHIND_BACKFILL
-from chainfill.ingest.derived import FetchRequest, RowFetcher
+from chainfill.ingest.derived import FetchRequest, PrefixCommitter, RowFetcher
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.derived import DerivedTimeline, TimelineSpec, get_timeline, list_timeline_specs
@@ -21,7 +21,7 @@ from chainfill.metastore.manifest import InlineBlob
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.operations import AppendDerivedRows
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.model.config.model import ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.query.errors import QueryError
 from chainfill.query.filters import build_event_filter
@@ -46,6 +46,8 @@ MAX_TIMELINE_RANGE_COUNT = 8192
 MAX_INLINE_PAGE_COUNT = 64
 REQUEST_SECONDS = 3.0
 """How long a request starts further steps. A query that still waits has repeated it by then."""
+MAX_STEP_SECONDS = 15.0
+"""Then a step ends with its next prefix, and the rest gets a new priority."""
 MERGE_INTERVAL_SECONDS = 2.0
 FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 10.0
 
@@ -71,13 +73,17 @@ class _Step(NamedTuple):
     logs: LogBatch
 
 
+class _StepEndedError(Exception):
+    """The rest of the step is left to another."""
+
+
 class TimelineRunner:
     def __init__(self, context: RunnerContext, spec: TimelineSpec, fetcher: RowFetcher) -> None:
         self.spec = spec
         self._context = context
         self._state = context.state
         self._fetcher = fetcher
-        self._sizer = StepSizer()
+        self._sizer = StepSizer(commits_prefixes=spec.call is not None)
         self._claimed_blocks = BlockSet()
         """Of the running steps."""
         self._claim_lock = asyncio.Lock()
@@ -101,8 +107,11 @@ class TimelineRunner:
                     tasks.create_task(self._repeat_steps(self._choose_history_blocks))
 
     async def serve_request(self, blocks: Sequence[int]) -> None:
+        """For a call, `blocks` are the ends of a range."""
         deadline = self._request_deadline = time.monotonic() + REQUEST_SECONDS
-        requested = BlockSet((block, block) for block in blocks)
+        requested = BlockSet(
+            [(blocks[0], blocks[-1])] if self.spec.call else zip(blocks, blocks, strict=True)
+        )
         while not self.spec.identity.is_ordered and time.monotonic() < deadline:
             async with self._guard_step(min(blocks)):
                 async with self._claim_lock:
@@ -234,20 +243,40 @@ class TimelineRunner:
 
     async def _run_step(self, step: _Step, priority: int) -> bool:
         """Return whether it was committed. Its blocks are claimed."""
+        remaining, deadline = BlockSet(step.ranges), time.monotonic() + MAX_STEP_SECONDS
+
+        async def commit_prefix(last_block: int, rows: pa.Table) -> None:
+            if ranges := [(first, min(last, last_block)) for first, last in remaining if first <= last_block]:
+                if (
+                    not await self._commit_rows(step._replace(ranges=ranges), rows)
+                    or time.monotonic() > deadline
+                ):
+                    raise _StepEndedError
+                remaining.remove(0, last_block)
+
         try:
-            return await self._commit_rows(step, await self._fetch_rows(step, priority, may_reuse=True))
+            rows = await self._fetch_rows(step, priority, may_reuse=True, commit_prefix=commit_prefix)
+            return await self._commit_rows(step._replace(ranges=list(remaining)), rows)
+        except _StepEndedError:
+            return time.monotonic() > deadline
         finally:
             for blocks in step.ranges:
                 self._claimed_blocks.remove(*blocks)
 
-    async def _fetch_rows(self, step: _Step, priority: int, may_reuse: bool) -> pa.Table | None:
+    async def _fetch_rows(
+        self, step: _Step, priority: int, may_reuse: bool, commit_prefix: PrefixCommitter | None = None
+    ) -> pa.Table | None:
         if not step.logs:
             return None
         timelines, start_time = step.snapshot.derived, time.monotonic()
         timeline = get_timeline(timelines, self.spec)
+        if self.spec.identity.is_ordered:  # The page that the step replaces may be damaged.
+            timeline = timeline.slice_blocks(0, step.ranges[0][0] - 1)
         try:
             rows = await self._fetcher.fetch_rows(
-                FetchRequest(step.logs, priority, timeline, timelines if may_reuse else None)
+                FetchRequest(
+                    step.logs, priority, timeline, timelines if may_reuse else None, self.spec, commit_prefix
+                )
             )
         except RpcError:
             self._sizer.record_failure(len(step.logs))
@@ -292,9 +321,12 @@ class TimelineRunner:
     @contextlib.asynccontextmanager
     async def _guard_step(self, first_block: int) -> AsyncIterator[None]:
         """End the block at a failure, which stalls only this timeline."""
+        is_stored = not self._get_timeline().list_gaps(first_block, first_block)
         try:
             yield
         except (RpcError, ObjectStoreError, QueryError) as error:
+            if not is_stored:  # The step may have committed a prefix.
+                first_block = self._get_timeline().list_gaps(first_block, MAX_BLOCK)[0][0]
             if not self._failures:
                 logger.warning("Cannot fetch %s from block %d on: %s", self.spec.label, first_block, error)
             self._failures[first_block] = str(error)

@@ -24,6 +24,7 @@ from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import (
     AcceptJoin,
     AcquirePermit,
+    CallOutputs,
     CancelPermit,
     CancelTask,
     ChainFailed,
@@ -75,6 +76,7 @@ class _ServedChain:
         """Of the workers that have joined the chain, each with its `verification_chains`."""
         self.assigner = TaskAssigner(chain, permits, self.sessions.keys())
         self.verifier = VerificationAssigner(chain, self.sessions)
+        chain.calls.sessions = self.sessions.keys()
         self.first_error: asyncio.Future[Exception] = asyncio.get_running_loop().create_future()
         self.worker_boundary = FaultBoundary("A worker")
         self.adoption_time = time.monotonic()
@@ -272,6 +274,7 @@ class Dispatcher:
             ]:
                 served.verifier.release_task(task_id)
         del served.sessions[session]
+        chain.calls.release_tasks(session)
         session.leave_chain(chain.key, chain.name)
 
     def _close_session(self, session: WorkerSession) -> None:
@@ -319,6 +322,8 @@ class Dispatcher:
                 served.verifier.release_task(task_id, error)
             case VerificationReport(task_id=task_id) if task_id in session.verification_chains:
                 chain.verification.submit_report(message, partial(_send_commit_result, session, message.id))
+            case CallOutputs():
+                chain.calls.handle_outputs(message)
             case LateChild():
                 chain.report_late_child(message)
             case ChainFailed():
@@ -383,6 +388,7 @@ class Dispatcher:
                 session.unreachable_chains.discard(key)
             elif key not in session.unreachable_chains:
                 session.unreachable_chains.add(key)
+                served.chain.calls.release_tasks(session)
                 logger.warning(
                     "Worker %s cannot reach the endpoints of chain %s; moving its tasks",
                     session.name,

@@ -61,6 +61,16 @@ class CallExecutor:
         return _Execution(self, client, requests, priority).run()
 
 
+class ExecutorPool:
+    def __init__(self) -> None:
+        self._executors: dict[str, CallExecutor] = {}
+
+    def get_executor(self, call: CallDefinition) -> CallExecutor:
+        if call.fingerprint not in self._executors:
+            self._executors[call.fingerprint] = CallExecutor(call)
+        return self._executors[call.fingerprint]
+
+
 class _Execution:
     def __init__(
         self, executor: CallExecutor, client: ChainClient, requests: Sequence[CallRequest], priority: int

@@ -1,5 +1,7 @@
 """Turns the `[calls]` tables into the `CallDefinition`s of each chain."""
 
+import re
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from hashlib import sha256
 
@@ -14,7 +16,8 @@ from chainfill.model.abi.types import format_type, get_base_type, get_integer_fo
 from chainfill.model.config.addresses import parse_address
 from chainfill.model.config.derived import EMITTER, CallDefinition, CallTiming
 from chainfill.model.config.errors import ConfigError, describe_choices
-from chainfill.model.config.model import Source
+from chainfill.model.config.fingerprints import add_version
+from chainfill.model.config.model import ChainDefinition, Source
 from chainfill.model.config.schema import convert_table
 from chainfill.model.config.sources import DeclaredSource, list_address_arguments, select_events
 
@@ -37,21 +40,37 @@ def declare_calls(
     """Validate each call. The definitions have no fingerprint, which depends on the chain."""
     if len(values) > MAX_CALLS:
         raise ConfigError(f"calls: has {len(values)} tables, and the limit is {MAX_CALLS}")
+    # Event tables with a repeated name get a numeric suffix.
+    name_counts = Counter(
+        re.sub(r"\W", "_", f"{name}_{event.name}").lower()
+        for name, source in sources.items()
+        for event in source.events
+    )
+    name_counts.update(["events", "children"])
+    for name in values:
+        if not re.fullmatch(r"[A-Za-z][A-Za-z0-9_]{0,47}", name):
+            raise ConfigError(
+                f"calls: {name!r} must be 1 to 48 ASCII letters, digits or '_', with a letter first"
+            )
+        if name_counts[name.lower()] or name_counts[re.sub(r"_\d+$", "", name.lower())] > 1:
+            raise ConfigError(f"calls.{name}: another table has that name, and SQL ignores letter case")
+        name_counts[name.lower()] = 1
     return [
         _declare_call(name, convert_table(value, CallTable, f"calls.{name}"), sources)
         for name, value in values.items()
     ]
 
 
-def build_chain_calls(
-    calls: Sequence[CallDefinition], sources: Sequence[Source]
-) -> tuple[CallDefinition, ...]:
-    """Return those of `calls` whose source is one of a chain's `sources`."""
-    by_name = {source.name: source for source in sources}
-    return tuple(
+def add_calls(definition: ChainDefinition, calls: Sequence[CallDefinition]) -> ChainDefinition:
+    """Return it with those of `calls` whose source is on its chain."""
+    by_name = {source.name: source for source in definition.sources}
+    placed = tuple(
         msgspec.structs.replace(call, fingerprint=_compute_fingerprint(call, by_name[call.source_name]))
         for call in calls
         if call.source_name in by_name
+    )
+    return (
+        add_version(msgspec.structs.replace(definition, version="", calls=placed)) if placed else definition
     )
 
 

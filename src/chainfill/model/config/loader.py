@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from chainfill.model.config.calls import add_calls, declare_calls
 from chainfill.model.config.endpoints import build_endpoints, build_portal
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.graph import build_definition
@@ -53,9 +54,10 @@ def parse_config(text: str, base_directory: Path, reads_endpoints: bool = True) 
         check_name(name, "sources")
     tables = {name: convert_table(value, ChainTable, f"chains.{name}") for name, value in root.chains.items()}
     sources = declare_sources(root.sources, list(tables), base_directory)
+    calls = declare_calls(root.calls, sources)
     chains = {
         name: ChainConfig(
-            build_definition(name, table, sources),
+            add_calls(build_definition(name, table, sources), calls),
             build_endpoints(table.rpc_urls, f"chains.{name}.rpc_urls") if reads_endpoints else (),
             build_portal(table.portal_url, f"chains.{name}.portal_url")
             if reads_endpoints and table.portal_url is not msgspec.UNSET

@@ -21,6 +21,7 @@ class RootTable(Struct):
     chains: Annotated[dict[str, Any], Meta(min_length=1)]
     sources: Annotated[dict[str, Any], Meta(min_length=1)]
     api: dict[str, Any] = {}
+    calls: dict[str, Any] = {}
     views: dict[str, Any] = {}
 
 

@@ -23,7 +23,7 @@ CONTENT_TYPES = {
     "csv": "text/csv",
     "copy": "application/vnd.apache.arrow.stream",
 }
-_ARROW_END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
+ARROW_END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 
 
 @dataclass
@@ -72,11 +72,11 @@ def create_format(
         return ExportFormat(NdjsonEncoder(sources))
     if name == "arrow":
         schema = EventRenderer.arrow_schema.serialize().to_pybytes()
-        return ExportFormat(ArrowEncoder(sources, include_args), schema, _ARROW_END_OF_STREAM)
+        return ExportFormat(ArrowEncoder(sources, include_args), schema, ARROW_END_OF_STREAM)
     if name == "copy":
         names = [source_name for source_name, _ in sources]
         tables = [(names.index(table.source), table) for table in list_tables(event_filter.definition)]
-        return ExportFormat(CopyEncoder(tables), COPY_SCHEMA.serialize().to_pybytes(), _ARROW_END_OF_STREAM)
+        return ExportFormat(CopyEncoder(tables), COPY_SCHEMA.serialize().to_pybytes(), ARROW_END_OF_STREAM)
     if name == "parquet":
         return _ParquetFormat(ParquetEncoder(_select_table(event_filter), wide_integers))
     encoder = CsvEncoder(_select_table(event_filter), wide_integers)

@@ -13,6 +13,7 @@ from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.children import ChildLister
 from chainfill.query.sql.messages import Scan, TableSchema
+from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex
 
 if TYPE_CHECKING:
@@ -27,6 +28,7 @@ class TableContext(NamedTuple):
 
     snapshot: Snapshot
     last_block: int
+    blobs: BlobStore
     readers: ReaderClient
     child_lister: ChildLister
     child_index: ChildIndex

@@ -113,7 +113,9 @@ class ChainTable(Table):
 
     def list_text_fields(self) -> list[TextField]:
         parameters = {item for _, events in self.sources for event in events for item in event.parameters}
-        return [field for item in parameters for field in _list_text_fields(item, ("args", item.name), list)]
+        return [
+            field for item in parameters for field in list_parameter_fields(item, ("args", item.name), list)
+        ]
 
 
 @dataclass(frozen=True)
@@ -161,11 +163,11 @@ class EventTable(Table):
         return [
             field
             for column, item in columns
-            for field in _list_text_fields(item, (column,), make_names_unique)
+            for field in list_parameter_fields(item, (column,), make_names_unique)
         ]
 
 
-def _list_text_fields(
+def list_parameter_fields(
     parameter: Parameter, path: tuple[str, ...], convert_names: Callable[[list[str]], list[str]]
 ) -> Iterator[TextField]:
     if is_hashed(parameter) or parameter.type.startswith(("address", "bytes", "function")):
@@ -175,7 +177,7 @@ def _list_text_fields(
     else:
         names = convert_names([item.name for item in parameter.components])
         for name, component in zip(names, parameter.components, strict=True):
-            yield from _list_text_fields(component, (*path, name), convert_names)
+            yield from list_parameter_fields(component, (*path, name), convert_names)
 
 
 def make_fields_unique(array: pa.Array) -> pa.Array:

@@ -1,0 +1,102 @@
+"""The rows of a `[calls]` table, for a consumer that keeps a copy."""
+
+import asyncio
+import logging
+import time
+from dataclasses import replace
+
+from aiohttp import web
+
+from chainfill.api.context import CONTEXT, Chain
+from chainfill.api.parameters import CALL_PARAMETERS, Query
+from chainfill.api.responses import (
+    WRITE_TIMEOUT_SECONDS,
+    begin_body,
+    drain_connection,
+    end_body,
+    reset_connection,
+    write_chunk,
+)
+from chainfill.metastore.manifest import DerivedPage
+from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
+from chainfill.model.config.model import ChainDefinition
+from chainfill.query.errors import QueryError, UnavailableError
+from chainfill.query.export.call_copy import encode_call_rows
+from chainfill.query.export.copy_encoder import COPY_SCHEMA
+from chainfill.query.export.formats import ARROW_END_OF_STREAM, CONTENT_TYPES
+from chainfill.query.filters import InvalidFilterError
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import PinnedRange
+from chainfill.query.sql.call_table import CallTable, list_call_tables, read_stored_rows
+from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
+
+logger = logging.getLogger(__name__)
+
+routes = web.RouteTableDef()
+
+
+def _select_table(chain: Chain, name: str) -> Selection[CallTable]:
+    def find_table(definition: ChainDefinition) -> CallTable:
+        tables = {table.name: table for table in list_call_tables(definition)}
+        if name not in tables:
+            raise InvalidFilterError(
+                f"Unknown calls table {name!r}. There are: {', '.join(tables) or 'none'}."
+            )
+        return tables[name]
+
+    definitions = (*chain.reader.replica.state.query_definitions, chain.reader.configured_definition)
+    calls = (call for definition in definitions for call in definition.calls or ())
+    return Selection(find_table, {call.source_name for call in calls if call.name == name})
+
+
+@routes.get("/v1/chains/{chain}/calls/{name}")
+async def get_call_rows(request: web.Request) -> web.StreamResponse:
+    context = request.app[CONTEXT]
+    chain = context.get_chain(request)
+    await chain.wait_for_reported_state()
+    range_request = Query(request, CALL_PARAMETERS).get_range_request()
+    selection = _select_table(chain, request.match_info["name"])
+
+    async def list_partitions(pinned: PinnedRange) -> tuple[PinnedRange, list[list[DerivedPage]]]:
+        table = selection.get_filter(pinned.snapshot.definition)
+        return pinned, table.list_partitions(pinned.snapshot, range_request.first_block, pinned.last_block)
+
+    # A change of an earlier event can move a key's first event into the range.
+    pinned, partitions = await chain.reader.read(
+        replace(range_request, first_block=0), selection, list_partitions
+    )
+    response = web.StreamResponse()
+    response.content_type = CONTENT_TYPES["copy"]
+    response.headers["Chainfill-To-Block"] = str(pinned.last_block)
+    response.headers["Chainfill-Config-Version"] = pinned.snapshot.definition.version
+
+    async def send_data(data: bytes) -> None:
+        await chain.reader.confirm(pinned, pinned.last_block, time.monotonic() + range_request.timeout)
+        if not response.prepared:
+            await begin_body(request, response)
+            data = bytes(COPY_SCHEMA.serialize()) + data
+        write_chunk(request, data)
+        async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
+            await drain_connection(request)
+
+    table = selection.get_filter(pinned.snapshot.definition)
+    expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2
+    try:
+        async with context.admission.open_exports.acquire(get_ticket()):
+            for pages in partitions:
+                async with context.admission.export_reads.acquire(get_ticket()), chain.reader.guard_reads():
+                    if time.monotonic() > expiry_time:
+                        raise UnavailableError("The objects of the response's snapshot may be deleted.")
+                    rows = await read_stored_rows(context.blobs, pages)
+                    data = await run_in_thread(encode_call_rows, table, rows, pages[-1].last_block)
+                await send_data(data)
+            await send_data(ARROW_END_OF_STREAM)
+            await end_body(request)
+    except BaseException as error:
+        if not response.prepared:
+            raise
+        reset_connection(request)
+        if not isinstance(error, QueryError | TimeoutError | ConnectionError):
+            raise
+        logger.info("Aborted an export of calls.%s of chain %s: %r", table.name, chain.name, error)
+    return response

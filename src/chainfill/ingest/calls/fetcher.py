@@ -1,0 +1,103 @@
+"""Builds the rows of a `[calls]` table's timeline."""
+
+import asyncio
+import contextlib
+import time
+from bisect import bisect_left
+from collections.abc import AsyncGenerator, Callable, Sequence
+from operator import attrgetter
+
+import pyarrow as pa
+
+from chainfill.ingest.calls.endpoint_caller import CallOutput
+from chainfill.ingest.calls.known_keys import KnownKeys, find_new_keys
+from chainfill.ingest.calls.requests import CallRequest, find_call_sites
+from chainfill.ingest.derived import FetchRequest
+from chainfill.model.abi.call_rows import CALL_SCHEMA
+from chainfill.model.config.derived import CallDefinition
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.execution_errors import ExecutionError
+from chainfill.storage import ObjectStoreError
+from chainfill.storage.derived_pages import DerivedReader
+
+CallFunction = Callable[[CallDefinition, Sequence[CallRequest], int], AsyncGenerator[list[CallOutput]]]
+"""See `CallExecutor.execute_calls`."""
+
+COMMIT_INTERVAL_SECONDS = 1.0
+
+
+class CallFetcher:
+    def __init__(self, reader: DerivedReader, execute_calls: CallFunction) -> None:
+        self._reader = reader
+        self._execute_calls = execute_calls
+        self._known_keys = KnownKeys(reader)
+
+    async def fetch_rows(self, request: FetchRequest) -> pa.Table:
+        call = request.spec.call
+        assert call is not None
+        calls = await self._list_calls(call, request)
+        outputs = await self._read_stored_outputs(request, calls)
+        missing = [item for item in calls if (item.block_number, item.key) not in outputs]
+        answered_count, commit_time = 0, time.monotonic()
+
+        async def commit_answered_blocks() -> None:
+            nonlocal calls, commit_time
+            if request.commit_prefix is not None:
+                next_block = missing[answered_count].block_number
+                count = bisect_left(calls, next_block, key=attrgetter("block_number"))
+                await request.commit_prefix(next_block - 1, _build_rows(calls[:count], outputs))
+                calls, commit_time = calls[count:], time.monotonic()
+
+        try:
+            async with contextlib.aclosing(self._execute_calls(call, missing, request.priority)) as runs:
+                async for run in runs:
+                    answered = missing[answered_count : answered_count + len(run)]
+                    outputs.update(
+                        zip(((item.block_number, item.key) for item in answered), run, strict=True)
+                    )
+                    answered_count += len(run)
+                    is_due = time.monotonic() - commit_time >= COMMIT_INTERVAL_SECONDS
+                    if is_due and answered_count < len(missing):
+                        await commit_answered_blocks()
+        except RpcError:
+            await commit_answered_blocks()
+            raise
+        return _build_rows(calls, outputs)
+
+    async def _list_calls(self, call: CallDefinition, request: FetchRequest) -> list[CallRequest]:
+        logs = request.logs
+        sites = await asyncio.to_thread(find_call_sites, call, request.spec.source_events, logs)
+        if request.spec.identity.is_ordered:
+            last_block, key_size = logs.block_number.item(0) - 1, sites.keys.itemsize
+            known = await self._known_keys.list_sorted_keys(request.timeline, last_block, key_size)
+            sites = sites.take(await asyncio.to_thread(find_new_keys, sites.keys, known))
+        return sites.list_requests(logs)
+
+    async def _read_stored_outputs(
+        self, request: FetchRequest, calls: Sequence[CallRequest]
+    ) -> dict[tuple[int, bytes], CallOutput]:
+        """A changed source gives its tables new timelines, and the earlier ones have most of their calls."""
+        outputs: dict[tuple[int, bytes], CallOutput] = {}
+        for key, timeline in (request.reusable_timelines or {}).items() if calls else ():
+            if key != request.spec.key and timeline.identity.function == request.spec.identity.function:
+                with contextlib.suppress(ObjectStoreError):  # The endpoints have the same results.
+                    blocks = calls[0].block_number, calls[-1].block_number
+                    for rows in await self._reader.read_rows(timeline, *blocks):
+                        outputs.update(
+                            ((number, call_key), output if error is None else ExecutionError(error))
+                            for number, call_key, output, error in zip(
+                                *rows.to_pydict().values(), strict=True
+                            )
+                        )
+        return outputs
+
+
+def _build_rows(calls: Sequence[CallRequest], outputs: dict[tuple[int, bytes], CallOutput]) -> pa.Table:
+    values = [outputs[item.block_number, item.key] for item in calls]
+    columns = [
+        [item.block_number for item in calls],
+        [item.key for item in calls],
+        [b"" if isinstance(value, ExecutionError) else value for value in values],
+        [value.description if isinstance(value, ExecutionError) else None for value in values],
+    ]
+    return pa.table(columns, CALL_SCHEMA)

@@ -1,0 +1,24 @@
+"""The rows of a `[calls]` table in `format=copy`."""
+
+import pyarrow as pa
+
+from chainfill.query.export.copy_encoder import COPY_SCHEMA, convert_columns, get_argument_type, write_rows
+from chainfill.query.sql.call_table import CallTable
+from chainfill.table_feed import TableColumn
+
+
+def list_call_columns(table: CallTable) -> list[TableColumn]:
+    return [
+        TableColumn("address", "text"),
+        TableColumn("block_number", "bigint"),
+        *(TableColumn(name, get_argument_type(parameter)) for name, parameter in table.parameters.items()),
+        TableColumn("call_error", "text"),
+    ]
+
+
+def encode_call_rows(table: CallTable, rows: pa.RecordBatch, last_block: int) -> bytes:
+    """Return a record batch of `COPY_SCHEMA` for the stored `rows`."""
+    batch = table.build_batch(rows, [column.name for column in list_call_columns(table)], -1, False)
+    names = [name for name, parameter in table.parameters.items() if parameter.type == "string"]
+    text = write_rows(convert_columns(batch, [*names, "call_error"])[0]).to_pybytes()
+    return bytes(pa.record_batch([[table.name], [text], [last_block]], COPY_SCHEMA).serialize())
