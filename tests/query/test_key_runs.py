@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from dataclasses import replace
 from random import Random
 
@@ -321,6 +322,14 @@ async def test_lookup_has_one_holder_also_after_a_node_is_lost(cluster, entries,
     await build_on_holders(cluster, chain, "abcd")
     await assert_one_request_answers(cluster, chain, entries)
     await assert_lookups_match(chain, logs, random, 20)
+
+    paths = list(cluster.directory.glob(f"*-cache/index/keys/*/*/*{layout.RUN_SUFFIX}"))
+    for path in paths:
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    await assert_one_request_answers(cluster, chain, entries)
+    assert all(path.exists() for path in paths)
 
     await cluster.servers["a"].stack.aclose()
     await assert_one_request_answers(cluster, chain, entries)

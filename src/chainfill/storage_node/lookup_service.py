@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 from collections.abc import AsyncIterator
+from functools import partial
 
 import msgspec
 
@@ -32,6 +33,7 @@ from chainfill.settings import ProcessSettings, S3Location
 from chainfill.storage import BlobStore, MissingObjectError, ObjectStore
 from chainfill.storage.cache.readahead import Readahead
 from chainfill.storage.key_runs.layout import RunInfo
+from chainfill.storage.key_runs.search import KeyResult
 from chainfill.storage.reader import SegmentReader, is_segment
 from chainfill.storage_node.bucket_holders import maintain_registration
 
@@ -42,6 +44,10 @@ RUN_REFRESH_SECONDS = 0.5
 
 _encoder = msgspec.msgpack.Encoder()
 _request_decoder = msgspec.msgpack.Decoder(Request)
+
+
+def _create_key_reply(request: KeyRequest, account: Account, result: KeyResult) -> KeyReply:
+    return KeyReply(request.request_id, account.cpu_seconds, result.logs.pack(), result.is_full, result.gap)
 
 
 class _Connection(FrameProtocol):
@@ -60,7 +66,11 @@ class _Connection(FrameProtocol):
             task.cancel()
 
     def handle_frame(self, frame: memoryview) -> None:
-        task = asyncio.create_task(self._send_reply(_request_decoder.decode(frame)))
+        request = _request_decoder.decode(frame)
+        if (reply := self._service.answer_at_once(request)) is not None:
+            self.send_frame(_encoder.encode(reply))
+            return
+        task = asyncio.create_task(self._send_reply(request))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
@@ -101,6 +111,15 @@ class LookupService:
             for transport in list(self.transports):
                 transport.abort()
 
+    def answer_at_once(self, request: Request) -> Reply | None:
+        """Return None if the request has to wait for its turn or for the disk."""
+        if not isinstance(request, KeyRequest) or not self._scheduler.has_time_left:
+            return None
+        account = Account.from_ticket(request.ticket)
+        search = partial(self.key_runs.search_cached_pages, request.chain_key, request.extents, request.query)
+        result = self._scheduler.run_step(account, search)
+        return _create_key_reply(request, account, result) if result.unreadable_run_id is None else None
+
     async def answer_request(self, request: Request) -> Reply:
         if isinstance(request, ListingRequest):
             return self._list_runs(request)
@@ -108,8 +127,7 @@ class LookupService:
         try:
             if isinstance(request, KeyRequest):
                 search = self.key_runs.search(request.chain_key, request.extents, request.query)
-                logs, is_full, gap, _ = await self._scheduler.run(account, search)
-                return KeyReply(request.request_id, account.cpu_seconds, logs.pack(), is_full, gap)
+                return _create_key_reply(request, account, await self._scheduler.run(account, search))
             result = await self._scheduler.run(account, self._read_segments(request))
         except Exception as error:
             if not isinstance(error, ChainfillError):

@@ -39,6 +39,12 @@ class ScanServer(LookupService):
         lookup_port = await self.stack.enter_async_context(self.serve())
         return {"lookup_port": lookup_port, "task_port": listener.getsockname()[1]}
 
+    def answer_at_once(self, request):
+        if self.is_running.is_set() and (reply := super().answer_at_once(request)):
+            self.replies.append(reply)
+            return reply
+        return None
+
     async def answer_request(self, request):
         await self.is_running.wait()
         self.replies.append(reply := await super().answer_request(request))

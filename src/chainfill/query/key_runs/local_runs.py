@@ -44,15 +44,24 @@ class LocalRuns:
                     self._readahead.record_read(str(run.path))
         self._searched_chains.clear()
 
+    def search_cached_pages(
+        self, chain_key: str, extents: bytes, query: KeyQuery, tail: bytes = b""
+    ) -> KeyResult:
+        """`search` without its handling of a failed read."""
+        table, _ = self._tables.get((chain_key, extents)) or self._resolve_extents(chain_key, extents)
+        self._searched_chains.add(chain_key)
+        return search_runs(table + tail, query, self._blobs.read_flags)
+
     async def search(self, chain_key: str, extents: bytes, query: KeyQuery, tail: bytes = b"") -> KeyResult:
         """`extents` is from `encode_extents`, and `tail` continues it. A missing or damaged run is a gap."""
-        table, runs = self._tables.get((chain_key, extents)) or self._resolve_extents(chain_key, extents)
-        self._searched_chains.add(chain_key)
-        result = search_runs(table + tail, query, self._blobs.read_flags)
-        if result.unreadable_run_id is not None and self._blobs.read_flags:
+        result = self.search_cached_pages(chain_key, extents, query, tail)
+        if result.unreadable_run_id is None:
+            return result
+        table, runs = self._tables[chain_key, extents]
+        if self._blobs.read_flags:
             # The thread refers to `runs`, so they stay open even if this request is cancelled.
             result, _ = await self._blobs.wait_for_disk(lambda: (search_runs(table + tail, query), runs))
-        for run in runs if result.unreadable_run_id is not None else ():
+        for run in runs:
             if run.info.id == result.unreadable_run_id:
                 self._directories[chain_key].delete_damaged_run(run.path)
                 self._tables.clear()

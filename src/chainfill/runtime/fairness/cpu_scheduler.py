@@ -8,7 +8,7 @@ and a request that has used its time slice waits in a backlog for the next.
 import asyncio
 import time
 import types
-from collections.abc import Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator
 from typing import Any, NamedTuple, TypeVar
 
 from chainfill.runtime.fairness.accounts import Account, current_account
@@ -60,6 +60,22 @@ class CpuScheduler:
     def waiting_count(self) -> int:
         return self._backlog.length
 
+    @property
+    def has_time_left(self) -> bool:
+        """Whether a new request would start at once."""
+        is_slice_open = not self._backlog.length and self._slice_seconds < SHARED_SLICE_SECONDS
+        return is_slice_open or not self._is_dispatching
+
+    def run_step(self, account: Account, function: Callable[[], Result]) -> Result:
+        """Call `function` on `account`, which needs no task. Only while `has_time_left`."""
+        self._schedule_dispatch()
+        start_time = time.thread_time()
+        try:
+            return function()
+        finally:
+            account.charge(seconds := time.thread_time() - start_time)
+            self._slice_seconds += seconds
+
     def is_full(self, load: float) -> bool:
         return self._backlog.length > 0 and self._backlog.is_full(get_level(load), time.monotonic())
 
@@ -72,8 +88,7 @@ class CpuScheduler:
         """
         token = current_account.set(account)
         try:
-            has_time_left = not self._backlog.length and self._slice_seconds < SHARED_SLICE_SECONDS
-            if has_time_left or not self._is_dispatching:
+            if self.has_time_left:
                 self._schedule_dispatch()
             elif (can_reject and self.is_full(account.load)) or not await self._request_slice(
                 account, can_reject
