@@ -46,6 +46,27 @@ But each failover moves every chain, one machine's link carries all heads, and a
 **The 3 cores are missed.** At 148ba873 the coordinators took 1.7, etcd 0.9, the API processes 0.9 and the index processes 0.2. The coordinator's profile is flat: 15 ms a block, of which the provider's calls,
 etcd's client, the election thread and the follower each take 6 to 12%. In an API process etcd's client is the largest part, at about a fifth. Both are pure Python over HTTP/2.
 
+## Overload
+
+100 chains on two remaining coordinators did not recover. From 0.25 s of latency on, an endpoint is polled every 0.3 s and polls overlap. An overloaded process measures its own delays as latency, so it polled more.
+That loop is from reading the code, and was not traced. Now `PollPace` lengthens the interval while the event loop is over 85% busy, since most CPU time is spent for each poll and not for each block.
+
+`python -m benchmarks.many_chains --chain-count 100 --seconds 12 --fault-seconds 25`, one run each. The three nodes, the simulator and the clients had only 6 cores of a shared machine with a load average of 28 to 41.
+
+| | Lost node led etcd | Longest gap of `latest`: its chains, the others | Last refusal |
+|---|---|---|---|
+| Before | Yes | 20.2 s, 17.6 s | At the end |
+| After | Yes | 7.7 s, 3.0 s | 23.4 s |
+| After | No | 2.9 s, 0.6 s | 22.7 s |
+
+Both later runs had exact digests. **Recovery within 10 s is not shown**, and no quiet machine was measured.
+
+Three small savings came with it: an idle log costs a reader one range instead of two, a stream's feed sleeps until a heartbeat or an expiry is due, and the follower caches its indexable definitions.
+50 chains took 3.20 cores before and 3.30 after, under different loads, so **no gain is shown** in all. In the profiles, the feed fell from about 11% of an API process to 3%.
+What remains is flat. In a coordinator, the provider's requests take about 15%, the head's decisions 16% and etcd's client 12%. In an API process, etcd's client takes 30%, a third of it in protobuf.
+
+Polls cannot meet the p99 of 0.6 s together with the other targets: at 0.35 s they would be 70% more, and so would the commits of the fast chains.
+
 ## The upgrade
 
 Three nodes of 311ec84 with six chains and reorgs were upgraded one at a time. Before the last, its coordinator was paused, so that the upgraded ones led. Then those were paused, and the

@@ -54,6 +54,9 @@ These ran side by side, three times, and their digests were not recorded:
 Each reads about 135 blocks a second, and the leader then uses about 1.2 cores. The limit is not identified. The 16 requests for receipts that may be in flight, each with one such block,
 and the simulator's four processes were not varied. With an outage of 900 blocks, 8 s needs about 155 a second.
 
+A catch-up now links its headers to the head before it confirms a block. One run after that took 17.0 s, on 6 cores of a machine with a load average of 52, which says nothing about the target.
+In it the first head was reported after 1.6 s, the leader used 0.58 cores, and the simulator's four processes 1.4. A first round of 512 headers had delayed the first commit to 6.8 s in another loaded run, so a round has at most 128.
+
 ## Small blocks
 
 `python -m benchmarks.block_reads`, for blocks of 20 events, one run each on a loaded machine: the logs took 3.1 ms before and 2.4 after, and on a known chain 2.4 and 1.5.
