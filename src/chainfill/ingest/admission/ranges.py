@@ -16,7 +16,7 @@ from chainfill.ingest.admission.claims import hold_claim
 from chainfill.ingest.admission.evidence import Defect, Reading, may_have_events
 from chainfill.ingest.admission.log_index import MAX_LAG_SECONDS
 from chainfill.ingest.admission.missing_history import choose_compared_blocks, find_missing_history
-from chainfill.ingest.admission.reader import WitnessReader
+from chainfill.ingest.admission.reader import FIRST_HEADER_STEP, WitnessReader
 from chainfill.ingest.admission.reexamination import read_witnesses
 from chainfill.ingest.admission.shapes import DENSE_WINDOW_COUNT, MAX_WINDOW_LOG_COUNT, ShapeTest, WitnessSet
 from chainfill.ingest.admission.witnesses import (
@@ -114,6 +114,11 @@ class RangeAdmission:
                 test = _RangeTest(reader, served, plan, self.witnesses, may_wait)
                 shared = _gap_headers.setdefault(self._client, {}).setdefault(endpoint_index, {})
                 reader.headers |= {number: shared[number] for number in plan.gap if number in shared}
+                reader.lacks_blooms = (
+                    bool(plan.gap)
+                    and len(shared) >= FIRST_HEADER_STEP
+                    and not any(header.logs_bloom for header in shared.values())
+                )
                 report = await test.run()
                 _share_headers(
                     shared,

@@ -44,7 +44,8 @@ WINDOW_LOG_COUNT = 500
 WINDOW_SHRINKAGE = 16
 MAX_WINDOW_CALLS = 3
 HEADER_BATCH_SIZE = 16
-MAX_HEADER_STEP = 256
+FIRST_HEADER_STEP, MAX_HEADER_STEP = 32, 256
+PACED_HEADER_STEP = 4
 MAX_SEARCHED_TRANSACTIONS = 4_000
 """Blocks with this many are as good a sample as a window is."""
 LATER_BLOCK_COUNT = 32
@@ -84,6 +85,8 @@ class WitnessReader:
         self._is_scan_failing = False
         self._batch_size = HEADER_BATCH_SIZE
         self.headers: dict[int, BlockHeader] = {}
+        self.lacks_blooms = False
+        """Earlier readers have had no usable bloom in as many headers as a search begins with."""
         self._stall = StallTracker(client.report if is_awaited else lambda **_: None)
 
     def __enter__(self) -> Self:
@@ -245,28 +248,42 @@ class WitnessReader:
         """Read headers until `max_count` may have logs of `log_filter` that `served` lacks."""
         suspects: list[BlockHeader] = []
         bloomless: list[BlockHeader] = []
-        served_blocks, step, transaction_count = set(served.block_number.tolist()), 2 * HEADER_BATCH_SIZE, 0
+        served_blocks, step, transaction_count = set(served.block_number.tolist()), FIRST_HEADER_STEP, 0
         while numbers and len(suspects) < max_count and transaction_count < MAX_SEARCHED_TRANSACTIONS:
-            headers = await self.read_headers(numbers[:step])
-            numbers, step = numbers[step:] if headers else (), min(2 * step, MAX_HEADER_STEP)
-            for header in (
-                item for item in headers if item.has_transactions and may_have_events(item, log_filter)
-            ):
-                if header.number not in served_blocks:
-                    (suspects if header.logs_bloom else bloomless).append(header)
-                    continue
-                logs = select_block(served, header.number)
-                self.has_exact_blooms = self.has_exact_blooms or has_exact_bloom(header, logs)
-                if (
-                    has_extra_bits(header, logs)
-                    if log_filter is UNFILTERED
-                    else shows_other_address(header, log_filter, logs)
+            headers: list[BlockHeader] = []
+            # Where calls are scarcer than round trips, none is spent after the last suspect.
+            part_size = (
+                PACED_HEADER_STEP
+                if self.client.limits.has_rate_limit and len(numbers) <= MAX_HEADER_STEP
+                else step
+            )
+            for start in range(0, min(step, len(numbers)), part_size):
+                headers += (part := await self.read_headers(numbers[start : start + part_size]))
+                for header in part:
+                    if header.has_transactions and may_have_events(header, log_filter):
+                        if header.number not in served_blocks:
+                            (suspects if header.logs_bloom else bloomless).append(header)
+                        elif self._shows_other_logs(header, served, log_filter):
+                            suspects.append(header)
+                if len(suspects) >= max_count or (
+                    self.lacks_blooms and self._is_bloomless(bloomless, max_count)
                 ):
-                    suspects.append(header)
+                    break
+            numbers, step = numbers[step:] if headers else (), min(2 * step, MAX_HEADER_STEP)
             transaction_count += sum(header.transaction_count or 0 for header in headers if header.logs_bloom)
-            if len(bloomless) >= max_count and not any(header.logs_bloom for header in self.headers.values()):
+            if self._is_bloomless(bloomless, max_count):
                 break
         return [*suspects, *bloomless][:max_count]
+
+    def _is_bloomless(self, bloomless: Sequence[BlockHeader], max_count: int) -> bool:
+        return len(bloomless) >= max_count and not any(header.logs_bloom for header in self.headers.values())
+
+    def _shows_other_logs(self, header: BlockHeader, served: LogBatch, log_filter: LogFilter) -> bool:
+        logs = select_block(served, header.number)
+        self.has_exact_blooms = self.has_exact_blooms or has_exact_bloom(header, logs)
+        if log_filter is UNFILTERED:
+            return has_extra_bits(header, logs)
+        return shows_other_address(header, log_filter, logs)
 
     async def read_headers(self, numbers: Sequence[int]) -> list[BlockHeader]:
         """Return those that the endpoint serves."""
