@@ -142,6 +142,20 @@ ROWS = [
         [lose_logs(lambda log, _: log.address == OWN and 3_300 < log.block < 3_450), cap_range(100)],
         Chain(4_000, own=[n for n in range(0, 4_000, 6) if n % 500 < 400], other=range(1, 4_000, 2)),
     ),
+    *(
+        Scenario(
+            f"hole_of_one_contract_after_many_bursts_under_a_rate_limit_{name}",
+            STALLED,
+            [
+                lose_logs(lambda log, _: log.address == OWN and 3_300 < log.block < 3_450),
+                cap_range(100),
+                *faults,
+            ],
+            Chain(4_000, own=[n for n in range(0, 4_000, 6) if n % 500 < 400], other=range(1, 4_000, 2)),
+            endpoint_options={"max_requests_per_second": 200},
+        )
+        for name, faults in (("with_blooms", []), ("with_some_zero_blooms", [Backend(0.3, ZERO_BLOOMS)]))
+    ),
     Scenario("sparse_chain_without_state_roots", STALLED, [prune_silently(10_000)], SPARSE_CHAIN),
     Scenario(
         "sparse_chain_with_a_range_cap", STALLED, [prune_silently(10_000), cap_range(500)], SPARSE_CHAIN
