@@ -44,6 +44,8 @@ from chainfill.testbed.waiting import wait_until
 
 KINDS = tuple(f"{kind}/{law}" for kind in ("pool", "wallet", "hash", "poll") for law in ("zipf", "uniform"))
 FAULT_KINDS = KINDS[:4]
+FLOOR_KIND = "healthz"
+"""What HTTP and the middleware cost alone."""
 PAGE_ROWS = 50
 POLLED_BLOCKS = 10
 SAMPLES_PER_KIND = 10
@@ -51,7 +53,7 @@ IDLE_SECONDS = 2.0
 MAX_IDLE_INDEX_CORES = 0.03
 """For each index process."""
 FAULT_LOAD_SHARE = 0.7
-FAULT_SECONDS = 12
+FAULT_SECONDS = 10
 
 _CONTENT_LENGTH = re.compile(rb"Content-Length: (\d+)")
 
@@ -80,7 +82,7 @@ def parse_options():
 
 def start_node(stack, directory, name, arguments, cores=()):
     command = [*CHAINFILL_COMMAND, *map(str, arguments), "--data-dir", directory / "nodes" / name]
-    stack.callback(BackgroundProcess(command, directory / f"{name}.log", cores=cores).stop)
+    stack.callback(BackgroundProcess(command, directory / f"{name}.log", cores=cores).kill)
 
 
 def start_cluster(options, stack, directory, config_path, port):
@@ -199,6 +201,8 @@ class Deployment:
 
 def draw_queries(kind, keys, head_block, count):
     """Return the parameters of each query, and a block near which its answer should have events."""
+    if kind == FLOOR_KIND:
+        return [(None, None)] * count
     name, law = kind.split("/")
     candidates = {"wallet": keys.wallets, "hash": keys.transactions}.get(name, keys.pool_events)
     if law == "uniform":
@@ -211,7 +215,8 @@ def draw_queries(kind, keys, head_block, count):
 
 
 def encode_request(parameters):
-    return f"GET /v1/chains/sim/events?{urlencode(parameters)} HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".encode()
+    target = "/healthz" if parameters is None else f"/v1/chains/sim/events?{urlencode(parameters)}"
+    return f"GET {target} HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".encode()
 
 
 async def run_closed_loop(url, queries, connection_count, seconds):
@@ -229,7 +234,7 @@ async def run_closed_loop(url, queries, connection_count, seconds):
             body = await reader.readexactly(int(_CONTENT_LENGTH.search(head)[1]))
             latencies.append(time.monotonic() - start_time)
             statuses[status := int(head[9:12])] += 1
-            if status == 200 and len(latencies) % 50 == 1:
+            if status == 200 and query[0] and len(latencies) % 50 == 1:
                 samples.append((*query, body))
             if start_time > deadline:
                 break
@@ -266,8 +271,8 @@ class Benchmark:
         self._samples += random.sample(samples, min(len(samples), SAMPLES_PER_KIND))
         p50, p99 = np.percentile(latencies, [50, 99]) * 1000
         print(
-            f"{label:<15} {sum(costs.values()):6.3f} ms (API {costs['api']:.3f}) p50 {p50:.1f} p99 {p99:.1f}"
-            f" n {len(latencies)} refused {len(latencies) - statuses[200]}"
+            f"{label}: {sum(costs.values()):.3f} ms, API {costs['api']:.3f}, p50 {p50:.1f}, p99 {p99:.0f}"
+            + (f", {refused_count} refused" if (refused_count := len(latencies) - statuses[200]) else "")
         )
 
     def measure_costs(self):
@@ -278,7 +283,7 @@ class Benchmark:
         deployment.advise_files(os.POSIX_FADV_WILLNEED)
         self.run_lookups(options.kinds, options.seconds, options.connections)
         idle_cores = deployment.measure_idle_cores()
-        for kind in options.kinds:
+        for kind in (*options.kinds, FLOOR_KIND):
             self.measure_cost(kind, [kind], idle_cores)
 
     def measure_faults(self):
