@@ -17,11 +17,12 @@ from msgspec import Struct
 
 from chainfill.ingest.calls.requests import CallRequest
 from chainfill.ingest.sources.portal.messages import PortalAccess, PortalReport
+from chainfill.ingest.transactions.responses import FieldValue, Transaction
 from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
 from chainfill.model.assurance import AssuranceLevel
-from chainfill.model.config.derived import CallDefinition
+from chainfill.model.config.derived import CallDefinition, TransactionField
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.model.logs.batch import PackedLogs
 from chainfill.rpc.endpoints.findings import ReferenceLog
@@ -375,6 +376,22 @@ class ExecuteCalls(Struct, frozen=True, tag=50):
     priority: int
 
 
+class FetchTransactions(Struct, frozen=True, tag=53):
+    """The worker answers with `CallOutputs` that have one output, an encoded `FetchedTransactions`."""
+
+    chain: str
+    task_id: str
+    fields: tuple[TransactionField, ...]
+    transactions: list[Transaction]
+    priority: int
+
+
+class FetchedTransactions(Struct, frozen=True):
+    values: list[dict[TransactionField, FieldValue]]
+    """Of each transaction. Some are incomplete if there is an `error`."""
+    error: str | None
+
+
 class CallOutputs(Struct, frozen=True, tag=51):
     """Of the task's next requests. An `error` ends the task."""
 
@@ -448,6 +465,7 @@ LeaderMessage = (
     | ShedTasks
     | RevokePrefetchedPermits
     | ExecuteCalls
+    | FetchTransactions
     | CancelCalls
 )
 

@@ -54,7 +54,7 @@ async def check_get_routes(server, description, is_selected):
             {parameter["name"]: parameter["schema"].get("default") or EXAMPLES[parameter["name"]]}
             for parameter in item["get"]["parameters"]
             if parameter["in"] == "query"
-            and parameter["name"] not in ("cursor", "arguments", "groups", *ANCHOR)
+            and parameter["name"] not in ("cursor", "arguments", "groups", "transaction.from", *ANCHOR)
         ]
         cases += [ANCHOR] * path.endswith("/events")
         for parameters in cases:
@@ -69,6 +69,7 @@ async def test_described_parameters_are_accepted_and_responses_match(server, lea
     await leader.reorganize(108, length=2)
     description = await server.get("/openapi.json")
     # test_views.py and test_postgres_calls.py request the others, on chains that have such tables.
+    # So does test_transaction_fields.py with `transaction.from`.
     await check_get_routes(server, description, lambda path: "{view}" not in path and "{name}" not in path)
 
     responses = description["paths"]["/v1/chains/{chain}/events"]["get"]["responses"]

@@ -141,7 +141,7 @@ class Fetcher:
             1,
             DerivedTimeline(self.identity),
             dict(timelines),
-            *[None] * (len(FetchRequest._fields) > 4),
+            None,
         )
         return await self._fetcher.fetch_rows(request)
 

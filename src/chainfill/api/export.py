@@ -169,7 +169,7 @@ class _Export:
             if self._timestamp_deadline is None:
                 timeout = max(self._range_request.timeout, WRITE_TIMEOUT_SECONDS)
                 self._timestamp_deadline = time.monotonic() + timeout
-            return await self._chain.reader.wait_for_timestamps(pinned.snapshot, self._timestamp_deadline)
+            return await self._chain.reader.wait_for_timestamps(pinned, self._timestamp_deadline)
         if isinstance(error, OverloadedError):
             if not self.response.prepared:
                 return False

@@ -198,8 +198,11 @@ class LogFields(Struct, kw_only=True):
     data: str | UnsetType = UNSET
 
 
-class EventObject(LogFields):
-    """Integers in `args` are decimal strings."""
+class EventObject(LogFields, kw_only=True):
+    """Integers in `args` and `transaction` are decimal strings."""
+
+    transaction: dict[str, str | None] | UnsetType = UNSET
+    """The source's `transaction_fields`."""
 
 
 class ChildObject(LogFields, kw_only=True):

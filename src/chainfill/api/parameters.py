@@ -20,6 +20,7 @@ from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, Anchor, BlockTag, RangeRequest
 from chainfill.query.sql.messages import WideIntegers
+from chainfill.query.transactions.senders import SENDER_PARAMETER, add_senders
 
 DEFAULT_LIMIT = 100
 MAX_LIMIT = 10_000
@@ -62,6 +63,7 @@ PARAMETERS = {
     "address": _describe_filter("Contract address, in any letter case."),
     "parent": _describe_filter("Address of the contract that created the child."),
     "transaction_hash": _describe_filter("Transaction hash."),
+    SENDER_PARAMETER: _describe_filter("Sender of the transaction, for sources with that transaction field."),
     "order": _describe_choice("Order by block, transaction index and log index.", "asc", "desc"),
     "limit": Parameter(
         "Maximum size of a JSON page.",
@@ -95,7 +97,7 @@ PARAMETERS = {
 
 _COMMON = ("from_block", "to_block", "from_time", "to_time", "source", "address", "timeout")
 _ANCHOR = ("branch_epoch", "anchor_block")
-_EVENT_FILTERS = (*_COMMON, "event", "transaction_hash")
+_EVENT_FILTERS = (*_COMMON, "event", "transaction_hash", SENDER_PARAMETER)
 STREAM_PARAMETERS = (*_EVENT_FILTERS, "access_token")
 EVENT_PARAMETERS = (
     *_EVENT_FILTERS,
@@ -140,7 +142,7 @@ class Query:
         self.descending = self.get_choice("order") == "desc"
         filters = [
             (name, sorted({value.lower() for value in values}))
-            if name in ("address", "parent", "transaction_hash")
+            if name in ("address", "parent", "transaction_hash", SENDER_PARAMETER)
             else (name, sorted(set(values)))
             for name, values in sorted(self._values.items())
             if name not in allowed_names or PARAMETERS[name].is_filter
@@ -241,7 +243,8 @@ class Query:
         events, hashes = self.get_values("event"), self.get_values("transaction_hash")
 
         def build_filter(definition: ChainDefinition) -> EventFilter:
-            return build_event_filter(definition, events=events, transaction_hashes=hashes, **filters)
+            event_filter = build_event_filter(definition, events=events, transaction_hashes=hashes, **filters)
+            return add_senders(event_filter, self.get_values(SENDER_PARAMETER))
 
         return Selection(build_filter, filters["sources"], filters["addresses"])
 

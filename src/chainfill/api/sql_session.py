@@ -18,7 +18,6 @@ from chainfill.query.bulk.sockets import Role
 from chainfill.query.errors import (
     IncompleteRangeError,
     InvalidRequestError,
-    MissingDerivedRowsError,
     MissingTimestampsError,
     QueryError,
     UnavailableError,
@@ -87,12 +86,9 @@ class SqlSession:
     async def wait_for_chain(self, error: ChainNotReadyError) -> None:
         """Return when another run may succeed, or raise a `QueryError` at the request's deadline."""
         chain, request = error.chain, self._range_requests[error.chain]
-        if isinstance(error.cause, MissingDerivedRowsError):
-            # These trail the watermark, so a run at a newer block would wait again.
-            self._range_requests[chain] = replace(request, to_block=self.pins[chain].last_block)
         if not isinstance(error.cause, MissingTimestampsError):
             await chain.reader.pin(request, self._selections[chain])
-        elif not await chain.reader.wait_for_timestamps(self.pins[chain].snapshot, request.deadline):
+        elif not await chain.reader.wait_for_timestamps(self.pins[chain], request.deadline):
             raise error.cause
 
     async def confirm_branches(self) -> None:

@@ -1,20 +1,29 @@
-"""Has workers execute a chain's contract calls. The leader stores the results, so a task needs no lease."""
+"""Has workers fetch call results and transactions. The leader stores them, so a task needs no lease."""
 
 import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import AsyncGenerator, Collection, Sequence
+from itertools import groupby
+from operator import attrgetter
+
+import msgspec
 
 from chainfill.coordinator.scheduling.sessions import WorkerSession
 from chainfill.ingest.calls.endpoint_caller import CallOutput
 from chainfill.ingest.calls.executor import ExecutorPool
 from chainfill.ingest.calls.requests import CallRequest
-from chainfill.model.config.derived import CallDefinition
-from chainfill.protocol import CallOutputs, CancelCalls, ExecuteCalls
+from chainfill.ingest.transactions.downloader import TransactionDownloader
+from chainfill.ingest.transactions.responses import Transaction
+from chainfill.ingest.transactions.routes import list_methods
+from chainfill.model.config.derived import CallDefinition, TransactionField
+from chainfill.protocol import CallOutputs, CancelCalls, ExecuteCalls, FetchedTransactions, FetchTransactions
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
+from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.record_builder import create_id
 
+MAX_TASK_TRANSACTIONS = 2048
 MAX_LOCAL_CALLS = 32
 """The leader makes this few itself, which is one round trip less for a new block."""
 
@@ -26,6 +35,7 @@ class CallDelegator:
         self._chain_key = chain_key
         self._client = client
         self._executors = ExecutorPool()
+        self._downloader = TransactionDownloader(client)
         self._tasks: dict[str, tuple[WorkerSession, asyncio.Queue[CallOutputs | None]]] = {}
 
     async def execute_calls(
@@ -34,7 +44,8 @@ class CallDelegator:
         """Like `CallExecutor.execute_calls`. Another worker continues where one has left."""
         while requests:
             if len(requests) > MAX_LOCAL_CALLS and (session := self._choose_session()):
-                runs = self._run_task(session, call, requests, priority)
+                message = ExecuteCalls(self._chain_key, create_id(), call, list(requests), priority)
+                runs = self._run_task(session, message, len(requests))
             else:
                 runs = self._executors.get_executor(call).execute_calls(self._client, requests, priority)
             answered_count = 0
@@ -43,6 +54,33 @@ class CallDelegator:
                     answered_count += len(outputs)
                     yield outputs
             requests = requests[answered_count:]
+
+    async def complete_transactions(
+        self, transactions: Sequence[Transaction], fields: Sequence[TransactionField], priority: int
+    ) -> None:
+        """Like `TransactionDownloader.complete_transactions`. A block stays within one task."""
+        parts: list[list[Transaction]] = []
+        for _, items in groupby(transactions, attrgetter("block_number")):
+            if not parts or len(parts[-1]) >= MAX_TASK_TRANSACTIONS:
+                parts.append([])
+            parts[-1] += (transaction for transaction in items if list_methods(transaction, fields))
+        await gather_or_cancel(self._complete_part(part, fields, priority) for part in parts if part)
+
+    async def _complete_part(
+        self, transactions: list[Transaction], fields: Sequence[TransactionField], priority: int
+    ) -> None:
+        is_small = transactions[0].block_number == transactions[-1].block_number
+        while not is_small and len(transactions) > MAX_LOCAL_CALLS and (session := self._choose_session()):
+            message = FetchTransactions(self._chain_key, create_id(), tuple(fields), transactions, priority)
+            for output in [item async for run in self._run_task(session, message, 1) for item in run]:
+                assert isinstance(output, bytes)
+                result = msgspec.msgpack.decode(output, type=FetchedTransactions)
+                for transaction, values in zip(transactions, result.values, strict=True):
+                    transaction.values = values
+                if result.error is not None:
+                    raise RpcError(result.error)
+                return
+        await self._downloader.complete_transactions(transactions, fields, priority)
 
     def handle_outputs(self, message: CallOutputs) -> None:
         if message.task_id in self._tasks:
@@ -60,11 +98,11 @@ class CallDelegator:
         return min(sessions, key=lambda item: (task_counts[item], len(item.task_chains)), default=None)
 
     async def _run_task(
-        self, session: WorkerSession, call: CallDefinition, requests: Sequence[CallRequest], priority: int
+        self, session: WorkerSession, request: ExecuteCalls | FetchTransactions, output_count: int
     ) -> AsyncGenerator[list[CallOutput]]:
-        task_id, remaining_count = create_id(), len(requests)
+        task_id, remaining_count = request.task_id, output_count
         _, messages = self._tasks[task_id] = session, asyncio.Queue[CallOutputs | None]()
-        session.channel.send(ExecuteCalls(self._chain_key, task_id, call, list(requests), priority))
+        session.channel.send(request)
         try:
             while remaining_count and (message := await messages.get()) is not None:
                 if message.error is not None:

@@ -179,7 +179,7 @@ class ChainLeader:
             replica,
             self.committer,
             blobs,
-            partial(create_fetcher, self._client, self.calls.execute_calls),
+            partial(create_fetcher, self._client, self.calls),
             self._has_backlog,
         )
         self.verification = VerificationDriver(

@@ -8,7 +8,7 @@ import xxhash
 from chainfill.metastore.change_feed import Scope
 from chainfill.metastore.coverage import select_sources
 from chainfill.metastore.manifest import Change, RecordKind
-from chainfill.model.config.model import ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.children import ChildFilter
 from chainfill.query.filters import (
     ALL_SOURCES,
@@ -45,6 +45,8 @@ class Selection(Generic[FilterT]):
         """A cursor's epoch that the log had not reached after a synchronization."""
         self.prefers_cursor_definition = False
         """Even if a newer one has the same rows, since the response has named its config version."""
+        self.max_tagged_block = MAX_BLOCK
+        """Bounds the block of a tag once a read waits for fetched values, which may always trail the head."""
         self._addresses = addresses
         self._build_filter = build_filter
         self._filters: dict[tuple[str, str], FilterT] = {}

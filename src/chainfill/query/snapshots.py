@@ -443,6 +443,8 @@ class ChainReader:
             resumed = cursor.move(get_block_end(change.ancestor_block), snapshot, selection)
             raise ReorgError(change, None if request.descending else encode_cursor(resumed))
         last_block = self.resolve_to_block(snapshot, request)
+        if isinstance(request.to_block, str):
+            last_block = min(last_block, selection.max_tagged_block)
         first_block = request.first_block if cursor is None else max(request.first_block, cursor.first_block)
         after = None
         if cursor is not None:
@@ -492,10 +494,11 @@ class ChainReader:
                 async with asyncio.timeout(TIMESTAMP_REQUEST_INTERVAL_SECONDS):
                     await submit_timestamp_request(self.replica.store, self.replica.chain_key, request)
 
-    async def wait_for_timestamps(self, snapshot: Snapshot, deadline: float) -> bool:
-        """Wait briefly for more timestamps or derived rows than `snapshot` has. False after `deadline`."""
+    async def wait_for_timestamps(self, pinned: PinnedRange, deadline: float) -> bool:
+        """Wait briefly for more timestamps or derived rows than `pinned` has. False after `deadline`."""
         if (remaining_seconds := deadline - time.monotonic()) <= 0:
             return False
+        snapshot, pinned.selection.max_tagged_block = pinned.snapshot, pinned.last_block
         end_time = time.monotonic() + min(remaining_seconds, TIMESTAMP_RETRY_SECONDS)
         while time.monotonic() < end_time:
             state = self.replica.state
@@ -535,7 +538,7 @@ class ChainReader:
                         replace(pinned, is_overdue=True) if is_overdue else pinned
                     )
             except MissingTimestampsError:
-                if not await self.wait_for_timestamps(pinned.snapshot, request.deadline) and is_overdue:
+                if not await self.wait_for_timestamps(pinned, request.deadline) and is_overdue:
                     raise
             is_overdue = time.monotonic() >= request.start_time + TIMESTAMP_WAIT_SHARE * request.timeout
 

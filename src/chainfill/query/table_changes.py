@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope
@@ -92,6 +93,16 @@ def list_table_updates(
             TableUpdate(table.name, table.source, table.event.name, list_copy_columns(table), blocks)
         )
     return updates
+
+
+def limit_by_transactions(
+    updates: list[TableUpdate], definition: ChainDefinition, next_cursor: FeedCursor
+) -> list[TableUpdate]:
+    """End each event table with transaction columns at their frontier."""
+    names = {source.name for source in definition.sources if source.transaction_fields}
+    if not names or (frontier := next_cursor.frontiers[0]) == next_cursor.to_block:
+        return updates
+    return [replace(update, last_block=frontier) if update.source in names else update for update in updates]
 
 
 def list_frontiers(snapshot: Snapshot, to_block: int | None) -> tuple[int, ...]:

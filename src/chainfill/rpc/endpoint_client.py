@@ -84,6 +84,8 @@ class EndpointClient:
         self.purpose: CallPurpose | None = None
         """None leaves it to the `PermitSource`, or else to the priority."""
         self.is_admission = False
+        self.may_hedge = True
+        """A hedge repeats the calls of a slow batch, which is a waste if nothing waits for them."""
         self.has_skipped_calls = False
         """Some were not sent because the endpoint was paused, so an admission has proved nothing."""
         self.latency = 0.0
@@ -148,11 +150,14 @@ class EndpointClient:
             batch = [calls[index] for index in indexes]
             timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
             kind = batch[0].method, len(batch) > MIN_HEADER_BATCH, self._priority == HEAD_PRIORITY
-            batch_results, outcome = await self._transport.hedgers[self.endpoint, kind].run_request(
-                self._send_batch(permit, batch, timeout, is_final),
-                partial(self._repeat_batch, batch, timeout, is_final),
-                lambda reply: reply[1] is Outcome.SUCCESS,
-            )
+            request = self._send_batch(permit, batch, timeout, is_final)
+            if self.may_hedge:
+                request = self._transport.hedgers[self.endpoint, kind].run_request(
+                    request,
+                    partial(self._repeat_batch, batch, timeout, is_final),
+                    lambda reply: reply[1] is Outcome.SUCCESS,
+                )
+            batch_results, outcome = await request
             if len(batch) > 1 and any(map(_is_batch_response_too_large, batch, batch_results)):
                 pending, max_batch_size = indexes + pending, len(batch) // 2
                 continue

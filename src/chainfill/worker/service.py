@@ -23,6 +23,7 @@ from chainfill.protocol import (
     ChainFailed,
     ChainUpdate,
     ExecuteCalls,
+    FetchTransactions,
     Heartbeat,
     Hello,
     JoinChain,
@@ -270,7 +271,7 @@ class Worker:
             case AssignVerification(verification) if verification.chain not in self._discarded_chains:
                 with self._guard_view(verification.chain):
                     self._start_verification(verification)
-            case ExecuteCalls(chain_key):
+            case ExecuteCalls(chain_key) | FetchTransactions(chain_key):
                 self._calls.start_task(message, self._chains.get(chain_key))
             case CancelCalls(_, task_id):
                 self._calls.cancel_task(task_id)

@@ -17,6 +17,7 @@ from chainfill.query.snapshots import ChainReader
 from chainfill.query.table_changes import (
     FeedCursor,
     find_reorg_block,
+    limit_by_transactions,
     list_call_updates,
     list_frontiers,
     list_table_updates,
@@ -81,9 +82,10 @@ async def get_changes(request: web.Request) -> web.Response:
         if related is not None and reader.replica.state.lacks_position(related.position):
             related = None  # The first entry after the loss has arrived meanwhile.
         latest_block = snapshot.watermark if to_block == "finalized" else cursor.to_block
+        event_tables = list_table_updates(reader.replica.state, snapshot.definition, related, narrowed)
         update = ChainUpdate(
             tables=[
-                *list_table_updates(reader.replica.state, snapshot.definition, related, narrowed),
+                *limit_by_transactions(event_tables, snapshot.definition, cursor),
                 *list_call_updates(reader.replica.state, snapshot.definition, related, cursor),
             ],
             cursor=encode_cursor(cursor),

@@ -30,6 +30,7 @@ from chainfill.ingest.transactions.responses import (
 )
 from chainfill.ingest.transactions.routes import BLOCK_METHODS, Route, choose_route, list_methods
 from chainfill.model.config.derived import TransactionField
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -126,7 +127,7 @@ class TransactionDownloader:
     ) -> bool:
         """Try every route of one endpoint. Return False if it seems unable to serve further blocks."""
         state, client = self._endpoints[index], self._client.select_endpoint(index, priority)
-        client.purpose = CallPurpose.TRANSACTIONS
+        client.purpose, client.may_hedge = CallPurpose.TRANSACTIONS, priority < MAX_BLOCK
         tried = defaultdict[Transaction, set[str]](set)
         failed = defaultdict[Transaction, set[str]](set)
         while routes := [

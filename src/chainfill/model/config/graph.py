@@ -115,4 +115,5 @@ def _build_source(
         end_block=end_block,
         discovery_end_block=min(end_block, max(item.end_block for item in parents)) if parents else MAX_BLOCK,
         parent_start_block=parent_start_block if parent_start_block < start_block else msgspec.UNSET,
+        transaction_fields=declared.transaction_fields or msgspec.UNSET,
     )

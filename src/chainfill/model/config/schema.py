@@ -60,6 +60,7 @@ class SourceTable(Struct):
     events: Annotated[list[str], Meta(min_length=1)] | str | None = None
     factories: list[Any] = []
     filter: dict[str, Any] = {}
+    transaction_fields: list[str] = []
     chains: dict[str, Any] = {}
 
 

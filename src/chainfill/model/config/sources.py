@@ -13,6 +13,7 @@ from chainfill.model.abi.signatures import collect_structs, format_event, is_str
 from chainfill.model.abi.types import format_type, get_base_type, is_hashed
 from chainfill.model.config.addresses import parse_address
 from chainfill.model.config.argument_filters import add_argument_filters
+from chainfill.model.config.derived import TRANSACTION_FIELDS, TransactionField
 from chainfill.model.config.errors import ConfigError, describe_choices
 from chainfill.model.config.schema import DeploymentTable, FactoryTable, SourceTable, convert_table
 
@@ -39,6 +40,7 @@ class DeclaredSource:
     deployments: dict[str, Deployment]
     """By chain name."""
     factories: list[DeclaredFactory] = field(default_factory=list)
+    transaction_fields: tuple[TransactionField, ...] = ()
 
 
 def declare_sources(
@@ -101,7 +103,12 @@ def _declare_source(
                 f'{chain_key}.addresses: "*" can\'t match the anonymous event {anonymous_names[0]}, which '
                 "only its address identifies; list the addresses, or list `events` without it"
             )
-    return DeclaredSource(events, abi, deployments)
+    for name in table.transaction_fields:
+        if name not in TRANSACTION_FIELDS:
+            choices = describe_choices(name, TRANSACTION_FIELDS)
+            raise ConfigError(f"{key}.transaction_fields: unknown field {name[:80]!r}; {choices}")
+    fields = tuple(name for name in TRANSACTION_FIELDS if name in table.transaction_fields)
+    return DeclaredSource(events, abi, deployments, transaction_fields=fields)
 
 
 def _declare_deployment(table: DeploymentTable, key: str) -> Deployment:

@@ -34,6 +34,13 @@ _FIXED_COLUMN_TYPES: dict[str, ColumnType] = {
     "raw_data": "text",
 }
 """Without `finalized`, which changes after a row is copied, and without the constant `chain`."""
+_TRANSACTION_COLUMN_TYPES: dict[str, ColumnType] = {
+    "transaction_from": "text",
+    "transaction_to": "text",
+    "transaction_value": "numeric",
+    "transaction_gas_used": "bigint",
+    "transaction_effective_gas_price": "numeric",
+}
 _JSON_NUL_ESCAPE = re.compile(rb"(?<!\\)((?:\\\\)*)\\u0000")
 
 
@@ -50,7 +57,7 @@ def get_argument_type(parameter: Parameter) -> ColumnType:
 
 def list_copy_columns(table: EventTable) -> list[TableColumn]:
     argument_types = zip(table.argument_names, map(get_argument_type, table.event.parameters), strict=True)
-    types = _FIXED_COLUMN_TYPES | dict(argument_types)
+    types = _FIXED_COLUMN_TYPES | _TRANSACTION_COLUMN_TYPES | dict(argument_types)
     return [TableColumn(name, types[name]) for name in table.column_names if name in types]
 
 
@@ -127,6 +134,10 @@ class CopyEncoder(Encoder[_TableRows]):
     tables: list[tuple[int, EventTable]]
     """With the index of each one's source."""
 
+    @property
+    def needs_transactions(self) -> bool:
+        return True
+
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> _TableRows:
         rows = {}
         topic_prefixes = np.ascontiguousarray(logs.topics[:, 0, :8]).view(np.uint64).reshape(-1)
@@ -134,9 +145,12 @@ class CopyEncoder(Encoder[_TableRows]):
             is_candidate = logs.source_mask & np.uint64(1 << source_index) != 0
             if not table.event.anonymous:
                 is_candidate &= topic_prefixes == np.frombuffer(table.event.topic0, np.uint64)[0]
-            if is_candidate.any() and (
-                text := _get_table_encoder(table).encode_rows(logs.take(is_candidate))
-            ):
+            if not is_candidate.any():
+                continue
+            candidates = logs.take(is_candidate)
+            if logs.transactions is not None and table.transaction_fields:
+                candidates = candidates.with_transactions(logs.transactions.filter(is_candidate))
+            if text := _get_table_encoder(table).encode_rows(candidates):
                 rows[table.name] = text
         return _TableRows(rows, int(logs.block_number[-1]))
 

@@ -6,10 +6,14 @@ from dataclasses import dataclass
 from functools import cache, cached_property
 from typing import TYPE_CHECKING
 
+import numpy as np
 import pyarrow as pa
 
 from chainfill.model.abi import EventRenderer
+from chainfill.model.config.derived import TransactionField
 from chainfill.model.logs import LogBatch
+from chainfill.model.transactions.columns import build_stored_column, list_column_names, render_events
+from chainfill.model.transactions.rows import FIELD_TYPES
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.tasks import Encoder
 from chainfill.query.export.wide_integers import convert_wide_integers
@@ -31,8 +35,12 @@ _SORTED_COLUMNS = ["block_number", "block_timestamp"]
 class NdjsonEncoder(Encoder[memoryview]):
     sources: Sources
 
+    @property
+    def needs_transactions(self) -> bool:
+        return True
+
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> memoryview:
-        return get_renderer(self.sources).render_json_view(logs, finalized_block, b"\n")
+        return render_events(get_renderer(self.sources), logs, finalized_block, b"\n")
 
     def serialize_batches(self, batches: Sequence[memoryview]) -> Sequence[Buffer]:
         return batches
@@ -44,12 +52,29 @@ class ArrowEncoder(Encoder[pa.RecordBatch]):
 
     sources: Sources
     include_args: bool
+    transaction_fields: tuple[TransactionField, ...] = ()
+
+    @property
+    def needs_transactions(self) -> bool:
+        return bool(self.transaction_fields)
+
+    @property
+    def schema(self) -> pa.Schema:
+        types = (FIELD_TYPES[name] for name in self.transaction_fields)
+        return pa.schema(
+            [
+                *EventRenderer.arrow_schema,
+                *zip(list_column_names(self.transaction_fields), types, strict=True),
+            ]
+        )
 
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
-        return get_renderer(self.sources).to_arrow(logs, finalized_block, self.include_args)
+        batch = get_renderer(self.sources).to_arrow(logs, finalized_block, self.include_args)
+        columns = (build_stored_column(logs, name, np.arange(len(logs))) for name in self.transaction_fields)
+        return pa.RecordBatch.from_arrays([*batch.columns, *columns], schema=self.schema)
 
     def serialize_batches(self, batches: Sequence[pa.RecordBatch]) -> Sequence[Buffer]:
-        table = pa.Table.from_batches(batches, EventRenderer.arrow_schema)
+        table = pa.Table.from_batches(batches, self.schema)
         return [view_buffer(batch.serialize()) for batch in table.to_batches(ARROW_MESSAGE_ROWS)]
 
 
@@ -57,6 +82,10 @@ class ArrowEncoder(Encoder[pa.RecordBatch]):
 class _ColumnEncoder(Encoder[pa.RecordBatch]):
     table: Table
     wide_integers: WideIntegers
+
+    @property
+    def needs_transactions(self) -> bool:
+        return bool(self.table.transaction_fields)
 
     @cached_property
     def _sql_schema(self) -> pa.Schema:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from chainfill.model.abi import EventRenderer
+from chainfill.model.transactions.columns import list_fields
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.tasks import Encoder
 from chainfill.query.errors import InvalidRequestError
@@ -71,8 +71,8 @@ def create_format(
     if name == "ndjson":
         return ExportFormat(NdjsonEncoder(sources))
     if name == "arrow":
-        schema = EventRenderer.arrow_schema.serialize().to_pybytes()
-        return ExportFormat(ArrowEncoder(sources, include_args), schema, ARROW_END_OF_STREAM)
+        arrow_encoder = ArrowEncoder(sources, include_args, list_fields(event_filter.definition.sources))
+        return ExportFormat(arrow_encoder, arrow_encoder.schema.serialize().to_pybytes(), ARROW_END_OF_STREAM)
     if name == "copy":
         names = [source_name for source_name, _ in sources]
         tables = [(names.index(table.source), table) for table in list_tables(event_filter.definition)]

@@ -11,6 +11,7 @@ from chainfill.query.filters import EventFilter, InvalidFilterError, build_claus
 from chainfill.query.positions import ScanRange
 from chainfill.query.sql.messages import Conditions
 from chainfill.query.sql.tables import EventTable, Table
+from chainfill.query.transactions.senders import add_senders
 
 
 class Lookup(NamedTuple):
@@ -39,6 +40,9 @@ def plan_lookup(table: Table, definition: ChainDefinition, last_block: int, cond
             from_time=conditions.lower_bounds.get("block_timestamp"),
             to_time=conditions.upper_bounds.get("block_timestamp"),
         )
+    if "from" in table.transaction_fields and isinstance(table, EventTable):
+        with suppress(InvalidFilterError):
+            event_filter = add_senders(event_filter, values.get("transaction_from", ()))
     clauses = event_filter.clauses
     if not isinstance(table, EventTable):
         # A filter by source or event would change the label of a log that matches two sources.

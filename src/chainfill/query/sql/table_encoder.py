@@ -8,6 +8,7 @@ from functools import cached_property
 import pyarrow as pa
 
 from chainfill.model.logs import LogBatch
+from chainfill.model.transactions.columns import list_column_names
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.tasks import Encoder, ScanTask
 from chainfill.query.scan.scanner import Scanner
@@ -24,6 +25,10 @@ class TableEncoder(Encoder[pa.RecordBatch]):
 
     table: Table
     columns: list[str]
+
+    @property
+    def needs_transactions(self) -> bool:
+        return any(name in self.columns for name in list_column_names(self.table.transaction_fields))
 
     @cached_property
     def _decoder(self) -> Decoder:

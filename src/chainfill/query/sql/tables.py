@@ -3,7 +3,7 @@
 import re
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from typing import Protocol
 
@@ -22,9 +22,11 @@ from chainfill.model.abi.columns import (
 from chainfill.model.abi.decoder import EXACT, LOSSY, Integers
 from chainfill.model.abi.model import Parameter
 from chainfill.model.abi.types import is_hashed
+from chainfill.model.config.derived import TransactionField
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.model.logs.block_timestamps import MAX_TIMESTAMP
+from chainfill.model.transactions import columns as transaction_columns
 from chainfill.query.sql.identifiers import make_names_unique, qualify_table_name
 from chainfill.query.sql.messages import TextField
 from chainfill.storage.format import layout
@@ -61,10 +63,15 @@ class Decoder(Protocol):
 class Table(ABC):
     chain: str
     name: str
+    transaction_fields: tuple[TransactionField, ...] = field(default=(), kw_only=True)
 
     @property
     def qualified_name(self) -> str:
         return qualify_table_name(self.chain, self.name)
+
+    @property
+    def trailing_columns(self) -> tuple[str, ...]:
+        return *TRAILING_COLUMNS, *transaction_columns.list_column_names(self.transaction_fields)
 
     @property
     def source_names(self) -> tuple[str, ...] | None:
@@ -102,7 +109,7 @@ class ChainTable(Table):
 
     @property
     def column_names(self) -> tuple[str, ...]:
-        return *LEADING_COLUMNS, "source", "event", "args", *TRAILING_COLUMNS
+        return *LEADING_COLUMNS, "source", "event", "args", *self.trailing_columns
 
     def create_decoder(self, column_names: Sequence[str], use_sql_types: bool = True) -> Decoder:
         return _ChainTableDecoder(self, list(column_names), use_sql_types)
@@ -147,11 +154,13 @@ class EventTable(Table):
     def argument_names(self) -> dict[str, str]:
         """The parameter name by column name."""
         names = [parameter.name for parameter in self.event.parameters]
-        return dict(zip(make_names_unique(names, LEADING_COLUMNS + TRAILING_COLUMNS), names, strict=True))
+        return dict(
+            zip(make_names_unique(names, LEADING_COLUMNS + self.trailing_columns), names, strict=True)
+        )
 
     @property
     def column_names(self) -> tuple[str, ...]:
-        return *LEADING_COLUMNS, *self.argument_names, *TRAILING_COLUMNS
+        return *LEADING_COLUMNS, *self.argument_names, *self.trailing_columns
 
     def list_columns(self, *abi_types: str) -> list[str]:
         """Return the columns of the arguments that have one of `abi_types`."""
@@ -207,7 +216,12 @@ def get_renderer(sources: Sources) -> EventRenderer:
 
 
 def create_chain_table(definition: ChainDefinition) -> ChainTable:
-    return ChainTable(definition.name, "events", list_sources(definition))
+    return ChainTable(
+        definition.name,
+        "events",
+        list_sources(definition),
+        transaction_fields=transaction_columns.list_fields(definition.sources),
+    )
 
 
 def list_tables(definition: ChainDefinition) -> list[EventTable]:
@@ -216,7 +230,14 @@ def list_tables(definition: ChainDefinition) -> list[EventTable]:
         [re.sub(r"\W", "_", f"{source.name}_{event.name}") for source, event in entries]
     )
     return [
-        EventTable(definition.name, name, source.name, source.events, event)
+        EventTable(
+            definition.name,
+            name,
+            source.name,
+            source.events,
+            event,
+            transaction_fields=source.transaction_fields or (),
+        )
         for name, (source, event) in zip(names, entries, strict=True)
     ]
 
@@ -277,6 +298,8 @@ class TableDecoder:
                 return _build_raw_topics(logs, rows, decoded.statuses >= self._min_raw_status)
             case "raw_data":
                 return _build_raw_data(logs, rows, decoded.statuses >= self._min_raw_status)
+        if name in transaction_columns.COLUMN_FIELDS:
+            return transaction_columns.build_column(logs, name, rows, self._use_sql_types)
         return build_log_column(self._table, name, logs, rows, finalized_block)
 
 
@@ -307,6 +330,8 @@ class _ChainTableDecoder:
                 return _build_raw_topics(logs, rows, is_needed)
             case "raw_data":
                 return _build_raw_data(logs, rows, is_needed)
+        if name in transaction_columns.COLUMN_FIELDS:
+            return transaction_columns.build_column(logs, name, rows, self.use_json)
         return build_log_column(self.table, name, logs, rows, finalized_block)
 
 

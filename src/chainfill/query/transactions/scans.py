@@ -13,7 +13,13 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.transactions.columns import FIELD_MASK, compute_field_masks
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter
-from chainfill.query.positions import ScanRange, count_rows_through, get_position
+from chainfill.query.positions import (
+    ScanRange,
+    count_rows_through,
+    get_block_end,
+    get_block_start,
+    get_position,
+)
 from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.scan.row_filter import filter_logs, match_logs
 from chainfill.query.scan.scanner import MAX_PAGE_DATA_BYTES, PAGE_BUDGET, Page, Scanner
@@ -54,9 +60,13 @@ async def join_page(scanner: Scanner, snapshot: Snapshot, page: Page, allows_sho
     logs, error = await join_transactions(scanner.derived_reader, snapshot, spec, page.logs)
     if error is None:
         return Page(logs, page.resume)
-    if logs and allows_short_page:
-        return Page(logs, get_position(logs, len(logs) - 1))
-    raise error
+    if not (logs and allows_short_page):
+        raise error
+    missing_block = error.request.blocks[0]
+    is_ascending = missing_block > logs.block_number[-1]
+    return Page(
+        logs, get_block_end(missing_block - 1) if is_ascending else get_block_start(missing_block + 1)
+    )
 
 
 async def scan_events(
