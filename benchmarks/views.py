@@ -232,6 +232,7 @@ def main():
     add("--cores", type=int, default=16, help="of the node; the simulator and the clients get the others")
     add("--rates", type=int, nargs="*", default=[10_000], help="of reads, on 4 of the node's cores")
     add("--seconds", type=float, default=10, help="of each rate")
+    add("--repeats", type=int, default=1, help="of all views, which must then be several")
     add("--only", default="", help="a regular expression for the views")
     options = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
@@ -261,10 +262,9 @@ def main():
             body={"query": "SELECT count(*) FROM events"},
             timeout=TIMEOUT_SECONDS,
         )
-        for name in filter(re.compile(options.only).search, VIEWS):
-            (path := directory / "views.toml").write_text(
-                f"{text}[views.{name}]\nsql = {json.dumps(VIEWS[name])}\n"
-            )
+        for name in list(filter(re.compile(options.only).search, VIEWS)) * options.repeats:
+            sql = f"{VIEWS[name]} -- {secrets.token_hex(4)}"  # No earlier files count.
+            (path := directory / "views.toml").write_text(f"{text}[views.{name}]\nsql = {json.dumps(sql)}\n")
             benchmark = ViewBenchmark(name, indexer, simulator.chain, options)
             benchmark.measure_build(path)
             benchmark.measure_blocks()

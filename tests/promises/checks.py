@@ -161,21 +161,27 @@ def get_last_block(stop):
     return stop[0] - 1 if len(stop) == 1 else stop[0]
 
 
-def create_expected_groups(items, argument):
+def create_expected_groups(items, argument, counts_transactions):
     groups, rows = defaultdict(list), []
     for item in items:
         groups[item.values["address"]].append(item)
     for address, group in groups.items():
         values = [int(item.values[argument]) for item in group]
         transaction_count = len({item.values["transaction_hash"] for item in group})
-        aggregates = len(values), sum(values), min(values), values[-1], transaction_count
+        aggregates = (
+            len(values),
+            sum(values),
+            min(values),
+            values[-1],
+            *[transaction_count] * counts_transactions,
+        )
         rows.append(create_group_row(address, group[-1].position[0], *aggregates))
     return sorted(rows)
 
 
 def create_expected_rows(exchange, items):
-    if exchange.interface == "sql groups":
-        return create_expected_groups(items, exchange.request["sum"])
+    if exchange.interface in ("sql groups", "view"):
+        return create_expected_groups(items, exchange.request["sum"], exchange.interface != "view")
     if exchange.interface != "sql aggregate":
         row_format = ROW_FORMATS[exchange.interface]
         return [item.rows[row_format] for item in items]

@@ -13,6 +13,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from tests.promises.configs import VIEW_REQUEST
 from tests.promises.filters import format_query
 from tests.promises.formats import (
     convert_events_row,
@@ -321,6 +322,14 @@ class RecordingClient:
             }
             # A result that reaches its LIMIT claims only the positions through its last row.
             exchange.response["aborted"] = len(exchange.rows) == request.get("limit")
+        self._record(exchange)
+
+    async def read_view(self, server, request):
+        """The groups of some pools, in one page."""
+        exchange = Exchange("view", "view", server, request | VIEW_REQUEST, time.time())
+        url = self._get_url(server, "/views/pool_totals")
+        if await self._send(exchange, "GET", url, params=request):
+            exchange.rows = sorted(create_group_row(*row.values()) for row in exchange.response.pop("rows"))
         self._record(exchange)
 
     async def read_stream(

@@ -8,6 +8,15 @@ OTHER_CHAINS_MARKER = "\n# The other chains\n"
 INITIAL_START_BLOCK = 5_000
 UNCHANGED_SOURCES = ("V3Factory",)
 """Those with the same events in the initial and the full config."""
+VIEW_REQUEST = {"source": "V3Pool", "event": "Swap", "sum": "args.amount0"}
+"""What the view aggregates, in the terms of /events."""
+VIEW_CONFIG = """
+[views.pool_totals]
+sql = '''
+SELECT address, max(block_number), count(*), sum(amount0), min(amount0),
+    last(amount0 ORDER BY block_number, transaction_index, log_index)
+FROM V3Pool_Swap GROUP BY address'''
+"""
 
 
 def create_config(full_config, variant, seed=0):

@@ -15,7 +15,7 @@ from chainfill.testbed.ports import PortRange
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.verification import GroundTruthMismatchError, verify_ranges
 from chainfill.testbed.waiting import WaitTimeoutError, wait_until
-from tests.promises.configs import OTHER_CHAINS_MARKER
+from tests.promises.configs import OTHER_CHAINS_MARKER, VIEW_CONFIG
 from tests.promises.node import METADATA_NODE_COUNT, Node
 
 PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
@@ -132,7 +132,7 @@ class Deployment:
         if block_check_rate:
             endpoint = rf"{{ url = \1, block_check_calls_per_second = {block_check_rate} }}"
             config = re.sub(r'("http[^"]+")', endpoint, config)
-        config += f"\n[api]\npublic = {json.dumps(is_public)}\n"
+        config += f"{VIEW_CONFIG}\n[api]\npublic = {json.dumps(is_public)}\n"
         self.other_chains = []
         if has_other_chains:
             (directory / "others").mkdir()

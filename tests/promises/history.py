@@ -208,7 +208,7 @@ def create_group_row(address, last_block, *aggregates):
     return last_block, 0, 0, compute_checksum(list(map(str, aggregates))), get_address_id(address)
 
 
-AGGREGATE_INTERFACES = ("sql aggregate", "sql groups")
+AGGREGATE_INTERFACES = ("sql aggregate", "sql groups", "view")
 WATCH_INTERFACES = ("log filter", "log subscription")
 IDENTITY_FIELDS = ("block_hash", "transaction_hash", "address")
 ROW_FIELDS = {

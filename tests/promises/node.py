@@ -275,6 +275,7 @@ class Node:
             paths = self._list_files("storage", "segments/*/*/*")
         else:
             paths = self._list_files("api", "objects/*") + self._list_files("api", "index/*/*.*")
+            paths += self._list_files("api", "api/*/views/*/*/*.layer")[:1]
         checksums = sorted((zlib.crc32(f"{seed} {path.name}".encode()), path) for path in paths)
         flip_count = 0
         for checksum, path in checksums[:2]:

@@ -44,6 +44,7 @@ class Readers:
             self.run_export_command,
             self.run_rpc,
             self.run_sql,
+            self.run_view,
         ]
 
     async def _pause(self, generator, factor=1):
@@ -260,3 +261,16 @@ class Readers:
                 request["from_block"] = 0
             await self._client.run_sql(server, interface, request)
             await self._pause(generator, 10)
+
+    async def run_view(self, server, generator):
+        """Most reads are at the head, where a view has to follow each reorg."""
+        while True:
+            await self._pause(generator, 10)
+            events = self._client.recent_items["events"]
+            pools = sorted({event["address"] for event in events if event["source"] == "V3Pool"})
+            if pools and self._client.statuses.get(server, {}).get("views"):
+                to_block = generator.choice(
+                    ["latest", "watermark", self._draw_range(generator, 1)["to_block"]]
+                )
+                addresses = generator.sample(pools, min(len(pools), 5))
+                await self._client.read_view(server, {"address": addresses, "to_block": to_block})

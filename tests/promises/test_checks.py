@@ -130,6 +130,10 @@ def create_groups(total):
     return create_page(99, rows, 6, {"sum": "args.amount"}, interface="sql groups")
 
 
+def create_view_groups(total):
+    return create_page(99, [create_group_row("0xa6", 6, 1, total, 6, 6)], 6, {"sum": "args.amount"}, interface="view")
+
+
 def create_snapshot(pool_rows, added_rows, watermarks=(10, 10), **fields):
     """Each table gets the rows of its own source from its list."""
     tables = {}
@@ -269,6 +273,8 @@ CASES = {
     "wrong sum": ([create_aggregate(5, 41)], Promise.COMPLETE),
     "right group": ([create_groups(6)], None),
     "wrong group": ([create_groups(12)], Promise.COMPLETE),
+    "right view": ([create_view_groups(6)], None),
+    "wrong view": ([create_view_groups(12)], Promise.COMPLETE),
     "overload": ([create_refusal(503, code="unavailable")], None),
     "overload without Retry-After": (
         [

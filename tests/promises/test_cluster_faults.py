@@ -13,7 +13,7 @@ pytestmark = pytest.mark.xdist_group("promises")
 
 HTTP_INTERFACES = {
     *("status", "events", "children", "stream", "rpc"),
-    *("ndjson", "arrow", "raw arrow", "sql", "sql aggregate", "sql groups", "sql events"),
+    *("ndjson", "arrow", "raw arrow", "sql", "sql aggregate", "sql groups", "sql events", "view"),
 }
 HELD_DISCOVERY = {
     "chain.pinned_creation_block": 12_000,

@@ -38,6 +38,7 @@ from chainfill.query.sql.tasks import FragmentClient
 from chainfill.query.views import directory, layers, maintained_view, stacks
 from chainfill.query.views.engine import layer_builder
 from chainfill.query.views.layers import DamagedLayerError
+from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.child_index import ChildIndex
 from tests.model.abi.generators import encode_log, generate_integer
 from tests.model.config.test_parts import (
@@ -103,6 +104,7 @@ def use_small_limits(monkeypatch):
     run_locally = FragmentClient.run_fragment
     monkeypatch.setattr(FragmentClient, "run_fragment", run_fragment)
     monkeypatch.setattr(layers, "PAGE_ROWS", 3)
+    monkeypatch.setattr(layers, "_page_cache", LruCache(50_000))
     monkeypatch.setattr(layers, "MIN_HASHED_KEYS", 2)
     monkeypatch.setattr(layer_builder, "BATCH_ROWS", 8)
     monkeypatch.setattr(stacks, "MIN_SEPARATE_ROWS", 2)
@@ -240,12 +242,10 @@ class Node:
                 shutil.rmtree(self.path, ignore_errors=True)
             case "lose file" if paths:
                 random.choice(paths).unlink()
-            case "damage" if paths:  # A power loss, after which the processes start again.
+            case "damage" if paths:
                 content = bytearray((path := random.choice(paths)).read_bytes())
-                index = random.randrange(len(content))
-                path.unlink()
+                index = random.randrange(len(content) or 1)
                 path.write_bytes(content[:index] + random.choice([b"", b"\x55\xaa" + content[index + 2 :]]))
-                self.processes = [None, None]
 
 
 async def start_chain(path, seed, name, sql):

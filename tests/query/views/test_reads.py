@@ -10,8 +10,9 @@ from chainfill.query.cursors import Cursor
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.views import changes, keys, layers, stack_reads
 from chainfill.query.views.keys import build_key_filter
-from chainfill.query.views.layers import Footer, Layer, write_layer
+from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, write_layer
 from chainfill.query.views.messages import BLOCK_COLUMN, KEY_COLUMN, ROW_COLUMN, ViewColumn
+from chainfill.storage.cache.lru import LruCache
 from tests.query.views.local_views import read_all_rows
 
 VALUES = {
@@ -120,3 +121,15 @@ def test_address_is_changed_to_lower_case_unless_the_column_is_a_string(keeps_ca
     columns = [create_column("a", "VARCHAR", keeps_case)]
     upper, lower = (build_key_filter(columns, {"a": ["0x" + digit * 40]}) for digit in "Aa")
     assert (upper == lower) != keeps_case
+
+
+@pytest.mark.parametrize("keeps_size", [False, True])
+def test_file_that_changes_after_a_read_gives_no_other_rows(tmp_path, monkeypatch, keeps_size):
+    monkeypatch.setattr(layers, "PAGE_ROWS", 1)
+    monkeypatch.setattr(layers, "_page_cache", LruCache(0))
+    (layer,) = stack = write_stack(tmp_path, [{b"a": "1234567", b"b": "2"}])
+    assert read_all_rows(stack) == [1234567, 2]
+    layer.path.write_bytes(layer.path.read_bytes().replace(b"1234567", b"7654321") * keeps_size)
+    with pytest.raises(DamagedLayerError):
+        read_all_rows(stack)
+    assert not layer.path.exists()

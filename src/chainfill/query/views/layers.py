@@ -2,18 +2,21 @@
 
 Each has its state after the range's last block, so of several layers only the newest one with a key counts.
 The file has pages, which are Arrow IPC messages, then a `Footer`, then the footer's size and checksum.
-It is never synced. A checksum that fails makes the view compute those blocks again.
+It is never synced. Each read is checked, and a failure makes the view compute its blocks again.
 """
 
 import math
-import mmap
+import os
 import secrets
 import struct
+import weakref
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
+from itertools import count
 from pathlib import Path
+from threading import Lock
 
 import msgspec
 import pyarrow as pa
@@ -22,8 +25,13 @@ import xxhash
 
 from chainfill.query.cursors import Cursor
 from chainfill.query.views.messages import KEY_COLUMN, ROW_COLUMN
+from chainfill.storage.cache.lru import LruCache
 
-PAGE_ROWS = 4096
+PAGE_ROWS = 1024
+CACHE_BYTES = 128 << 20
+"""For the pages of all views of a process."""
+PAGE_OVERHEAD_BYTES = 8 << 10
+MAX_FOOTER_BYTES = 1 << 30
 MIN_HASHED_KEYS = 24
 """From this many on, hashing the keys of a page is faster than a binary search for each."""
 SUFFIX = ".layer"
@@ -67,12 +75,10 @@ class _Values(Sequence[bytes]):
 
 
 class Page:
-    def __init__(self, batch: pa.RecordBatch, is_whole_layer: bool) -> None:
+    def __init__(self, batch: pa.RecordBatch) -> None:
         self.batch = batch
         self.rows = _Values(batch[ROW_COLUMN])
-        # Most layers are small, and each read searches all of them.
-        keys = batch[KEY_COLUMN]
-        self.keys: Sequence[bytes] = keys.to_pylist() if is_whole_layer else _Values(keys)
+        self.keys: Sequence[bytes] = _Values(batch[KEY_COLUMN])
 
     def select_keys(self, keys: Sequence[bytes]) -> list[int]:
         """Return the indexes of those that it has. `keys` ascend."""
@@ -81,6 +87,11 @@ class Page:
             return list(pc.indices_nonzero(is_selected).to_pylist())
         indexes = (bisect_left(self.keys, key, hi=len(self.keys) - 1) for key in keys)
         return [index for index, key in zip(indexes, keys, strict=True) if self.keys[index] == key]
+
+
+_page_cache = LruCache[Page](CACHE_BYTES)
+_cache_lock = Lock()
+_layer_ids = count()
 
 
 class Layer:
@@ -93,30 +104,43 @@ class Layer:
         self.is_damaged = False
         self.touch_time = -math.inf
         """When this process last set the time of the file."""
+        self._descriptor = os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor)
+        end = os.fstat(self._descriptor).st_size - _TRAILER.size
+        if end < 0:
+            raise self._discard_file()
+        size, checksum = _TRAILER.unpack(os.pread(self._descriptor, _TRAILER.size, end))
+        if size > min(end, MAX_FOOTER_BYTES):
+            raise self._discard_file()
         try:
-            with path.open("rb") as file:
-                self._content = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
-            size, checksum = _TRAILER.unpack(self._content[-_TRAILER.size :])
-            content = self._read_bytes(len(self._content) - _TRAILER.size - size, size, checksum)
-            self.footer = msgspec.msgpack.decode(content, type=Footer)
-        except (ValueError, struct.error, msgspec.DecodeError):
+            self.footer = msgspec.msgpack.decode(self._read_bytes(end - size, size, checksum), type=Footer)
+        except msgspec.DecodeError:
             raise self._discard_file() from None
         self.first_block, self.last_block = self.footer.first_block, self.footer.cursor.covered_block
         self.row_count = self.footer.row_count
-        self._pages: dict[int, Page] = {}
+        self._id = next(_layer_ids)
 
     @cached_property
     def first_keys(self) -> list[bytes]:
         """Of its pages."""
         return [entry.first_key for entry in self.footer.pages]
 
+    def read_page(self, index: int) -> Page:
+        """Raises `DamagedLayerError`. A scan uses this, so that it does not evict the pages of lookups."""
+        entry = self.footer.pages[index]
+        content = pa.py_buffer(self._read_bytes(entry.offset, entry.size, entry.checksum))
+        return Page(pa.ipc.read_record_batch(content, self.schema))
+
     def get_page(self, index: int) -> Page:
-        """Raises `DamagedLayerError`."""
-        if (page := self._pages.get(index)) is None:
-            entry = self.footer.pages[index]
-            content = pa.py_buffer(self._read_bytes(entry.offset, entry.size, entry.checksum))
-            batch = pa.ipc.read_record_batch(content, self.schema)
-            page = self._pages[index] = Page(batch, is_whole_layer=len(self.first_keys) == 1)
+        """`read_page` through the cache."""
+        with _cache_lock:
+            page = _page_cache.get((self._id, index))
+        if page is None:
+            page = self.read_page(index)
+            if len(self.first_keys) == 1:  # Most layers are that small, and each read searches all of them.
+                page.keys = page.batch[KEY_COLUMN].to_pylist()
+            with _cache_lock:
+                _page_cache.put((self._id, index), page, self.footer.pages[index].size + PAGE_OVERHEAD_BYTES)
         return page
 
     def find_pages(self, start_key: bytes, stop_key: bytes) -> range:
@@ -124,8 +148,11 @@ class Layer:
         first_keys = self.first_keys
         return range(max(bisect_right(first_keys, start_key) - 1, 0), bisect_left(first_keys, stop_key))
 
-    def _read_bytes(self, offset: int, size: int, checksum: int) -> memoryview:
-        content = self._content[offset : offset + size]
+    def _read_bytes(self, offset: int, size: int, checksum: int) -> bytes:
+        try:
+            content = os.pread(self._descriptor, size, offset)
+        except OSError:
+            raise self._discard_file() from None
         if xxhash.xxh3_64_intdigest(content) != checksum:
             raise self._discard_file()
         return content

@@ -17,7 +17,7 @@ from chainfill.query.views.keys import END_KEY, KeyFilter
 from chainfill.query.views.layers import Layer, Page
 from chainfill.query.views.messages import KEY_COLUMN
 
-MAX_SCANNED_PAGES = 512
+MAX_SCANNED_PAGES = 2048
 """Of one layer, for a page of a filter that needs a scan."""
 MAX_SKIPPED_ROWS = 50_000
 """For one page: rows that newer ones replace, and groups that HAVING excludes."""
@@ -78,7 +78,7 @@ def _merge_rows(
     """Yield the key, a rank, the page and the index of each row. Of equal keys, the newest comes first."""
 
     def iterate_rows(rank: int, layer: Layer, pages: range) -> Iterator[tuple[bytes, int, Page, int]]:
-        for page in map(layer.get_page, pages[::step]):
+        for page in map(layer.get_page if pattern is None else layer.read_page, pages[::step]):
             keys = page.keys
             start = bisect_left(keys, start_key)
             if start == len(keys) or keys[start] >= stop_key:
@@ -122,13 +122,16 @@ def scan_rows(
     stack: Sequence[Layer], start_key: bytes = b"", stop_key: bytes = END_KEY, names: Sequence[str] = ()
 ) -> Iterator[pa.RecordBatch]:
     """Yield the newest row of each key in the range, in key order. `names` selects columns beside the key."""
+    current_pages: dict[Layer, tuple[int, Page]] = {}
     while start_key < stop_key:
         layers = [(layer, pages) for layer in stack if (pages := layer.find_pages(start_key, stop_key))]
         # Each step reads one page of each layer.
         bound = min([stop_key, *(layer.first_keys[pages[1]] for layer, pages in layers if len(pages) > 1)])
         slices = []
         for layer, pages in reversed(layers):
-            page = layer.get_page(pages[0])
+            if layer not in current_pages or current_pages[layer][0] != pages[0]:
+                current_pages[layer] = pages[0], (layer.read_page if pages[1:] else layer.get_page)(pages[0])
+            page = current_pages[layer][1]
             start, stop = bisect_left(page.keys, start_key), bisect_left(page.keys, bound)
             if start < stop:
                 slices.append((page.batch.select([KEY_COLUMN, *names]) if names else page.batch)[start:stop])
