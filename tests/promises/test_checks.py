@@ -131,7 +131,9 @@ def create_groups(total):
 
 
 def create_view_groups(total):
-    return create_page(99, [create_group_row("0xa6", 6, 1, total, 6, 6)], 6, {"sum": "args.amount"}, interface="view")
+    return create_page(
+        99, [create_group_row("0xa6", 6, 1, total, 6, 6)], 6, {"sum": "args.amount"}, interface="view"
+    )
 
 
 def create_snapshot(pool_rows, added_rows, watermarks=(10, 10), **fields):

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
 
 from chainfill.api.context import Chain
+from chainfill.api.parameters import VIEW_PARAMETERS
 from chainfill.metastore.manifest import Change, ChangeReason
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.cursors import Cursor, decode_token, encode_cursor
@@ -25,8 +26,10 @@ from chainfill.query.positions import ScanRange, get_block_end, get_block_start
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import MAX_READ_ATTEMPTS, PinnedRange, RangeRequest
 from chainfill.query.views.definitions import View
+from chainfill.query.views.keys import KeyFilter, build_key_filter, normalize_values
 from chainfill.query.views.layers import DamagedLayerError
 from chainfill.query.views.maintained_view import MaintainedView, Stack
+from chainfill.query.views.messages import ViewPlan
 from chainfill.query.views.stacks import get_stack_end
 
 ResultT = TypeVar("ResultT")
@@ -82,11 +85,19 @@ class _OvertakenError(Exception):
 
 
 class ViewReader:
-    def __init__(self, chain: Chain, name: str, cursor: ViewCursor | None, build_timeout: float) -> None:
+    def __init__(
+        self,
+        chain: Chain,
+        name: str,
+        cursor: ViewCursor | None,
+        build_timeout: float,
+        filters: Mapping[str, Sequence[str]] | None = None,
+    ) -> None:
         """A read waits `build_timeout` for the view to be computed, or its own timeout if that is longer."""
         self._chain = chain
         self._name = name
         self._cursor = cursor
+        self._filters = filters or {}
         self._build_timeout = build_timeout
         reader = chain.reader
         for definition in (reader.configured_definition, *reversed(reader.replica.state.query_definitions)):
@@ -127,6 +138,17 @@ class ViewReader:
             request = replace(request, start_time=time.monotonic())
         raise StaleHeadError(f"The branch changed during each of {MAX_READ_ATTEMPTS} attempts to read it.")
 
+    def check_filters(self, plan: ViewPlan) -> tuple[dict[str, list[str]], KeyFilter]:
+        """Return their values as the rows have them, and the filter of the keys."""
+        columns = plan.key_columns
+        values = normalize_values(columns, self._filters)
+        for name in self._filters.keys() - values.keys():
+            known_names = ", ".join([*VIEW_PARAMETERS, *(column.name for column in columns)])
+            raise InvalidRequestError(
+                f"Unknown parameter {name!r}. The parameters are {known_names}. SQL can filter by any column."
+            )
+        return values, build_key_filter(columns, values)
+
     def _pin_previous_head(self, pinned: PinnedRange, maintained: MaintainedView) -> PinnedView | None:
         """Never one below a watermark that a status of this node has shown."""
         head = maintained.find_previous_head()
@@ -157,9 +179,9 @@ class ViewReader:
             async with asyncio.timeout(max(request.timeout, self._build_timeout)):
                 maintained = await views.open_view(view)
                 maintained.read_time = time.monotonic()
-                return PinnedView(
-                    pinned, maintained, await maintained.load_stack(snapshot, pinned.last_block)
-                )
+                values, _ = self.check_filters(maintained.plan)
+                stack = await maintained.load_stack(snapshot, pinned.last_block, values)
+                return PinnedView(pinned, maintained, stack)
         except ReorgError:
             raise _OvertakenError from None
         except TimeoutError:

@@ -83,7 +83,7 @@ class ConfigComparison:
         path = self._config_path
         try:
             # A pipe can be read only once.
-            chains = load_config(path).chains if path.is_file() else self._started_chains
+            chains = load_config(path, in_use).chains if path.is_file() else self._started_chains
         except ConfigError as error:
             # It may quote the file, which API clients must not see.
             logger.warning("%s", error)

@@ -1,5 +1,7 @@
 """Which views a config accepts, and on which chains."""
 
+from unittest.mock import patch
+
 import pytest
 
 from chainfill.model.config import ConfigError
@@ -114,6 +116,8 @@ def test_view_is_on_each_chain_that_has_its_tables(tmp_path):
     ]
     assert chains["one"].definition.sources == plain_chains["one"].definition.sources
     assert chains["one"].definition.version != plain_chains["one"].definition.version
+    with patch("subprocess.run", None):
+        assert load_config(path, chains).chains == chains
     path.write_text(SOURCES + format_views(bad="SELECT 1"))
     with pytest.raises(ConfigError, match=r"config\.toml: views\.bad\.sql: the outermost"):
-        load_config(path)
+        load_config(path, chains)

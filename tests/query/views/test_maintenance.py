@@ -37,6 +37,7 @@ from chainfill.query.errors import InvalidRequestError, ReorgError
 from chainfill.query.sql.tasks import FragmentClient
 from chainfill.query.views import directory, layers, maintained_view, stacks
 from chainfill.query.views.engine import layer_builder
+from chainfill.query.views.keys import build_key_filter
 from chainfill.query.views.layers import DamagedLayerError
 from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.child_index import ChildIndex
@@ -79,7 +80,7 @@ VIEWS = {
         WITH flows AS (
             SELECT sender, amount FROM Pool_Swap WHERE tick <> 2
             UNION ALL SELECT sender, -amount FROM Pool_Mint)
-        SELECT sender AS holder, sum(amount) AS amount FROM flows GROUP BY sender HAVING amount > 0""",
+        SELECT sender AS holder, sum(amount) AS amount FROM flows GROUP BY sender HAVING amount % 3 <> 0""",
     "totals": """
         SELECT count(*) AS n, sum(amount * tick) AS weighted, avg(tick) AS mean,
             stddev_pop(tick) AS deviation,
@@ -318,6 +319,22 @@ async def test_view_equals_its_sql_through_config_changes(tmp_path, seed):
         for last_block in (random.randrange(LAST_BLOCK), LAST_BLOCK):
             await node.check_view(last_block, random.randrange(2))
         await node.maintain_files(random)
+
+
+@pytest.mark.parametrize(("name", "column"), [("candles", "pool"), ("balances", "holder")])
+async def test_filtered_read_of_an_old_block_computes_only_its_groups(tmp_path, monkeypatch, name, column):
+    monkeypatch.setattr(maintained_view, "LARGE_BUILD_ROWS", 1)
+    monkeypatch.setattr(maintained_view, "MAX_FILTERED_READS", 2)
+    chain, node = await start_chain(tmp_path, 0, name, VIEWS[name])
+    await node.check_view(9)
+    await node.check_view(29)
+    view, values = await node.get_view(), {column: [f"0x{address.hex()}" for address in ADDRESSES[1::2]]}
+    key_filter = build_key_filter(view.plan.key_columns, values)
+    stacks = [await view.load_stack(chain.snapshot, 25, values) for _ in range(3)]
+    expected = [row for row in await node.check_view(25) if row[column] in values[column]]
+    assert expected and [read_all_rows(stack, key_filter) for stack in stacks] == [expected] * 3
+    assert stacks[0][-1].row_count == stacks[1][-1].row_count < stacks[2][-1].row_count
+    assert [stack[-1].path.exists() for stack in stacks] == [False, False, True]
 
 
 async def test_only_changed_blocks_are_computed(tmp_path):

@@ -9,7 +9,7 @@ import pytest
 from chainfill.query.cursors import Cursor
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.views import changes, keys, layers, stack_reads
-from chainfill.query.views.keys import build_key_filter
+from chainfill.query.views.keys import build_key_filter, normalize_values
 from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, write_layer
 from chainfill.query.views.messages import BLOCK_COLUMN, KEY_COLUMN, ROW_COLUMN, ViewColumn
 from chainfill.storage.cache.lru import LruCache
@@ -119,8 +119,8 @@ def test_value_of_another_type_is_refused(sql_type, text):
 @pytest.mark.parametrize("keeps_case", [False, True])
 def test_address_is_changed_to_lower_case_unless_the_column_is_a_string(keeps_case):
     columns = [create_column("a", "VARCHAR", keeps_case)]
-    upper, lower = (build_key_filter(columns, {"a": ["0x" + digit * 40]}) for digit in "Aa")
-    assert (upper == lower) != keeps_case
+    expected = ["0x" + "aA"[keeps_case] * 40, "0xAB"]
+    assert normalize_values(columns, {"a": ["0x" + "A" * 40, "0xAB"]}) == {"a": expected}
 
 
 @pytest.mark.parametrize("keeps_size", [False, True])

@@ -111,6 +111,8 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
     yield _create_metric("chain_state", "1 for the chain's current state.", ["chain", "state"], states)
     warnings = (([s.chain], s.verification_warning is not None) for s in statuses)
     yield _create_metric("verification_blocked", "1 if the verification cannot go on.", ["chain"], warnings)
+    blocks = (([s.chain, view.name], view.built_block) for s in statuses for view in s.views)
+    yield _create_metric("view_built_block", "The node has the view through it.", ["chain", "view"], blocks)
     names = {status.chain for status in statuses}
     replicas = [([name], chain.reader.replica) for name, chain in context.chains.items() if name in names]
     change_counts = ((labels, replica.state.feed.change_count) for labels, replica in replicas)

@@ -17,7 +17,6 @@ from chainfill.query.errors import InvalidRequestError, ReorgError
 from chainfill.query.snapshots import RangeRequest
 from chainfill.query.sql.identifiers import qualify_table_name
 from chainfill.query.views.changes import read_changed_groups, read_groups
-from chainfill.query.views.keys import build_key_filter
 from chainfill.query.views.messages import ViewPlan
 from chainfill.query.views.stack_reads import read_page
 from chainfill.runtime.fairness.accounts import run_in_thread
@@ -62,13 +61,7 @@ async def get_rows(request: web.Request) -> web.Response:
     cursor = decode_view_cursor(query.get_values("cursor")[0], query.digest) if "cursor" in query else None
 
     async def read_rows(view: PinnedView) -> web.Response:
-        columns = view.maintained.plan.key_columns
-        for name in filters.keys() - {column.name for column in columns}:
-            known_names = ", ".join([*VIEW_PARAMETERS, *(column.name for column in columns)])
-            raise InvalidRequestError(
-                f"Unknown parameter {name!r}. The parameters are {known_names}. SQL can filter by any column."
-            )
-        key_filter = build_key_filter(columns, filters)
+        _, key_filter = reader.check_filters(view.maintained.plan)
         arguments = view.stack, key_filter, limit, query.descending, cursor.bound if cursor else None
         is_small = limit <= MAX_SMALL_PAGE_ROWS and len(key_filter.prefixes) <= MAX_INLINE_PREFIXES
         if is_small and key_filter.pattern is None:
@@ -90,7 +83,9 @@ async def get_rows(request: web.Request) -> web.Response:
             )
         )
 
-    reader = ViewReader(chain, request.match_info["view"], cursor, context.api_config.sql_timeout_seconds)
+    reader = ViewReader(
+        chain, request.match_info["view"], cursor, context.api_config.sql_timeout_seconds, filters
+    )
     range_request = RangeRequest(to_block=query.get_to_block(), timeout=query.get_timeout())
     return await reader.read_view(range_request, read_rows)
 

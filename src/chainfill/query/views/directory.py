@@ -23,7 +23,7 @@ LOCK_POLL_SHARE = 0.05
 class LayerDirectory:
     def __init__(self, path: Path, schema: pa.Schema) -> None:
         self.path = path
-        self._schema = schema
+        self.schema = schema
         self._layers: dict[str, Layer] = {}
 
     def list_layers(self) -> list[Layer]:
@@ -35,7 +35,7 @@ class LayerDirectory:
                     layers[name] = layer
                 elif name.endswith(SUFFIX):
                     with suppress(FileNotFoundError, DamagedLayerError):
-                        layers[name] = Layer(self.path / name, self._schema)
+                        layers[name] = Layer(self.path / name, self.schema)
         self._layers = layers
         return [layer for layer in layers.values() if not layer.is_damaged]
 

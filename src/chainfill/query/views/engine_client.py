@@ -24,6 +24,7 @@ from chainfill.query.views.layers import Layer, LayerWriter
 from chainfill.query.views.messages import (
     BLOCK_COLUMN,
     KEY_COLUMN,
+    MAX_FILTERED_BUILDS,
     LayerRequest,
     LayerResult,
     PlanRequest,
@@ -74,13 +75,14 @@ class EngineClient:
     def __init__(
         self, connect: Callable[[], socket.socket], limits: messages.Limits, readers: ReaderClient
     ) -> None:
+        self.filtered_builds = asyncio.Semaphore(MAX_FILTERED_BUILDS)
         self._connect = connect
         self._limits = limits
         self._readers = readers
 
-    async def plan_view(self, view: View) -> ViewPlan:
+    async def plan_view(self, view: View, key_values: dict[str, list[str]] | None = None) -> ViewPlan:
         schemas = await self._readers.run_task(SchemaTask(list(view.tables)))
-        plan = await self._run_request(PlanRequest(view.sql, schemas), None)
+        plan = await self._run_request(PlanRequest(view.sql, schemas, key_values or {}), None)
         assert isinstance(plan, ViewPlan)
         return plan
 

@@ -118,9 +118,21 @@ def find_key_type(sql_type: str) -> KeyType | None:
     }.get(sql_type)
 
 
+def normalize_values(
+    columns: Sequence[ViewColumn], values: Mapping[str, Sequence[str]]
+) -> dict[str, list[str]]:
+    """Change an address or a hash to lower case, where a query would do so."""
+    return {
+        column.name: [
+            text.lower() if not column.keeps_case and _HEX_VALUE.fullmatch(text) else text
+            for text in values[column.name]
+        ]
+        for column in columns
+        if column.name in values
+    }
+
+
 def _encode_part(column: ViewColumn, key_type: KeyType, text: str) -> bytes:
-    if not column.keeps_case and _HEX_VALUE.fullmatch(text):
-        text = text.lower()
     try:
         return b"\1" + key_type.encode_text(text)
     except (ValueError, ArithmeticError):

@@ -7,8 +7,9 @@ continue. So a reorg, a repair, a config change or a restore needs no undo logic
 import asyncio
 import contextvars
 import time
-from collections.abc import Callable, Sequence
-from contextlib import AsyncExitStack
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import AsyncExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from enum import StrEnum
 from importlib.metadata import version
@@ -18,6 +19,7 @@ from weakref import WeakKeyDictionary
 
 import pyarrow as pa
 import xxhash
+from msgspec.structs import replace
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import Change, ManifestEntry, RecordKind
@@ -47,6 +49,8 @@ MIN_RETRY_SECONDS = 1.0
 RETRY_FACTOR = 4
 """A build that its SQL has made fail is not repeated for this many times its duration."""
 MAX_CACHED_STACKS = 64
+MAX_FILTERED_READS = 16
+"""Of one old block. Each computes only its own groups, and the next one computes all."""
 MAX_HEAD_WAITERS = 4
 MAX_HEAD_LAG_SECONDS = 0.25
 """While this many wait for a new block, and for at most this long, `latest` can be the block before it."""
@@ -117,6 +121,7 @@ class MaintainedView:
         """The version of the state in which each was last valid, and a cursor as of then."""
         self._cached_snapshot: Snapshot | None = None
         self._cached_stacks: dict[int, Stack] = {}
+        self._filtered_read_counts: Counter[int] = Counter()
         self._builds: dict[Lane, _Build] = {}
         self._failure: _Failure | None = None
 
@@ -135,9 +140,12 @@ class MaintainedView:
     def clear_cache(self) -> None:
         self._cached_stacks, self.head = {}, None
 
-    async def load_stack(self, snapshot: Snapshot, last_block: int) -> Stack:
+    async def load_stack(
+        self, snapshot: Snapshot, last_block: int, values: Mapping[str, Sequence[str]] | None = None
+    ) -> Stack:
         """Return the layers that have the view through `last_block`, which is at most the watermark.
 
+        With `values`, they may be right only for the groups that have one of those in each named column.
         Raises `ReorgError` if those events of `snapshot` have changed, and the errors of a scan.
         """
         while (stack := self.get_cached_stack(snapshot, last_block)) is None:
@@ -156,7 +164,11 @@ class MaintainedView:
                 lane = Lane.HEAD
             else:
                 lane = Lane.HISTORY if _is_large(snapshot, stack, last_block) else Lane.RECENT
-            await self._wait_for_build(lane, snapshot, get_stack_end(stack), last_block)
+            if lane is Lane.HISTORY and (key_values := self._choose_key_values(last_block, values or {})):
+                with suppress(DamagedLayerError):
+                    return *stack, await self._compute_groups(snapshot, stack, last_block, key_values)
+            else:
+                await self._wait_for_build(lane, snapshot, get_stack_end(stack), last_block)
         return stack
 
     def find_built_block(self, definition: ChainDefinition) -> int | None:
@@ -227,6 +239,37 @@ class MaintainedView:
         if not self._find_change(failure.cursor, snapshot.definition):
             raise InvalidRequestError(failure.message)
 
+    def _choose_key_values(
+        self, last_block: int, values: Mapping[str, Sequence[str]]
+    ) -> dict[str, list[str]]:
+        """Return none if all groups of this old block are to be computed."""
+        if len(self._filtered_read_counts) >= MAX_CACHED_STACKS:
+            self._filtered_read_counts.clear()
+        self._filtered_read_counts[last_block] += 1
+        is_frequent = self._filtered_read_counts[last_block] > MAX_FILTERED_READS
+        return {} if is_frequent else self.plan.select_key_values(values)
+
+    async def _compute_groups(
+        self, snapshot: Snapshot, stack: Stack, last_block: int, key_values: dict[str, list[str]]
+    ) -> Layer:
+        """Return a layer that has only those groups. No other read gets it, since it has no plan's digest."""
+        footer = Footer("", get_stack_end(stack) + 1, self._create_cursor(snapshot, last_block))
+        async with self._engine.filtered_builds:
+            plan = replace(self.plan, scans=(await self._engine.plan_view(self.view, key_values)).scans)
+            with self._report_disk_errors():
+                with write_layer(self._directory.path, footer) as writer:
+                    await self._engine.write_layer(self.view, plan, snapshot, stack, last_block, writer)
+                layer = Layer(writer.path, self._directory.schema)
+                writer.path.unlink()
+        return layer
+
+    @contextmanager
+    def _report_disk_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise UnavailableError(f"View {self.view.name} cannot be stored: {error.strerror}.") from error
+
     async def _wait_for_build(self, lane: Lane, snapshot: Snapshot, base_block: int, last_block: int) -> None:
         """The build may be one for another block. That of the head outlasts its waiters."""
         if (build := self._builds.get(lane)) is None or build.task.done():
@@ -252,6 +295,7 @@ class MaintainedView:
 
         try:
             async with AsyncExitStack() as locks:
+                locks.enter_context(self._report_disk_errors())
                 if is_large := _is_large(snapshot, find_stack(), last_block):
                     lock = hold_lock(self._lock_directory / f"{lane}.lock", LARGE_LOCK_SECONDS)
                 else:
@@ -266,8 +310,6 @@ class MaintainedView:
                 await self._write_layer(snapshot, stack, last_block)
         except DamagedLayerError:
             self.clear_cache()
-        except OSError as error:
-            raise UnavailableError(f"View {self.view.name} cannot be stored: {error.strerror}.") from error
 
     async def _write_layer(self, snapshot: Snapshot, stack: Stack, last_block: int) -> None:
         footer, start_time = (

@@ -5,10 +5,16 @@ scans with `ReadScan`, and sends their groups in key order, as `Output`. The ans
 state of those groups. If that is not empty, the next `Output` has the same groups with that state merged in.
 """
 
+from collections.abc import Mapping, Sequence
+
 from msgspec import Struct
 
 from chainfill.query.sql.messages import Scan, TableSchema
 
+INTERNAL_PREFIX = "_chainfill_"
+MAX_SCAN_VALUES = 1000
+MAX_FILTERED_BUILDS = 2
+"""Per API process: those that compute only the groups of one request."""
 KEY_COLUMN = "_chainfill_key"
 """Bytes that sort as the grouping columns do. See `keys`."""
 ROW_COLUMN = "_chainfill_row"
@@ -42,10 +48,21 @@ class ViewPlan(Struct, tag=True, frozen=True):
     def key_columns(self) -> list[ViewColumn]:
         return [column for column in self.columns if column.is_key]
 
+    def select_key_values(self, values: Mapping[str, Sequence[str]]) -> dict[str, list[str]]:
+        """Return those by which a scan can filter: of text columns that are taken from FROM as they are."""
+        return {
+            column.stored_name: list(texts)
+            for column in self.key_columns
+            if column.type == "VARCHAR" and not column.stored_name.startswith(INTERNAL_PREFIX)
+            if 0 < len(texts := values.get(column.name, ())) <= MAX_SCAN_VALUES and "\0" not in "".join(texts)
+        }
+
 
 class PlanRequest(Struct, tag=True):
     sql: str
     tables: list[TableSchema]
+    key_values: dict[str, list[str]] = {}
+    """Asks for scans of only the groups with these values, by `stored_name`. See `select_key_values`."""
 
 
 class LayerRequest(Struct, tag=True):

@@ -3,15 +3,12 @@
 import pickle
 import sys
 from contextlib import closing
-from dataclasses import replace
 
 import duckdb
 import msgspec
 
 from chainfill.model.config import ConfigError
 from chainfill.model.config.derived import ViewDefinition
-from chainfill.model.config.fingerprints import add_version
-from chainfill.model.config.loader import check_size
 from chainfill.model.config.model import ChainDefinition, Config
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.database import Database
@@ -19,6 +16,7 @@ from chainfill.query.sql.engine.statement import find_references, parse_statemen
 from chainfill.query.sql.engine.syntax import get_root
 from chainfill.query.sql.messages import Limits
 from chainfill.query.sql.tasks import describe_table
+from chainfill.query.views.config import assign_views
 from chainfill.query.views.definitions import list_event_tables
 from chainfill.query.views.engine.planner import plan_view
 from chainfill.query.views.engine.rules import check_clauses
@@ -39,13 +37,7 @@ def place_views(config: Config) -> Config:
             except (InvalidRequestError, duckdb.Error) as error:
                 message = " ".join(str(error).partition("\n\nLINE ")[0].split())
                 raise ConfigError(f"views.{view.name}.sql: {message}") from None
-    chains = dict(config.chains)
-    for name, chain in config.chains.items():
-        if views[name]:
-            definition = msgspec.structs.replace(chain.definition, version="", views=tuple(views[name]))
-            chains[name] = replace(chain, definition=add_version(definition))
-    check_size(chains)
-    return replace(config, chains=chains, views=())
+    return assign_views(config, views)
 
 
 def _place_view(

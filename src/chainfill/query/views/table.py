@@ -4,7 +4,6 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 
-import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -49,8 +48,10 @@ class ViewTable(DerivedTable):
     async def stream_rows(self, context: TableContext, scan: Scan) -> PartitionStream:
         maintained = await context.views.open_view(self.view)
         maintained.read_time = time.monotonic()
-        stack = await maintained.load_stack(context.snapshot, context.last_block)
-        partitions = _encode_partitions(maintained.plan, stack, scan)
+        texts = {column.name for column in maintained.plan.key_columns if column.type == "VARCHAR"}
+        values = {name: items for name, items in scan.conditions.values.items() if name in texts}
+        stack = await maintained.load_stack(context.snapshot, context.last_block, values)
+        partitions = _encode_partitions(maintained.plan, stack, scan.columns, values)
         try:
             while buffers := await run_in_thread(next, partitions, None):
                 yield buffers
@@ -65,16 +66,13 @@ def list_view_tables(definition: ChainDefinition, load_plan: PlanLoader) -> list
     ]
 
 
-def _encode_partitions(plan: ViewPlan, stack: Stack, scan: Scan) -> Iterator[list[Buffer]]:
-    # The engine compares the text exactly, so no letter case is changed here.
-    key_columns = [msgspec.structs.replace(column, keeps_case=True) for column in plan.key_columns]
-    values = {
-        item.name: scan.conditions.values.get(item.name, ()) for item in key_columns if item.type == "VARCHAR"
-    }
+def _encode_partitions(
+    plan: ViewPlan, stack: Stack, column_names: list[str], values: dict[str, list[str]]
+) -> Iterator[list[Buffer]]:
     stored_names = {column.name: column.stored_name for column in plan.columns}
-    names = [stored_names[name] for name in scan.columns]
+    names = [stored_names[name] for name in column_names]
     buffers: list[Buffer] = []
-    for prefix in build_key_filter(key_columns, values).prefixes:
+    for prefix in build_key_filter(plan.key_columns, values).prefixes:
         for batch in scan_rows(stack, prefix, prefix + END_KEY, [*dict.fromkeys(names), ROW_COLUMN]):
             is_included = pc.not_equal(batch[ROW_COLUMN], "")
             rows = batch.select(names)

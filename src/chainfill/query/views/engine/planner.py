@@ -20,6 +20,7 @@ from chainfill.query.sql.engine.distribution.planner import open_fragment
 from chainfill.query.sql.engine.distribution.row_functions import load_row_functions
 from chainfill.query.sql.engine.distribution.sources import find_source
 from chainfill.query.sql.engine.distribution.splits import Split, Splitter
+from chainfill.query.sql.engine.predicates import format_conditions
 from chainfill.query.sql.engine.results import JSON_TYPES, PreparedQuery
 from chainfill.query.sql.engine.statement import parse_statement
 from chainfill.query.sql.engine.syntax import (
@@ -34,9 +35,17 @@ from chainfill.query.sql.engine.syntax import (
     replace_node,
 )
 from chainfill.query.sql.identifiers import quote_identifier, quote_string
+from chainfill.query.sql.messages import Conditions
 from chainfill.query.views.engine import rules
 from chainfill.query.views.keys import find_key_type
-from chainfill.query.views.messages import KEY_COLUMN, ROW_COLUMN, PlanRequest, ViewColumn, ViewPlan
+from chainfill.query.views.messages import (
+    INTERNAL_PREFIX,
+    KEY_COLUMN,
+    ROW_COLUMN,
+    PlanRequest,
+    ViewColumn,
+    ViewPlan,
+)
 
 RESULTS_TABLE = "results"
 RESERVED_NAMES = ("to_block", "order", "limit", "cursor", "timeout")
@@ -52,7 +61,9 @@ def plan_view(database: Database, request: PlanRequest) -> ViewPlan:
     """Raises `InvalidRequestError` or `duckdb.Error`."""
     api = ApiClient(lambda _: msgspec.msgpack.encode(request.tables))
     with database.open_session():
-        plan = _plan_layers(database, request.sql, api)
+        plan = _plan_layers(database, request.sql, api, format_conditions(Conditions(request.key_values)))
+        if request.key_values:
+            return plan
         query = database.parser.format_query(parse_statement(database.parser, request.sql))
     columns = [
         msgspec.structs.replace(column, keeps_case=_keeps_case(database, api, query, column))
@@ -73,7 +84,7 @@ def _keeps_case(database: Database, api: ApiClient, query: str, column: ViewColu
             return True
 
 
-def _plan_layers(database: Database, sql: str, api: ApiClient) -> ViewPlan:
+def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -> ViewPlan:
     parser, connection = database.parser, database.connection
     load_row_functions(connection)
     original = get_root(parse_statement(parser, sql))
@@ -94,7 +105,7 @@ def _plan_layers(database: Database, sql: str, api: ApiClient) -> ViewPlan:
     merge, state_names = _build_merge(parser, replace(split, merge=copy_tree(split.merge)), key_indexes)
     if (reader := open_fragment(parser, api, scans, split)) is None:
         raise InvalidRequestError(_UNSPLITTABLE_MESSAGE)
-    state_scans = reader.plan_group_scans(state_names)
+    state_scans = reader.plan_group_scans(state_names, condition)
     if any("finalized" in scan.columns for scan in state_scans):
         raise InvalidRequestError("finalized changes with time. Read the view with to_block=finalized.")
     state_schema = pa.schema(map(reader.schema.field, state_names))
@@ -147,7 +158,7 @@ def _build_merge(parser: Parser, split: Split, key_indexes: Sequence[int]) -> tu
             replace_node(column, copy_tree(item))
     used_names = rules.list_names([items, condition, merge["group_expressions"]])
     state_names = [
-        name for name in split.outputs if name.lower() in used_names or name.startswith("_chainfill_")
+        name for name in split.outputs if name.lower() in used_names or name.startswith(INTERNAL_PREFIX)
     ]
     states = [outputs[split.outputs[name]] for name in state_names]
     return merge | {"select_list": [*items, *states, condition], "having": None}, state_names
@@ -158,7 +169,7 @@ def _name_outputs(merge: Node, column_count: int, state_names: Sequence[str]) ->
     keys = list(map(build_expression_key, merge["select_list"]))
     state_keys = keys[column_count:-1]
     return [
-        state_names[state_keys.index(key)] if key in state_keys else f"_chainfill_column_{index}"
+        state_names[state_keys.index(key)] if key in state_keys else f"{INTERNAL_PREFIX}column_{index}"
         for index, key in enumerate(keys[:column_count])
     ]
 
