@@ -114,6 +114,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [The bulk service](bulk-service.md)
 - [SQL on the cluster](distributed-sql.md)
 - [Exact arithmetic in SQL](exact-sql-arithmetic.md)
+- [Maintained views](views.md)
 - [The PostgreSQL sink](postgres-sink.md)
 - [Blocked tables and timeouts in the sink](sink-blocked-tables.md)
 - [Confining SQL](sql-confinement.md)

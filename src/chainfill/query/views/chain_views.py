@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from pathlib import Path
 
+from chainfill.metastore.derived import get_frontier, get_transaction_spec
+from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.errors import IncompleteRangeError, QueryError, ReorgError
 from chainfill.query.snapshots import ChainReader
@@ -16,6 +18,7 @@ from chainfill.query.views.definitions import View, list_views
 from chainfill.query.views.directory import RETENTION_SECONDS
 from chainfill.query.views.engine_client import EngineClient
 from chainfill.query.views.maintained_view import Head, MaintainedView
+from chainfill.query.views.messages import ViewPlan, list_scan_columns
 from chainfill.runtime.fault_isolation import FaultBoundary
 
 logger = logging.getLogger(__name__)
@@ -136,10 +139,11 @@ class ChainViews:
         if definition := self._find_active_definition(view):
             state = self._reader.replica.state
             snapshot, sequence = state.get_snapshot(definition), state.sequence
-            if snapshot.watermark is not None:
+            if (last_block := _find_ready_block(maintained.plan, snapshot)) is not None:
                 async with self._reader.guard_reads():
-                    stack = await maintained.load_stack(snapshot, snapshot.watermark)
-                maintained.head = Head(snapshot, stack, sequence)
+                    stack = await maintained.load_stack(snapshot, last_block)
+                if last_block == snapshot.watermark:
+                    maintained.head = Head(snapshot, stack, sequence)
 
     async def _merge_layers(self, view: View) -> None:
         while True:
@@ -165,6 +169,17 @@ class ChainViews:
                 await asyncio.to_thread(
                     delete_other_directories, self._path, {*definitions, *self._maintained}
                 )
+
+
+def _find_ready_block(plan: ViewPlan, snapshot: Snapshot) -> int | None:
+    """Return the block through which the timestamps and transaction fields that it reads are fetched."""
+    names, last_block = {name for scan in plan.scans for name in list_scan_columns(scan)}, snapshot.watermark
+    if "block_timestamp" in names and snapshot.definition.block_timestamps:
+        last_block = snapshot.timestamps.get_frontier(last_block)
+    spec = get_transaction_spec(snapshot.definition)
+    if spec and any(f"transaction_{name}" in names for name in spec.identity.fields):
+        last_block = get_frontier(snapshot.derived, [spec], last_block)
+    return last_block
 
 
 def _get_directory_name(view: View) -> str:

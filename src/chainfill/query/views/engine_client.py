@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.reader_client import ReaderClient
@@ -36,6 +37,7 @@ from chainfill.runtime.fairness.accounts import run_in_thread
 
 PRIORITY_CPU_SECONDS = 1.0
 MAX_CONCURRENT_SCANS = 6
+MAX_SINGLE_THREAD_EVENTS = 100_000
 MAX_INLINE_OUTPUT_BYTES = 16 << 10
 """Handing less to a thread takes longer than processing it."""
 
@@ -115,8 +117,10 @@ class EngineClient:
             first_results: list[Sequence[Buffer]] = [await anext(results, [])]
             # An aggregate without grouping columns has a row even if there is no event.
             if first_results[0] or not stack:
+                records = snapshot.get_records(RecordKind.EVENTS, first_block, last_block)
+                is_small = sum(record.row_count for record in records) <= MAX_SINGLE_THREAD_EVENTS
                 output = _LayerOutput(plan, stack, writer, last_block)
-                await self._run_request(LayerRequest(replace(plan, scans=())), answer_call)
+                await self._run_request(LayerRequest(replace(plan, scans=()), is_small), answer_call)
 
     def open_connection(self) -> AbstractAsyncContextManager[SandboxConnection]:
         # The SQL is the operator's own, so it also runs where a client's would be refused.

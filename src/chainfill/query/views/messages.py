@@ -58,6 +58,10 @@ class ViewPlan(Struct, tag=True, frozen=True):
         }
 
 
+def list_scan_columns(scan: Scan) -> list[str]:
+    return scan.columns
+
+
 class PlanRequest(Struct, tag=True):
     sql: str
     tables: list[TableSchema]
@@ -67,6 +71,8 @@ class PlanRequest(Struct, tag=True):
 
 class LayerRequest(Struct, tag=True):
     plan: ViewPlan
+    is_small: bool
+    """One thread is then faster: with 16, a block takes 2.5 times the CPU time."""
 
 
 class LayerResult(Struct, tag=True):

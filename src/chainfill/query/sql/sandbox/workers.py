@@ -6,7 +6,7 @@ import signal
 import socket
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from threading import Event, Lock
@@ -29,6 +29,7 @@ from chainfill.query.sql.engine.queries import run_query
 from chainfill.query.sql.sandbox.confinement import confine_process, confine_to_directory, import_seccomp
 from chainfill.query.sql.sandbox.launcher import SandboxOptions
 from chainfill.query.views.engine.layer_builder import answer_request, decode_request
+from chainfill.query.views.messages import LayerRequest
 
 QUERY_NICENESS = 10
 BULK_NICENESS = 19
@@ -89,10 +90,13 @@ def _serve_views(options: SandboxOptions, channel: WorkerChannel) -> None:
     is_confined, spill_directory = _confine_to_spill_directory(options)
     channel.exit_with_dispatcher()
     limits = msgspec.structs.replace(options.limits, timeout_seconds=VIEW_TIMEOUT_SECONDS)
-    database = Database(limits, limits.thread_count, spill_directory)
+    small_database = Database(limits, 1, spill_directory)
     while True:
-        with _accept_client(channel, is_confined) as client:
-            request = decode_request(receive_frame(client.connection))
+        with _accept_client(channel, is_confined) as client, ExitStack() as cleanups:
+            request, database = decode_request(receive_frame(client.connection)), small_database
+            if isinstance(request, LayerRequest) and not request.is_small:
+                database = Database(limits, limits.thread_count, spill_directory)
+                cleanups.callback(database.close)
             _set_alarm(limits)
             client.send_outcome(
                 _catch_failure(partial(answer_request, database, request, partial(client.call, limits)))

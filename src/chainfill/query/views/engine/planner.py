@@ -45,6 +45,7 @@ from chainfill.query.views.messages import (
     PlanRequest,
     ViewColumn,
     ViewPlan,
+    list_scan_columns,
 )
 
 RESULTS_TABLE = "results"
@@ -106,7 +107,7 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
     if (reader := open_fragment(parser, api, scans, split)) is None:
         raise InvalidRequestError(_UNSPLITTABLE_MESSAGE)
     state_scans = reader.plan_group_scans(state_names, condition)
-    if any("finalized" in scan.columns for scan in state_scans):
+    if any("finalized" in list_scan_columns(scan) for scan in state_scans):
         raise InvalidRequestError("finalized changes with time. Read the view with to_block=finalized.")
     state_schema = pa.schema(map(reader.schema.field, state_names))
     merge |= {"from_table": create_table(RESULTS_TABLE, source.alias), "cte_map": {"map": []}}
