@@ -1,0 +1,102 @@
+"""Reads of a view while it is being computed. The engine and the readers run in the test's process."""
+
+import asyncio
+import math
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from chainfill.api.view_reads import ViewReader
+from chainfill.metastore.manifest import RequireTimestamps
+from chainfill.query.errors import IncompleteRangeError
+from chainfill.query.snapshots import ChainReader, RangeRequest
+from chainfill.query.views import maintained_view
+from chainfill.query.views.chain_views import ChainViews
+from tests.query.sql.local_engine import use_local_fragments
+from tests.query.views.local_views import read_all_rows
+from tests.query.views.test_maintenance import start_chain
+
+SQL = "SELECT count(*) AS n, max(block_timestamp) FROM events"
+
+
+class Server:
+    def __init__(self, chain, engine):
+        self.chain, self.reported_sequence = chain, 0
+        replica = SimpleNamespace(
+            state=chain.state, chain_key="test", has_seen=bool, is_confirmed=bool, synchronize=AsyncMock()
+        )
+        self.reader = ChainReader(replica, chain.definition, chain.scanner)
+        self.reader.get_indexing_state = lambda: ("live", None)
+        self.reader._resolve_latest = lambda snapshot: snapshot.watermark
+        self.views = ChainViews(self.reader, engine, chain.directory / "views")
+        self.view = self.views.get_views(chain.definition)["total"]
+        self.reported = SimpleNamespace(read_highest_sequence=lambda: self.reported_sequence)
+        self.may_write, write_layer = asyncio.Event(), engine.write_layer
+
+        async def write_when_allowed(*arguments):
+            await self.may_write.wait()
+            await write_layer(*arguments)
+
+        engine.write_layer = write_when_allowed
+        self.may_write.set()
+
+    async def read_block(self, to_block="latest", build_timeout=120):
+        """Return the block of the response, whose count must be that of the chain."""
+
+        async def check_count(view):
+            (row,) = read_all_rows(view.stack)
+            assert row["n"] == sum(map(len, self.chain.blocks[: view.pinned.last_block + 1]))
+            return view.pinned.last_block
+
+        reader = ViewReader(self, "total", None, build_timeout)
+        return await reader.read_view(RangeRequest(to_block=to_block, timeout=0), check_count)
+
+    async def start_waiters(self):
+        self.may_write.clear()
+        tasks = [asyncio.create_task(self.read_block()) for _ in range(maintained_view.MAX_HEAD_WAITERS)]
+        while self.views.find_open_view(self.view).find_previous_head() is None:
+            await asyncio.sleep(0)
+        return tasks
+
+
+@pytest.fixture
+async def server(tmp_path, monkeypatch):
+    use_local_fragments(monkeypatch)
+    monkeypatch.setattr(maintained_view, "MAX_HEAD_LAG_SECONDS", math.inf)
+    chain, node = await start_chain(tmp_path, 0, "total", SQL)
+    await chain.save_blocks(5)
+    server = Server(chain, node.engine)
+    await server.views._update_view(server.view)
+    return server
+
+
+async def test_latest_is_the_previous_block_only_behind_other_waiters(server):
+    await server.chain.save_blocks(5)
+    waiters = await server.start_waiters()
+    assert await server.read_block() == 34
+    with pytest.raises(IncompleteRangeError, match="not computed through block 39"):
+        await server.read_block(39, build_timeout=0.01)
+    server.reported_sequence = server.chain.state.sequence
+    with pytest.raises(IncompleteRangeError, match="not computed through block 39"):
+        await server.read_block(build_timeout=0.01)
+    server.may_write.set()
+    assert await asyncio.gather(*waiters) == [39] * len(waiters)
+
+
+async def test_reorg_during_an_update_gives_only_the_new_branch(server):
+    await server.chain.save_blocks(5)
+    waiters = await server.start_waiters()
+    server.chain.random.choice = lambda items: items[-1]  # The ancestor is block 31.
+    await server.chain.reorganize()
+    with pytest.raises(IncompleteRangeError, match="not computed"):
+        await server.read_block(build_timeout=0.01)
+    server.may_write.set()
+    assert await asyncio.gather(*waiters) == [len(server.chain.blocks) - 1] * len(waiters)
+
+
+async def test_update_stops_at_the_frontier_of_the_timestamps(server):
+    await server.chain.save_blocks(5)
+    server.chain.commit(RequireTimestamps(((37, 39),)))
+    await server.views._update_view(server.view)
+    assert server.views.find_built_block(server.chain.definition, server.view) == 36
