@@ -182,7 +182,10 @@ class Context:
         self.bulk_launcher = BulkLauncher(settings, config)
         self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config), self.holders)
         self._view_engine = EngineClient(
-            functools.partial(self.bulk_launcher.connect, Role.VIEW), get_sql_limits(config), self.readers
+            functools.partial(self.bulk_launcher.connect, Role.VIEW),
+            get_sql_limits(config),
+            self.readers,
+            self.scanner,
         )
 
     @functools.cached_property

@@ -66,8 +66,8 @@ class ThreadConnection:
 
 
 class LocalEngineClient(EngineClient):
-    def __init__(self, readers):
-        super().__init__(None, LIMITS, readers)
+    def __init__(self, readers, scanner):
+        super().__init__(None, LIMITS, readers, scanner)
         self.built_ranges = []
         self._database = Database(LIMITS, thread_count=1)
         self._lock = asyncio.Lock()

@@ -35,7 +35,7 @@ from chainfill.model.config.derived import ViewDefinition
 from chainfill.model.config.fingerprints import add_version
 from chainfill.query.errors import InvalidRequestError, ReorgError
 from chainfill.query.sql.tasks import FragmentClient
-from chainfill.query.views import directory, layers, maintained_view, stacks
+from chainfill.query.views import directory, engine_client, layers, maintained_view, stacks
 from chainfill.query.views.engine import layer_builder
 from chainfill.query.views.keys import build_key_filter
 from chainfill.query.views.layers import DamagedLayerError
@@ -110,6 +110,7 @@ def use_small_limits(monkeypatch):
     monkeypatch.setattr(layer_builder, "BATCH_ROWS", 8)
     monkeypatch.setattr(stacks, "MIN_SEPARATE_ROWS", 2)
     monkeypatch.setattr(maintained_view, "LARGE_BUILD_ROWS", 60)
+    monkeypatch.setattr(engine_client, "MAX_SMALL_BUILD_EVENTS", 12)
     monkeypatch.setattr(directory, "RETENTION_SECONDS", -1)
 
 
@@ -194,7 +195,7 @@ class Node:
     def __init__(self, chain, name):
         self.chain, self.name, self.path = chain, name, chain.directory / "views"
         self.readers = LocalReaders(chain.directory)
-        self.engine, self.sql_engine = LocalEngineClient(self.readers), LocalEngine()
+        self.engine, self.sql_engine = LocalEngineClient(self.readers, chain.scanner), LocalEngine()
         self.processes = [None, None]
 
     async def get_view(self, index=0):

@@ -18,7 +18,7 @@ from chainfill.query.views.definitions import View, list_views
 from chainfill.query.views.directory import RETENTION_SECONDS
 from chainfill.query.views.engine_client import EngineClient
 from chainfill.query.views.maintained_view import Head, MaintainedView
-from chainfill.query.views.messages import ViewPlan, list_scan_columns
+from chainfill.query.views.messages import ViewPlan
 from chainfill.runtime.fault_isolation import FaultBoundary
 
 logger = logging.getLogger(__name__)
@@ -173,7 +173,7 @@ class ChainViews:
 
 def _find_ready_block(plan: ViewPlan, snapshot: Snapshot) -> int | None:
     """Return the block through which the timestamps and transaction fields that it reads are fetched."""
-    names, last_block = {name for scan in plan.scans for name in list_scan_columns(scan)}, snapshot.watermark
+    names, last_block = plan.input_columns, snapshot.watermark
     if "block_timestamp" in names and snapshot.definition.block_timestamps:
         last_block = snapshot.timestamps.get_frontier(last_block)
     spec = get_transaction_spec(snapshot.definition)

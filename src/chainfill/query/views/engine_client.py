@@ -15,10 +15,13 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql import messages
 from chainfill.query.sql.derived_tables import PartitionStream
+from chainfill.query.sql.direct_scans import read_direct_scan
 from chainfill.query.sql.sandbox.connection import SandboxConnection, connect_sandbox
 from chainfill.query.sql.scans import stream_scan
+from chainfill.query.sql.tables import Table
 from chainfill.query.sql.tasks import SchemaTask
 from chainfill.query.views.definitions import View
 from chainfill.query.views.layers import Layer, LayerWriter
@@ -37,7 +40,7 @@ from chainfill.runtime.fairness.accounts import run_in_thread
 
 PRIORITY_CPU_SECONDS = 1.0
 MAX_CONCURRENT_SCANS = 6
-MAX_SINGLE_THREAD_EVENTS = 100_000
+MAX_SMALL_BUILD_EVENTS = 100_000
 MAX_INLINE_OUTPUT_BYTES = 16 << 10
 """Handing less to a thread takes longer than processing it."""
 
@@ -75,12 +78,17 @@ class EngineClient:
     """Its methods raise `InvalidRequestError` with DuckDB's message, and the errors of a scan."""
 
     def __init__(
-        self, connect: Callable[[], socket.socket], limits: messages.Limits, readers: ReaderClient
+        self,
+        connect: Callable[[], socket.socket],
+        limits: messages.Limits,
+        readers: ReaderClient,
+        scanner: Scanner,
     ) -> None:
         self.filtered_builds = asyncio.Semaphore(MAX_FILTERED_BUILDS)
         self._connect = connect
         self._limits = limits
         self._readers = readers
+        self._scanner = scanner
 
     async def plan_view(self, view: View, key_values: dict[str, list[str]] | None = None) -> ViewPlan:
         schemas = await self._readers.run_task(SchemaTask(list(view.tables)))
@@ -99,11 +107,18 @@ class EngineClient:
     ) -> None:
         """Write the layer from the end of `stack` through `last_block`."""
         tables, first_block = {table.name: table for table in view.tables}, get_stack_end(stack) + 1
+        records = snapshot.get_records(RecordKind.EVENTS, first_block, last_block)
+        is_small = sum(record.row_count for record in records) <= MAX_SMALL_BUILD_EVENTS
+        request = LayerRequest(replace(plan, scans=()), is_small)
+        if is_small:
+            request.direct_rows = await self._read_direct_rows(
+                plan, tables, snapshot, first_block, last_block
+            )
         scans = [
             stream_scan(
                 self._readers, snapshot, last_block, tables[scan.table], _limit_blocks(scan, first_block)
             )
-            for scan in plan.scans
+            for scan in (plan.scans if request.direct_rows is None else ())
         ]
 
         async def answer_call(call: messages.Call) -> Sequence[Buffer]:
@@ -116,11 +131,25 @@ class EngineClient:
         async with aclosing(_join_scans(scans)) as results:
             first_results: list[Sequence[Buffer]] = [await anext(results, [])]
             # An aggregate without grouping columns has a row even if there is no event.
-            if first_results[0] or not stack:
-                records = snapshot.get_records(RecordKind.EVENTS, first_block, last_block)
-                is_small = sum(record.row_count for record in records) <= MAX_SINGLE_THREAD_EVENTS
+            if first_results[0] or any((request.direct_rows or {}).values()) or not stack:
                 output = _LayerOutput(plan, stack, writer, last_block)
-                await self._run_request(LayerRequest(replace(plan, scans=()), is_small), answer_call)
+                await self._run_request(request, answer_call)
+
+    async def _read_direct_rows(
+        self, plan: ViewPlan, tables: dict[str, Table], snapshot: Snapshot, first_block: int, last_block: int
+    ) -> dict[str, bytes] | None:
+        """Return None if the readers have to do it."""
+        rows = {}
+        for item in plan.direct_inputs:
+            if item.scan is not None:
+                scan = _limit_blocks(item.scan, first_block)
+                buffers = await read_direct_scan(
+                    self._scanner, snapshot, last_block, tables[scan.table], scan
+                )
+                if not buffers:
+                    return None
+                rows[item.name] = b"".join(buffers).removeprefix(messages.EMPTY_PARTITION)
+        return rows
 
     def open_connection(self) -> AbstractAsyncContextManager[SandboxConnection]:
         # The SQL is the operator's own, so it also runs where a client's would be refused.

@@ -19,7 +19,6 @@ from weakref import WeakKeyDictionary
 
 import pyarrow as pa
 import xxhash
-from msgspec.structs import replace
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import Change, ManifestEntry, RecordKind
@@ -255,7 +254,7 @@ class MaintainedView:
         """Return a layer that has only those groups. No other read gets it, since it has no plan's digest."""
         footer = Footer("", get_stack_end(stack) + 1, self._create_cursor(snapshot, last_block))
         async with self._engine.filtered_builds:
-            plan = replace(self.plan, scans=(await self._engine.plan_view(self.view, key_values)).scans)
+            plan = await self._engine.plan_view(self.view, key_values)
             with self._report_disk_errors():
                 with write_layer(self._directory.path, footer) as writer:
                     await self._engine.write_layer(self.view, plan, snapshot, stack, last_block, writer)

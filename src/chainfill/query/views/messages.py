@@ -33,10 +33,20 @@ class ViewColumn(Struct, frozen=True):
     """Its text comes from a `string` argument, so a hex value is not changed to lower case for it."""
 
 
+class DirectInput(Struct, frozen=True):
+    name: str
+    schema: bytes
+    scan: Scan | None
+    """None if no row of it counts."""
+
+
 class ViewPlan(Struct, tag=True, frozen=True):
     columns: tuple[ViewColumn, ...]
     scans: tuple[Scan, ...]
     """They yield partial aggregates, in `state_schema`."""
+    direct_inputs: tuple[DirectInput, ...]
+    direct_query: str
+    """Gives the same from the rows of `direct_inputs`. For a few blocks, that saves the readers' tasks."""
     state_schema: bytes
     layer_query: str
     """Merges the table `results`, in `state_schema`, into rows of `layer_schema`."""
@@ -48,6 +58,10 @@ class ViewPlan(Struct, tag=True, frozen=True):
     def key_columns(self) -> list[ViewColumn]:
         return [column for column in self.columns if column.is_key]
 
+    @property
+    def input_columns(self) -> set[str]:
+        return {name for item in self.direct_inputs if item.scan for name in item.scan.columns}
+
     def select_key_values(self, values: Mapping[str, Sequence[str]]) -> dict[str, list[str]]:
         """Return those by which a scan can filter: of text columns that are taken from FROM as they are."""
         return {
@@ -56,10 +70,6 @@ class ViewPlan(Struct, tag=True, frozen=True):
             if column.type == "VARCHAR" and not column.stored_name.startswith(INTERNAL_PREFIX)
             if 0 < len(texts := values.get(column.name, ())) <= MAX_SCAN_VALUES and "\0" not in "".join(texts)
         }
-
-
-def list_scan_columns(scan: Scan) -> list[str]:
-    return scan.columns
 
 
 class PlanRequest(Struct, tag=True):
@@ -73,6 +83,8 @@ class LayerRequest(Struct, tag=True):
     plan: ViewPlan
     is_small: bool
     """One thread is then faster: with 16, a block takes 2.5 times the CPU time."""
+    direct_rows: dict[str, bytes] | None = None
+    """The Arrow IPC messages of each direct input's scan, in place of `ReadScan`."""
 
 
 class LayerResult(Struct, tag=True):

@@ -1,6 +1,6 @@
 """Computes the new state of the groups that a block range touches."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
@@ -27,18 +27,26 @@ def answer_request(
     if isinstance(request, PlanRequest):
         return plan_view(database, request)
     with database.open_session():
-        _build_layer(database, request.plan, call)
+        _build_layer(database, request, call)
     return LayerResult()
 
 
-def _build_layer(database: Database, plan: ViewPlan, call: Callable[[Call], Buffer]) -> None:
+def _aggregate_rows(database: Database, plan: ViewPlan, rows: dict[str, bytes]) -> list[pa.RecordBatch]:
+    for item in plan.direct_inputs:
+        schema, batches = pa.ipc.read_schema(pa.py_buffer(item.schema)), []
+        if item.scan is not None:
+            batches = list(read_batches([rows[item.name]], pa.schema(map(schema.field, item.scan.columns))))
+        database.connection.register(item.name, BatchDataset(schema, partial(filter_batches, batches)))
+    return list(database.connection.sql(plan.direct_query).to_arrow_table().to_batches())
+
+
+def _build_layer(database: Database, request: LayerRequest, call: Callable[[Call], Buffer]) -> None:
+    plan, connection = request.plan, database.connection
     schema = pa.ipc.read_schema(pa.py_buffer(plan.state_schema))
-    results = read_batches(iter(partial(call, ReadScan(0)), b""), schema)
-    connection = database.connection
-    connection.register(
-        RESULTS_TABLE,
-        BatchDataset(schema, lambda columns, predicate: filter_batches(results, columns, predicate)),
-    )
+    results: Iterable[pa.RecordBatch] = read_batches(iter(partial(call, ReadScan(0)), b""), schema)
+    if request.direct_rows is not None:
+        results = _aggregate_rows(database, plan, request.direct_rows)
+    connection.register(RESULTS_TABLE, BatchDataset(schema, partial(filter_batches, results)))
     with connection.cursor() as merger:
         for batch in connection.sql(plan.layer_query).to_arrow_reader(BATCH_ROWS):
             if previous := call(Output(batch.serialize().to_pybytes())):

@@ -42,10 +42,10 @@ from chainfill.query.views.messages import (
     INTERNAL_PREFIX,
     KEY_COLUMN,
     ROW_COLUMN,
+    DirectInput,
     PlanRequest,
     ViewColumn,
     ViewPlan,
-    list_scan_columns,
 )
 
 RESULTS_TABLE = "results"
@@ -106,8 +106,8 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
     merge, state_names = _build_merge(parser, replace(split, merge=copy_tree(split.merge)), key_indexes)
     if (reader := open_fragment(parser, api, scans, split)) is None:
         raise InvalidRequestError(_UNSPLITTABLE_MESSAGE)
-    state_scans = reader.plan_group_scans(state_names, condition)
-    if any("finalized" in list_scan_columns(scan) for scan in state_scans):
+    direct_query, direct_scans = reader.plan_whole_scans(state_names, condition)
+    if any("finalized" in scan.columns for scan in direct_scans.values()):
         raise InvalidRequestError("finalized changes with time. Read the view with to_block=finalized.")
     state_schema = pa.schema(map(reader.schema.field, state_names))
     merge |= {"from_table": create_table(RESULTS_TABLE, source.alias), "cte_map": {"map": []}}
@@ -123,7 +123,12 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
     ]
     return ViewPlan(
         tuple(columns),
-        tuple(state_scans),
+        tuple(reader.plan_group_scans(state_names, condition)),
+        tuple(
+            DirectInput(name, dataset.schema.serialize().to_pybytes(), direct_scans.get(name))
+            for name, dataset in source.inputs.items()
+        ),
+        direct_query,
         state_schema.serialize().to_pybytes(),
         query,
         layer_schema.serialize().to_pybytes(),

@@ -85,6 +85,11 @@ class FragmentReader:
             scan.merge_fragment = self._create_merge_fragment(columns)
         return scans
 
+    def plan_whole_scans(self, columns: Sequence[str], condition: str) -> tuple[str, dict[str, Scan]]:
+        """Return a query for `columns` of the fragment's results over all inputs, and the scans of those."""
+        query = self._format_query(columns, condition, self.narrow_query)
+        return query, self._planner.plan_scans(query)
+
     def _read_inputs(self, columns: Sequence[str], condition: str) -> Iterator[pa.RecordBatch]:
         split, key = self._split, self._split.sort_column
         if key is None or self.schema.field(key).type != BLOCK_ORDERED_TYPES.get(key):
