@@ -52,6 +52,8 @@ TIMEOUT_SECONDS = 300
 API_PROCESS_COUNT = 4
 CLIENT_COUNT = 2
 BLOCK_COUNT = 30
+SETTLING_SECONDS = 5
+MAX_SETTLING_SECONDS = 90
 
 
 class MemoryMeter:
@@ -262,6 +264,14 @@ def main():
             body={"query": "SELECT count(*) FROM events"},
             timeout=TIMEOUT_SECONDS,
         )
+        # The key-ordered copies are built after the backfill.
+        time.sleep(SETTLING_SECONDS)
+        deadline = time.monotonic() + MAX_SETTLING_SECONDS
+        while (
+            time.monotonic() < deadline
+            and CpuMeter(indexer.process.pid).measure(lambda: time.sleep(2))[1] > 1
+        ):
+            pass
         for name in list(filter(re.compile(options.only).search, VIEWS)) * options.repeats:
             sql = f"{VIEWS[name]} -- {secrets.token_hex(4)}"  # No earlier files count.
             (path := directory / "views.toml").write_text(f"{text}[views.{name}]\nsql = {json.dumps(sql)}\n")

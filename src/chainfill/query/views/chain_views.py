@@ -177,7 +177,7 @@ def _find_ready_block(plan: ViewPlan, snapshot: Snapshot) -> int | None:
     if "block_timestamp" in names and snapshot.definition.block_timestamps:
         last_block = snapshot.timestamps.get_frontier(last_block)
     spec = get_transaction_spec(snapshot.definition)
-    if spec and any(f"transaction_{name}" in names for name in spec.identity.fields):
+    if spec and any(f"transaction_{name}" in names for name in spec.identity.transaction_fields):
         last_block = get_frontier(snapshot.derived, [spec], last_block)
     return last_block
 
