@@ -39,7 +39,8 @@ and a first build stops at the finalized block before it does the rest.
 - The first version mapped its files, and checked a page once. Damage after that check would have been served. Pages are now read with `pread`, checked each time, and cached in the process.
   They shrank from 4,096 to 1,024 rows, so that a miss stays cheap.
 - The engine had one database with all threads. On 30 rows a block took 52 ms of CPU time with 16 threads, and 21 ms with one, on a loaded machine. Small builds now use one thread.
-- The engine opened its scans in turn, as a query's does. The API process now starts them together, and skips the engine if they are empty.
+- The engine opened its scans in turn, as a query's does. The API process now starts them together, and skips the engine if they are empty. It reads a few blocks itself, without a reader or a fragment.
+- A read by key at an old block built the whole view. It now computes only its groups, until the block has had 16 such reads.
 - `latest` waited for the update. At 2,000 reads a second and 2 s blocks that alone put the p99 at 60 to 180 ms. Once 4 requests wait, further ones get the previous block for up to 250 ms.
   Doing so always was rejected: a single client that has seen a block in a stream would find the view behind it.
 - `create_sort_key` packs a short key into an integer, so every key ends with an empty text.
@@ -47,4 +48,5 @@ and a first build stops at the finalized block before it does the rest.
 
 ## Left out
 
-`count(DISTINCT)` has a state that grows with the group, so a block's cost would too. A `SELECT` without groups has no key. Both are refused with the rewrite that works.
+`count(DISTINCT)` has a state that grows with the group, so a block's cost would too. It is refused with the rewrite that works, as is a `UNION ALL` of aggregates.
+A `SELECT` without groups is rewritten to group by a hidden id of its event and branch. Counting equal rows instead would have rewritten all copies of a row at each new one.

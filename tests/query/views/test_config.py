@@ -61,7 +61,12 @@ REFUSALS = {
     f"{COUNT} A_Swap WHERE missing": "missing",
     "SELECT count(*)": "must read an event table",
     "SELECT count(*), uuid() FROM A_Swap": "uuid is not a deterministic",
-    "SELECT sender, tick FROM A_Swap": "add GROUP BY ALL",
+    "FROM A_Swap WHERE tick > 0": "finalized changes",
+    "SELECT tick, random() FROM A_Swap": "random is not a deterministic",
+    "SELECT tick FROM A_Swap UNION ALL BY NAME SELECT address FROM B_Ping": "BY NAME",
+    "SELECT tick, tick FROM A_Swap": "two columns",
+    "SELECT tick FROM A_Swap UNION ALL SELECT 1": "block_number",
+    "SELECT address FROM A_Swap EXCEPT SELECT address FROM B_Ping": "only UNION ALL",
     "SELECT * FROM A_Swap GROUP BY ALL": r"without \*",
     "SELECT sender, sum(sum(tick)) OVER () FROM A_Swap GROUP BY sender": "window",
     "SELECT sender, count(*) FROM A_Swap GROUP BY ROLLUP (sender)": "ROLLUP",
@@ -119,5 +124,5 @@ def test_view_is_on_each_chain_that_has_its_tables(tmp_path):
     with patch("subprocess.run", None):
         assert load_config(path, chains).chains == chains
     path.write_text(SOURCES + format_views(bad="SELECT 1"))
-    with pytest.raises(ConfigError, match=r"config\.toml: views\.bad\.sql: the outermost"):
+    with pytest.raises(ConfigError, match=r"config\.toml: views\.bad\.sql: a view must read"):
         load_config(path, chains)

@@ -86,6 +86,10 @@ VIEWS = {
             stddev_pop(tick) AS deviation,
             count_if(tick < 0) AS falls, bool_and(tick < 5) AS is_low, [min(amount), max(amount)] AS bounds
         FROM test.Pool_Swap WHERE block_number % 9 > 1""",
+    "rows": """
+        WITH swaps AS (SELECT * EXCLUDE finalized FROM Pool_Swap WHERE tick > 0), both_ AS (
+            SELECT tick, [sender] AS senders FROM swaps UNION ALL SELECT tick, [] FROM (FROM swaps))
+        SELECT *, tick % 2 = 0 AS is_even FROM both_ UNION ALL FROM (SELECT 1, NULL, true FROM Pool_Mint)""",
     "notes": "SELECT DISTINCT detail.note AS note, detail.fee % 3 AS fee, chain FROM Pool_Mint",
     "kinds": "SELECT max(block_timestamp), event, (args->>'tick')::INT AS tick FROM events GROUP BY 3, event",
 }
@@ -223,9 +227,11 @@ class Node:
         assert [(item.name, item.type) for item in view.plan.columns] == [
             (c.name, c.type) for c in result.columns
         ]
-        assert [list(row.values()) for row in rows] == [
-            [pytest.approx(value) if isinstance(value, float) else value for value in row]
-            for row in json.loads(result.rows)
+        actual, expected = [list(row.values()) for row in rows], json.loads(result.rows)
+        if not keys:
+            actual, expected = sorted(actual, key=str), sorted(expected, key=str)
+        assert actual == [
+            [pytest.approx(value) if isinstance(value, float) else value for value in row] for row in expected
         ]
         return rows
 

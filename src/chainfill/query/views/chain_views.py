@@ -132,7 +132,8 @@ class ChainViews:
 
     async def _update_view(self, view: View) -> None:
         """During a backfill, only a read computes the view, so that it takes no CPU time from the workers."""
-        if self._reader.get_indexing_state()[0] == "backfilling":
+        is_changing_config = self._reader.replica.state.pending_definition is not None
+        if self._reader.get_indexing_state()[0] == "backfilling" and not is_changing_config:
             await asyncio.sleep(POLL_SECONDS / 10)
             return
         maintained = await self.open_view(view)

@@ -37,6 +37,7 @@ from chainfill.query.sql.engine.syntax import (
 from chainfill.query.sql.identifiers import quote_identifier, quote_string
 from chainfill.query.sql.messages import Conditions
 from chainfill.query.views.engine import rules
+from chainfill.query.views.engine.event_rows import ID_COLUMN, group_by_event
 from chainfill.query.views.keys import find_key_type
 from chainfill.query.views.messages import (
     INTERNAL_PREFIX,
@@ -62,7 +63,15 @@ def plan_view(database: Database, request: PlanRequest) -> ViewPlan:
     """Raises `InvalidRequestError` or `duckdb.Error`."""
     api = ApiClient(lambda _: msgspec.msgpack.encode(request.tables))
     with database.open_session():
-        plan = _plan_layers(database, request.sql, api, format_conditions(Conditions(request.key_values)))
+        load_row_functions(database.connection)
+        sql, root = request.sql, get_root(parse_statement(database.parser, request.sql))
+        rules.check_clauses(root)
+        if not rules.has_groups(root):
+            prepared = bind_statement(database, sql, api)[2]
+            _check_columns(prepared, ())
+            sql = group_by_event(database.parser, root, prepared.names)
+    with database.open_session():
+        plan = _plan_layers(database, sql, api, format_conditions(Conditions(request.key_values)))
         if request.key_values:
             return plan
         query = database.parser.format_query(parse_statement(database.parser, request.sql))
@@ -87,9 +96,7 @@ def _keeps_case(database: Database, api: ApiClient, query: str, column: ViewColu
 
 def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -> ViewPlan:
     parser, connection = database.parser, database.connection
-    load_row_functions(connection)
     original = get_root(parse_statement(parser, sql))
-    rules.check_clauses(original)
     statement, catalog, prepared = bind_statement(database, sql, api)
     input_names = {name.lower() for dataset in catalog.datasets for name in dataset.schema.names}
     rules.check_functions(parser, original, input_names)
@@ -108,7 +115,9 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
         raise InvalidRequestError(_UNSPLITTABLE_MESSAGE)
     direct_query, direct_scans = reader.plan_whole_scans(state_names, condition)
     if any("finalized" in scan.columns for scan in direct_scans.values()):
-        raise InvalidRequestError("finalized changes with time. Read the view with to_block=finalized.")
+        raise InvalidRequestError(
+            "finalized changes with time. Leave it out, also of *, and read with to_block=finalized."
+        )
     state_schema = pa.schema(map(reader.schema.field, state_names))
     merge |= {"from_table": create_table(RESULTS_TABLE, source.alias), "cte_map": {"map": []}}
     stored_names = _name_outputs(merge, len(prepared.names), state_names)
@@ -120,6 +129,7 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
     columns = [
         ViewColumn(name, str(type_), stored_names[index], index in key_indexes, keeps_case=False)
         for index, (name, type_) in enumerate(zip(prepared.names, prepared.types, strict=True))
+        if name != ID_COLUMN
     ]
     return ViewPlan(
         tuple(columns),
@@ -197,6 +207,7 @@ def _format_layer_query(
             prepared.names, prepared.list_casts(JSON_TYPES), prepared.types, strict=True
         )
         for is_float in [type_.id in ("float", "double")]
+        if name != ID_COLUMN
     ]
     row = f"if(#{len(merge['select_list'])}, json_object({', '.join(fields)})::VARCHAR, '')"
     positions = {name: index for index, name in enumerate([*stored_names, *state_names], 1)}

@@ -74,19 +74,20 @@ def check_clauses(root: Node) -> None:
                 "only the outermost SELECT can aggregate or use DISTINCT. Those within it can filter, "
                 "compute columns and use UNION ALL: SELECT a, sum(b) FROM (... UNION ALL ...) GROUP BY a."
             )
-    if root["type"] != "SELECT_NODE" or not (
-        has_grouping(root) or root["modifiers"] or any(map(is_aggregate, walk_nodes(root["select_list"])))
-    ):
-        raise InvalidRequestError(
-            "the outermost query must be one SELECT with GROUP BY, DISTINCT or an aggregate. "
-            "To keep each event as a row, select block_number and log_index too, and add GROUP BY ALL."
-        )
+    if not has_groups(root):
+        if not is_row_query(root):
+            raise InvalidRequestError("of the set operations, only UNION ALL can be maintained.")
+        return
     if len(root["group_sets"]) > 1:
         raise InvalidRequestError("GROUPING SETS, ROLLUP and CUBE cannot be maintained. Use several views.")
     if root["modifiers"] and (root["modifiers"][0].get("distinct_on_targets") or _has_aggregation(root)):
         raise InvalidRequestError("DISTINCT ON, and DISTINCT with aggregates, cannot be maintained.")
     if find_nodes(root["select_list"], "STAR"):
-        raise InvalidRequestError("the outermost SELECT must name its columns, without *.")
+        raise InvalidRequestError("a SELECT with groups must name its columns, without *.")
+
+
+def has_groups(root: Node) -> bool:
+    return root["type"] == "SELECT_NODE" and bool(root["modifiers"] or _has_aggregation(root))
 
 
 def _has_aggregation(select: Node) -> bool:
