@@ -76,10 +76,5 @@ def show_status(
             print(f"  warning: {warning}")
         for label, field in fields.items():
             print(f"  {label:<10}{format_count(status.get(field)):>16}")
-        for view in status.get("views", ()):
-            progress = (
-                "not built" if view["built_block"] is None else f"through block {view['built_block']:,}"
-            )
-            print(f"  view {view['name']}: {'; '.join(filter(None, [progress, view['error']]))}")
     if statuses and statuses[0].get("config_warning"):
         print(f"warning: {statuses[0]['config_warning']}")
