@@ -111,3 +111,38 @@ One run each on one seed. The figure is the workers' CPU time over the simulator
 - **Fetching during admission, with the commit held back.** The probe and each new shape still precede the fetch, now in about ten round trips. The first task starts 2.1 s after the
   command, so 2 s to the first commit also needs a faster start: 0.5 s of imports, 0.7 s for three etcd members and 0.9 s from there to the first task.
 - **Data tasks before discovery.** They scan by topic and spool to the disk, which is the scarce resource here. Discovery now ends within a second of its first task.
+
+## A later series, with timelines
+
+Three alternating runs with fresh seeds and exact digests, and one harness and simulator for both commits. **The three targets are still missed**, and the fetch path is that of e2460d97.
+
+| | 311ec84 | 49ddb941 |
+|---|---|---|
+| Wall s | 27.5, 27.5, 28.7 | 25.8, 24.0, 26.2 |
+| Thousand events per CPU-second | 391, 466, 449 | 525, 513, 488 |
+| First commit, s | 5.1, 5.0, 6.4 | 4.4, 3.7, 4.8 |
+| A worker's peak, MiB | 419, 423, 439 | 431, 424, 432 |
+
+| Phase of 49ddb941 | Seconds | Busy cores of 15 workers |
+|---|---|---|
+| Start, admission and discovery | 4.5 to 6 | Under 2 until the last 1.5 s |
+| Steady, until 45 to 50 million events are saved | About 7.5 | 10 to 13 |
+| From the disk's first standstill, at about 8 GB | 10 to 12.5 | About 2 on average |
+
+At the steady rate the last phase would take about 3 s. So the largest share is the one disk under all three copies, which only fewer durable copies would relieve.
+
+**Fetching during admission was not built.** In one trace of every call on a loaded machine, the probe took 0.55 s and the shape tests of discovery 0.65 s, of 3.5 s from the first task to the
+first parallel data tasks. One slow `eth_chainId` response took another 1.2 s, since a process's first calls of a kind are hedged only after 2 s. Holding back the commit instead would gain at most
+1.2 s of 25, and the range proof would have to work without the probe's known logs. A worker's profile has no function above 10% besides the socket reads, the parser and the encoder.
+
+## One busy pool
+
+With 5,000 events of one contract in each block, every block is read from its receipts. A body gave its share of the receive budget back before a thread had parsed it, several filters
+fetched the same receipts twice, and the threads' malloc arena was never trimmed. A worker's peak in MiB, one run each on a loaded machine, whose CPU times are too noisy to compare:
+
+| | Before | The budget, and one read | And one arena |
+|---|---|---|---|
+| 3 million events, one worker | 615 | 508 | 476 |
+| 10 million events, two workers | 680 | | 615 |
+
+**The limit of 512 is still missed** in the longer run. The parsed logs of whole blocks belong to no budget, which is the likely cause but was not measured.

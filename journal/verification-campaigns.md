@@ -52,3 +52,17 @@ A scan with few served blocks is now compared with a list of addresses over 64 b
 **Seed 165375787**, since [fixed](caps-that-begin-late.md), at e6dd9e61, lacked events in 11 of 15 runs. It was right in 4 of 4 at 8fc33a01 and at 311ec84, so it is a regression. Hidden caps of 1,865 and then 1,000 logs, in the order of the contracts,
 begin at calls 224 and 476. It stayed without the exemption for filled hints (10 of 12) and without admission's allowance (9 of 12).
 Wrong runs of 4, by commit: none at 28000394 and 745de996, one at f05102c9 and 148ba873, three at cc28c6e4, none at 27c75086, and four at e2460d97.
+
+## The open stalls, run again
+
+One run each, on a loaded machine, at 51a2d703. The last three ran again with a timeout of 25 s, since their first failures left no logs.
+
+| Seed | Result |
+|---|---|
+| 165375829, 165375841 | Right. No cause of the earlier stalls was found |
+| 474895022, 474895047, 1013493788 | Right, but slow: 138,000, 40,000 and 135,000 calls |
+| 1013493807 | Stalls while half of the backends lag by 36,000 blocks, which passes for a trailing log index. Exact once that ends |
+| 118393511 | Advances too slowly, and names a block whose reads differ without a root. Exact once the faults end |
+| 143989466 | An outage leads to single blocks, whose reads of 64 never succeeded beside a pruned backend. A failed read is now shortened, which a scenario row shows. The seed now advances, but only to block 203 in 200 s, since the workaround itself outlasts the outage |
+
+That row also showed a wrong answer: single blocks lost their system logs, since the query was compared with the receipts only by count.

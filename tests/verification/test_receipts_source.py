@@ -86,13 +86,22 @@ async def read_until_stall(network, monkeypatch):
 
 
 async def test_reads_only_the_receipts_that_the_bloom_does_not_exclude():
-    async with open_network(replace(CHAIN, chain_id=ETHEREUM)) as network:
+    queries = []
+    record_query = Reply(None, Route.LOGS, queries.append)
+    async with open_network(replace(CHAIN, chain_id=ETHEREUM), [record_query]) as network:
         ranges = await collect_ranges(create_source(network))
         check_ranges(network, ranges)
         assert {item.level for item in ranges} == {AssuranceLevel.PROVEN}
         needed = {log.block for log in network.data.logs if log.address == OWN} | network.data._logless
         assert network.count_calls("eth_getBlockReceipts") <= len(needed) + 2
-        assert network.count_calls("eth_getLogs") == 0
+        # The search for system logs takes a range query for several blocks.
+        assert {query.route for query in queries} == {Route.RANGE}
+        assert len({query.blocks for query in queries}) < CHAIN.last_block // 2
+
+
+async def test_system_logs_of_a_chain_with_a_known_id_are_kept():
+    async with open_network(replace(CHAIN, chain_id=ETHEREUM, system=[150, 201])) as network:
+        check_ranges(network, await collect_ranges(create_source(network)))
 
 
 FAULTS = {

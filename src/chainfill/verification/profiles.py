@@ -50,6 +50,10 @@ KNOWN_CHAINS = {
 _CHAINS_BY_ID = {chain_id: chain for chain in KNOWN_CHAINS.values() for chain_id in chain.chain_ids}
 
 
+def is_known_chain(chain_id: int) -> bool:
+    return chain_id in _CHAINS_BY_ID
+
+
 def get_known_profile(chain_id: int) -> ChainProfile:
     return _CHAINS_BY_ID[chain_id].traits if chain_id in _CHAINS_BY_ID else ChainProfile()
 

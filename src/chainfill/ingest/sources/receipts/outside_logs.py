@@ -14,6 +14,7 @@ from chainfill.rpc.headers import compute_checksums
 from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs, separate_positions, sort_logs
+from chainfill.verification.profiles import is_known_chain
 from chainfill.verification.verdicts import VerifiedBlock
 
 HASH_ATTEMPTS = 3
@@ -39,7 +40,11 @@ class OutsideLogReader:
 
         Raises `RpcError` only if the chain is known to have such logs. Otherwise this is a search for them.
         """
-        responses = await self._query_ranges(blocks, profile) + await self._query_hashes(blocks, profile)
+        responses = await self._query_ranges(blocks, profile)
+        # A call for each block is spent only where no table rules such logs out.
+        is_known = is_known_chain(self._client.definition.chain_id) and profile.receipt_encoding is not None
+        if profile.has_logs_outside_root or not is_known:
+            responses += await self._query_hashes(blocks, profile)
         extended: dict[int, VerifiedBlock] = {}
         for logs in responses:
             for number in np.unique(logs.block_number).tolist():
