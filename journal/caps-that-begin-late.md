@@ -48,3 +48,21 @@ Of many unexceeded responses with one count, three are repeated, since a constan
 | 93593445 | The recorded run lacked one new block's two logs, at the moment when half of the backends began to trail. A row with that shape shows the path: the follower had seen no system log, so one `[]` passed beside proven receipts. The guess holds: the workaround that drops the addresses has to imply system logs. The recorded run itself did not recur in 15 runs without the fix | `head/address_filters_omit_system_logs_and_a_backend_trails` |
 | 118393563 | A scan's first range had no log to compare with a list of addresses | `test_scan_that_omits_logs_is_not_admitted_on_a_range_without_logs` |
 | 522245383 | That range was one block, and the other window was dense | `test_scan_that_omits_blocks_is_not_admitted_on_a_range_of_one_block` |
+
+## Sweeps
+
+In virtual time and without the recheck, with one to three caps of 33 to 71 logs among responses of about 70, in four orders, with and without a rate limit and a range cap:
+
+| Family | Seeds | Not exact |
+|---|---|---|
+| Caps that begin, and stay or fall | 218 | None |
+| Caps that begin and rise | 37 | 1 wrong: 63 logs for five responses, and then 69 |
+| A late cap on 30% or 60% of the calls | 28 | 2 wrong, 1 repaired, and 2 still fetching again after 60 s |
+
+The wrong ones were not traced. They fit the undecidable kind, since counts this small tie often by chance. Seed 165375787 was exact in 5 of 5 runs with real processes.
+
+## Requests that hang
+
+`honest/range_cap_has_an_unknown_text_and_some_requests_hang` missed its 40 s in 8 of 24 seeds. With 15% of the calls hanging, a batch of six hangs 62% of the time, and each hang doubled the hedge delay and halved the range.
+A batch with checks, and any request of an endpoint whose hangs are frequent, is now hedged after five latencies without that conclusion: 48 of 48 seeds pass.
+Learning the share of hangs in each stream left 1 of 24, since each new stream paid for it again.
