@@ -156,6 +156,13 @@ ROWS = [
         )
         for name, faults in (("with_blooms", []), ("with_some_zero_blooms", [Backend(0.3, ZERO_BLOOMS)]))
     ),
+    Scenario(
+        "hole_after_many_bursts_with_saturated_blooms_under_a_rate_limit",
+        STALLED,
+        [lose_logs(lambda log, _: 3_300 < log.block < 3_450), cap_range(100), FULL_BLOOMS],
+        Chain(4_000, own=[n for n in range(0, 4_000, 6) if n % 500 < 400], other=range(1, 4_000, 2)),
+        endpoint_options={"max_requests_per_second": 25},
+    ),
     Scenario("sparse_chain_without_state_roots", STALLED, [prune_silently(10_000)], SPARSE_CHAIN),
     Scenario(
         "sparse_chain_with_a_range_cap", STALLED, [prune_silently(10_000), cap_range(500)], SPARSE_CHAIN
