@@ -9,7 +9,13 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from chainfill.ingest.calls import executor
-from chainfill.ingest.calls.batch_sizer import MAX_BATCH_SIZE, MAX_REQUEST_LIMIT, MIN_BATCH_SIZE, BatchSizer
+from chainfill.ingest.calls.batch_sizer import (
+    MAX_BATCH_SIZE,
+    MAX_CALLS_IN_FLIGHT,
+    MAX_REQUEST_LIMIT,
+    MIN_BATCH_SIZE,
+    BatchSizer,
+)
 from chainfill.ingest.calls.executor import CallExecutor
 from chainfill.ingest.calls.requests import CallRequest, find_call_sites
 from chainfill.model.abi import parse_signature
@@ -165,10 +171,10 @@ def test_arguments_are_decoded_from_the_key():
 )
 def test_batches_grow_where_their_calls_run_in_parallel(compute_seconds, expected_size):
     sizer = BatchSizer()
-    for _ in range(300):
+    for _ in range(MAX_REQUEST_LIMIT):
         sizer.record_success(sizer.batch_size, compute_seconds(sizer.batch_size))
     assert sizer.batch_size == expected_size
-    assert sizer.batch_size * sizer.request_limit >= MIN_BATCH_SIZE * MAX_REQUEST_LIMIT
+    assert sizer.batch_size * sizer.request_limit > MAX_CALLS_IN_FLIGHT - expected_size
 
 
 def test_requests_stay_near_what_a_node_can_run_at_once():

@@ -65,8 +65,11 @@ def show_status(
         "events": "event_count",
         "children": "child_count",
     }
+    optional_fields = {"tx fields": "transaction_frontier", "calls": "call_frontier"}
     for status in statuses:
         print(f"{status['chain']}: {format_state(status)}")
+        if status.get("derived_stall_reason"):
+            print(f"  stalled: {status['derived_stall_reason']}")
         if status["last_error"]:
             print(f"  last error: {status['last_error']}")
         warnings = [
@@ -76,5 +79,8 @@ def show_status(
             print(f"  warning: {warning}")
         for label, field in fields.items():
             print(f"  {label:<10}{format_count(status.get(field)):>16}")
+        for label, field in optional_fields.items():
+            if status.get(field) is not None:
+                print(f"  {label:<10}{format_count(status[field]):>16}")
     if statuses and statuses[0].get("config_warning"):
         print(f"warning: {statuses[0]['config_warning']}")

@@ -16,8 +16,14 @@ from chainfill.coordinator.timestamps.fetcher import BACKGROUND_PRIORITY, URGENT
 from chainfill.ingest.derived import FetchRequest, PrefixCommitter, RowFetcher
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
-from chainfill.metastore.derived import DerivedTimeline, TimelineSpec, get_timeline, list_timeline_specs
-from chainfill.metastore.manifest import InlineBlob
+from chainfill.metastore.derived import (
+    DerivedTimeline,
+    TimelineSpec,
+    find_changed_blocks,
+    get_timeline,
+    list_timeline_specs,
+)
+from chainfill.metastore.manifest import Change, InlineBlob
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.operations import AppendDerivedRows
 from chainfill.metastore.snapshot import Snapshot
@@ -48,6 +54,8 @@ REQUEST_SECONDS = 3.0
 """How long a request starts further steps. A query that still waits has repeated it by then."""
 MAX_STEP_SECONDS = 15.0
 """Then a step ends with its next prefix, and the rest gets a new priority."""
+MAX_REFETCH_ATTEMPTS = 6
+"""The endpoints may have pruned what they once served, and a repair of logs must still end."""
 MERGE_INTERVAL_SECONDS = 2.0
 FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 10.0
 
@@ -129,6 +137,11 @@ class TimelineRunner:
         while (watermark := self._get_watermark()) is not None:
             gaps = BlockSet(self._get_timeline().list_gaps(first_block, last_block))
             if not (ranges := gaps.list_gaps(first_block, min(last_block, watermark))):
+                return
+            if failure_count >= MAX_REFETCH_ATTEMPTS and not is_damaged:
+                logger.warning(
+                    "The repair keeps the stored %s from block %d on", self.spec.label, first_block
+                )
                 return
             failure_count += 1
             async with self._guard_step(ranges[0][0]):
@@ -255,13 +268,39 @@ class TimelineRunner:
                 remaining.remove(0, last_block)
 
         try:
-            rows = await self._fetch_rows(step, priority, may_reuse=True, commit_prefix=commit_prefix)
+            async with self._cancel_at_change(step):
+                rows = await self._fetch_rows(step, priority, may_reuse=True, commit_prefix=commit_prefix)
             return await self._commit_rows(step._replace(ranges=list(remaining)), rows)
         except _StepEndedError:
             return time.monotonic() > deadline
         finally:
             for blocks in step.ranges:
                 self._claimed_blocks.remove(*blocks)
+
+    @contextlib.asynccontextmanager
+    async def _cancel_at_change(self, step: _Step) -> AsyncIterator[None]:
+        """Raise `_StepEndedError` once its logs change. Its requests would only fail slowly."""
+
+        def is_changed(change: Change) -> bool:
+            blocks = find_changed_blocks(self.spec.identity, change)
+            return blocks is not None and blocks[0] <= step.ranges[-1][1] and blocks[1] >= step.ranges[0][0]
+
+        async def watch_changes() -> None:
+            while not any(map(is_changed, self._state.feed.list_changes(step.snapshot.feed_position))):
+                await self._context.wait_for_commit()
+            timeout.reschedule(0)
+
+        try:
+            async with asyncio.timeout(None) as timeout:
+                watcher = asyncio.create_task(watch_changes())
+                try:
+                    yield
+                finally:
+                    watcher.cancel()
+        except TimeoutError:
+            if timeout.expired():
+                raise _StepEndedError from None
+            raise
 
     async def _fetch_rows(
         self, step: _Step, priority: int, may_reuse: bool, commit_prefix: PrefixCommitter | None = None

@@ -78,8 +78,13 @@ class CallFetcher:
     ) -> dict[tuple[int, bytes], CallOutput]:
         """A changed source gives its tables new timelines, and the earlier ones have most of their calls."""
         outputs: dict[tuple[int, bytes], CallOutput] = {}
+        identity = request.spec.identity
         for key, timeline in (request.reusable_timelines or {}).items() if calls else ():
-            if key != request.spec.key and timeline.identity.function == request.spec.identity.function:
+            # Otherwise a repair of a stored fork may have reached only one of the two.
+            has_same_logs = (
+                timeline.identity.parts <= identity.parts or timeline.identity.parts >= identity.parts
+            )
+            if key != request.spec.key and timeline.identity.function == identity.function and has_same_logs:
                 with contextlib.suppress(ObjectStoreError):  # The endpoints have the same results.
                     blocks = calls[0].block_number, calls[-1].block_number
                     for rows in await self._reader.read_rows(timeline, *blocks):
