@@ -94,11 +94,11 @@ class Node:
         if call.method in (RECEIPT, TRANSACTION):
             block, index = self._positions.get(call.params[0], (-1, 0))
             is_known = block >= self.pruned_before * is_receipt
-            return CallResult(self._describe(block, index, is_receipt) if is_known else None)
+            return CallResult(self.describe(block, index, is_receipt) if is_known else None)
         if is_receipt and int(call.params[0], 16) < self.pruned_before:
             return CallResult(failure=Failure(Outcome.PRUNED, "history is pruned"))
         items = [
-            self._describe(int(call.params[0], 16), index, is_receipt)
+            self.describe(int(call.params[0], 16), index, is_receipt)
             for index in range(TRANSACTIONS_PER_BLOCK)
         ]
         if not is_receipt:
@@ -106,7 +106,7 @@ class Node:
         [reply] = parse_response(msgspec.json.encode({"id": 1, "result": items}))
         return CallResult(receipts=reply.receipts, receipts_text=reply.receipts_text)
 
-    def _describe(self, block, index, is_receipt):
+    def describe(self, block, index, is_receipt):
         values, hash_text = get_values(block, index), f"0x{compute_hash(block, index).hex()}"
         price = hex(int.from_bytes(values["effective_gas_price"]))
         item = {name: values[name] and f"0x{values[name].hex()}" for name in ("from", "to")}
@@ -124,11 +124,11 @@ class Node:
 
 
 class Fetcher:
-    def __init__(self, fields, *nodes, parts=PARTS):
+    def __init__(self, fields, *nodes, parts=PARTS, portal=None):
         self.receipts, self.identity = RecentReceipts(), TimelineIdentity(parts, False, fields)
         endpoints = [node.endpoint for node in nodes]
         client = SimpleNamespace(
-            chain=SimpleNamespace(endpoints=endpoints, portal=None, definition=SimpleNamespace(name="test")),
+            chain=SimpleNamespace(endpoints=endpoints, portal=portal, definition=SimpleNamespace(name="test")),
             transport=SimpleNamespace(recent_receipts=self.receipts),
             select_endpoint=lambda index, _: nodes[index],
         )
@@ -276,4 +276,45 @@ async def test_a_new_timeline_copies_the_values_of_an_earlier_one(fields, parts,
     pages = await write_pages(None, "", [(0, 1)], await earlier.fetch_rows(build_logs([3, 3])), True)
     timelines = {"earlier": DerivedTimeline(earlier.identity, pages, ((0, 1),))}
     await Fetcher(fields, node, parts=frozenset(parts)).check_values(build_logs([3, 4]), timelines)
+    assert node.calls == expected
+
+
+class Portal:
+    """Stands in for `PortalClient`. Each response ends after five blocks."""
+
+    def __init__(self, node, edit_transaction=dict, last_block=299):
+        self._node, self._edit_transaction, self._last_block = node, edit_transaction, last_block
+
+    async def __aenter__(self):
+        return self
+
+    async def __aexit__(self, *_):
+        pass
+
+    async def fetch_available_blocks(self):
+        return range(self._last_block + 1)
+
+    async def stream_transactions(self, log_filter, blocks, keys):
+        for number in blocks[:5]:
+            items = [self._node.describe(number, index, False) | self._node.describe(number, index, True) for index in range(4)]
+            transactions = [self._edit_transaction({key: item[key] for key in keys}) for item in items]
+            header = {"number": number, "hash": items[0]["blockHash"]}
+            yield msgspec.json.encode({"header": header, "transactions": transactions}) + b"\n"
+
+
+@pytest.mark.parametrize(
+    ("portal", "expected"),
+    [
+        (Portal(Node()), {RECEIPT: 1}),
+        (Portal(Node(), last_block=11), {RECEIPT: 1, BLOCK_RECEIPTS: 8}),
+        (Portal(Node(branch=["fork"])), {BLOCK_RECEIPTS: 20}),
+        (Portal(Node(), lambda item: item | {"gasUsed": None}), {BLOCK_RECEIPTS: 20}),
+        (Portal(Node(), lambda item: item | {"gasUsed": "0x1"}), {RECEIPT: 1, BLOCK_RECEIPTS: 20}),
+    ],
+    ids=["complete", "ends early", "another branch", "lacks a field", "wrong values"],
+)
+async def test_the_endpoints_serve_what_a_portal_lacks_or_gets_wrong(monkeypatch, portal, expected):
+    monkeypatch.setattr("chainfill.ingest.transactions.portal.PortalClient", lambda *_: portal)
+    node = Node()
+    await Fetcher(GAS_FIELDS, node, portal=Endpoint("http://portal", "portal")).check_values(build_logs([3] * 20))
     assert node.calls == expected

@@ -48,7 +48,7 @@ MAX_GROUP_BLOCK_COUNT = 32
 MAX_BLOCK_CALL_COUNT = 8
 """In one batch. A block's receipts can have megabytes."""
 AVOIDANCE_SECONDS = 600.0
-PAUSE_SECONDS = 15.0
+FIRST_PAUSE_SECONDS, MAX_PAUSE_SECONDS = 5.0, 300.0
 """For so long, an endpoint that does not answer gets only what the others cannot serve."""
 _TRANSIENT_OUTCOMES = (
     Outcome.RATE_LIMITED,
@@ -62,9 +62,16 @@ _TRANSIENT_OUTCOMES = (
 @dataclass
 class _EndpointState:
     pause_end_time: float = -math.inf
+    pause_seconds: float = 0.0
+    """Of the last pause. 0 once it has answered."""
     failures: dict[str, tuple[float, float]] = field(default_factory=dict)
     """By method: the highest block for which it has failed while another worked, and when that expires."""
     error: str = ""
+
+    def start_pause(self) -> None:
+        if (now := time.monotonic()) > self.pause_end_time:
+            self.pause_seconds = min(max(2 * self.pause_seconds, FIRST_PAUSE_SECONDS), MAX_PAUSE_SECONDS)
+            self.pause_end_time = now + self.pause_seconds
 
     def list_avoided_methods(self, block_number: int) -> list[str]:
         now = time.monotonic()
@@ -88,6 +95,7 @@ class TransactionDownloader:
         """Fill the `values` of `transactions`, which are in block order. Raises `RpcError`."""
         indexes, now = range(len(self._endpoints)), time.monotonic()
         ready = [index for index in indexes if self._endpoints[index].pause_end_time <= now] or [*indexes]
+        ready.sort(key=lambda index: self._endpoints[index].pause_seconds)  # The first takes a new block.
         queue = deque(_group_blocks(transactions, fields, CONCURRENT_GROUPS * len(ready)))
         served_by: dict[Transaction, int] = {}
 
@@ -145,11 +153,11 @@ class TransactionDownloader:
             ):
                 if all(result.failure and not _is_final(result) for result in results):
                     state.error = next(result.failure.message for result in results if result.failure)
-                    state.pause_end_time = time.monotonic() + PAUSE_SECONDS
+                    state.start_pause()
                     # A gateway may block one method in any way, so the next fetch begins with another.
                     state.avoid_method(batch[0].method, batch[0].transactions[0].block_number)
                     return False
-                remaining = iter(results)
+                remaining, state.pause_seconds = iter(results), 0.0
                 for route in batch:
                     needs = [list_methods(item, fields) for item in route.transactions]
                     self._read_results(state, route, remaining)
