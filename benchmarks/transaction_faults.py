@@ -23,10 +23,10 @@ from chainfill.testbed.http import HttpError, open_response, request_json
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 
-VIEW = '''
+VIEW = """
 [views.senders]
 sql = "SELECT transaction_from, count(*) AS swap_count FROM V2Pair_Swap GROUP BY ALL"
-'''
+"""
 SETTINGS = {"chain.block_count": 10_000, "chain.event_count": 60_000, "chain.reorg_interval": 4}
 
 
@@ -43,14 +43,18 @@ class Clients:
             try:
                 read(api)
             except HttpError as error:
-                outcome = "waited for fields" if "transaction fields" in str(error) else f"HTTP {error.status}"
+                outcome = (
+                    "waited for fields" if "transaction fields" in str(error) else f"HTTP {error.status}"
+                )
             except OSError:
                 outcome = "disconnected"
             self.outcomes[f"{read.__name__}: {outcome}"] += 1
             time.sleep(0.1)
 
     def add_events(self, events: list[dict[str, Any]]) -> None:
-        self.transactions.update((item["transaction_hash"], tuple(item["transaction"].values())) for item in events)
+        self.transactions.update(
+            (item["transaction_hash"], tuple(item["transaction"].values())) for item in events
+        )
 
     def read_latest(self, api: ApiClient) -> None:
         self.add_events(api.get("events", order="desc")["events"])
@@ -80,7 +84,9 @@ def run_campaign(directory: Path, arguments: argparse.Namespace) -> None:
     generator, clients = random.Random(arguments.seed), Clients(fields)
     with Simulator(directory, arguments.profile, settings, seed=arguments.seed) as simulator:
         chain, path = simulator.chain, simulator.config_path
-        path.write_text(re.sub(r"(\[sources\.\w+\]\n)", rf"\1transaction_fields = {fields}\n", path.read_text()) + VIEW)
+        path.write_text(
+            re.sub(r"(\[sources\.\w+\]\n)", rf"\1transaction_fields = {fields}\n", path.read_text()) + VIEW
+        )
         with Indexer(path, directory, "cluster", 2).start() as indexer:
             reads = clients.read_latest, clients.read_history, clients.read_sql, clients.read_stream
             for index, read in enumerate(reads):
@@ -93,18 +99,28 @@ def run_campaign(directory: Path, arguments: argparse.Namespace) -> None:
                     role = generator.choice(["coordinator", "worker", "api", "storage"])
                     indexer.signal_processes(role, f"node{generator.randrange(3)}")
             indexer.wait_for_paused_head(chain)
-            indexer.wait_for_status(lambda status: status["transaction_frontier"] == status["watermark"], "the fields")
+            indexer.wait_for_status(
+                lambda status: status["transaction_frontier"] == status["watermark"], "the fields"
+            )
             clients.is_stopped = True
-            print(indexer.api.get("activity")["calls_by_purpose"], *sorted(clients.outcomes.items()), sep="\n")
+            print(
+                indexer.api.get("activity")["calls_by_purpose"], *sorted(clients.outcomes.items()), sep="\n"
+            )
             expected = chain.list_events(transactions=True)
             values = [{name: event["transaction"][name] for name in fields} for event in expected]
             assert [event["transaction"] for event in indexer.api.stream_events(timeout=60)] == values
             swaps = (item for item in expected if (item["source"], item["event"]) == ("V2Pair", "Swap"))
-            rows = request_json(f"{indexer.api.url}/v1/sql", body={"query": "FROM senders", "timeout": 60})["rows"]
-            assert {row[0]: int(row[1]) for row in rows} == Counter(item["transaction"]["from"] for item in swaps)
+            rows = request_json(f"{indexer.api.url}/v1/sql", body={"query": "FROM senders", "timeout": 60})[
+                "rows"
+            ]
+            assert {row[0]: int(row[1]) for row in rows} == Counter(
+                item["transaction"]["from"] for item in swaps
+            )
         for branch in range(chain.get("truth", from_block=9000)["branch"]):
             expected += chain.list_events(from_block=9000, branch=branch, transactions=True)
-    truth = {(item["transaction_hash"], tuple(item["transaction"][name] for name in fields)) for item in expected}
+    truth = {
+        (item["transaction_hash"], tuple(item["transaction"][name] for name in fields)) for item in expected
+    }
     assert clients.transactions and not (wrong := clients.transactions - truth), wrong
     print(f"All {len(clients.transactions):,} transactions that the clients have read are exact.")
 

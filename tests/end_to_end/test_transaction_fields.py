@@ -1,7 +1,12 @@
 """`transaction_fields` with real processes: on anvil against its own receipts, and through a portal."""
 
+import contextlib
 import re
+import shutil
 
+from psycopg.errors import UndefinedColumn, UndefinedTable
+
+from chainfill.cli.backup import back_up_metadata, restore_metadata
 from chainfill.model.config.derived import TRANSACTION_FIELDS
 from chainfill.testbed.postgres import PostgresServer
 from chainfill.testbed.waiting import wait_until
@@ -63,17 +68,22 @@ def test_fields_equal_those_of_anvil_through_apply_and_a_reorg(testbed):
         return rows
 
     def check_fields(fields):
-        status = wait_for_transactions(indexer, eth.get_block("latest")["hash"].to_0x_hex())
+        wait_for_transactions(indexer, eth.get_block("latest")["hash"].to_0x_hex())
         expected = list_expected(fields)
         assert [event["transaction"] for event in indexer.api.list_events(timeout=60)] == expected
         sent = indexer.api.list_events(timeout=60, **{"transaction.from": eth.accounts[2]})
         assert [event["transaction"] for event in sent] == [
             row for row in expected if row["from"] == eth.accounts[2].lower()
         ]
-        copy.wait_for_status(status)
         columns = ", ".join(f'transaction_{name}::text AS "{name}"' for name in fields)
         query = f"SELECT {columns} FROM local.token_transfer ORDER BY block_number, log_index"
-        assert copy.run_query(query) == expected
+        wait_until(lambda: read_copy(query) == expected, "the fields in the copy", 120)
+
+    def read_copy(query):
+        copy.sinks[-1].check_running()
+        with contextlib.suppress(UndefinedTable, UndefinedColumn):
+            return copy.run_query(query)
+        return None
 
     def format_config(fields):
         return CONFIG.format(url=anvil.url, fields=list(fields))
@@ -86,7 +96,7 @@ def test_fields_equal_those_of_anvil_through_apply_and_a_reorg(testbed):
         copy = PostgresCopy(server, testbed.directory)
         testbed.call_on_exit(copy.kill_sinks)
         copy.start_sink(indexer.api.url)
-        copy.wait_for_status(indexer.wait_for_watermark(eth.block_number))
+        wait_until(lambda: read_copy("SELECT 1 FROM local.token_transfer"), "rows in the copy", 120)
         for fields in ("from", "gas_used"), TRANSACTION_FIELDS:
             output = apply_config(testbed, indexer, format_config(fields), "--wait")
             assert "transaction_fields of source Token changed" in output
@@ -102,14 +112,15 @@ def test_fields_equal_those_of_anvil_through_apply_and_a_reorg(testbed):
         anvil.call("evm_mine")
         check_fields(fields)
 
+        rollback_count = indexer.api.count_rollbacks()
         assert run_repair(indexer, "local", 0, 10).returncode == 0
-        assert indexer.api.count_rollbacks() == 1
+        assert indexer.api.count_rollbacks() == rollback_count > 0
         assert "transactions and call results of an earlier config" in run_prune(indexer, "--yes")
         wait_until(lambda: run_prune(indexer) == "Nothing to prune.\n", "the end of the prune")
         check_fields(fields)
 
 
-def test_history_comes_from_the_portal_and_lost_pages_are_fetched_again(testbed):
+def test_history_comes_from_the_portal_and_survives_a_restore_and_lost_pages(testbed):
     settings = {"chain.block_count": 3000, "chain.event_count": 6000, "chain.block_time": 0}
     simulator = testbed.start_simulator("small,portal", settings)
     fields = f"transaction_fields = {list(TRANSACTION_FIELDS)}\n"
@@ -132,10 +143,14 @@ def test_history_comes_from_the_portal_and_lost_pages_are_fetched_again(testbed)
     )
     assert calls < len({event["block_number"] for event in chain.list_events()}) / 2
 
+    arguments = testbed.directory / "metadata.backup", indexer.data_directory, testbed.directory / "segments"
+    back_up_metadata(*arguments)
     indexer.stop()
+    shutil.rmtree(indexer.data_directory)
+    (indexer.data_directory / "objects").mkdir(parents=True)
+    restore_metadata(*arguments)
     paths = list((indexer.data_directory / "objects").rglob("*.derived"))
     assert paths
-    for path in paths:
-        path.unlink()
+    max(paths, key=lambda path: path.stat().st_size).unlink()
     indexer.start()
     check_events()

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 from collections import Counter
+from random import Random
 from types import SimpleNamespace
 
 import msgspec
@@ -128,7 +129,9 @@ class Fetcher:
         self.receipts, self.identity = RecentReceipts(), TimelineIdentity(parts, False, fields)
         endpoints = [node.endpoint for node in nodes]
         client = SimpleNamespace(
-            chain=SimpleNamespace(endpoints=endpoints, portal=portal, definition=SimpleNamespace(name="test")),
+            chain=SimpleNamespace(
+                endpoints=endpoints, portal=portal, definition=SimpleNamespace(name="test")
+            ),
             transport=SimpleNamespace(recent_receipts=self.receipts),
             select_endpoint=lambda index, _: nodes[index],
         )
@@ -224,6 +227,14 @@ async def test_a_missing_value_stalls_unless_another_endpoint_has_it(options, me
     await Fetcher(GAS_FIELDS, Node(), Node(**options)).check_values(logs)
 
 
+async def test_a_lagging_backend_costs_a_repetition_and_no_other_route():
+    node, random = Node(), Random(1)
+    answer_call = node.answer_call
+    node.answer_call = lambda call: CallResult() if random.random() < 0.1 else answer_call(call)
+    await Fetcher(GAS_FIELDS, node).check_values(build_logs([10] * 100))
+    assert node.calls.keys() == {BLOCK_RECEIPTS} and node.calls[BLOCK_RECEIPTS] > 100
+
+
 async def test_a_failed_fetch_keeps_what_it_has_received():
     node, logs = Node(pruned_before=1), build_logs([2] * 10)
     fetcher = Fetcher(GAS_FIELDS, node)
@@ -296,7 +307,10 @@ class Portal:
 
     async def stream_transactions(self, log_filter, blocks, keys):
         for number in blocks[:5]:
-            items = [self._node.describe(number, index, False) | self._node.describe(number, index, True) for index in range(4)]
+            items = [
+                self._node.describe(number, index, False) | self._node.describe(number, index, True)
+                for index in range(4)
+            ]
             transactions = [self._edit_transaction({key: item[key] for key in keys}) for item in items]
             header = {"number": number, "hash": items[0]["blockHash"]}
             yield msgspec.json.encode({"header": header, "transactions": transactions}) + b"\n"
@@ -316,5 +330,7 @@ class Portal:
 async def test_the_endpoints_serve_what_a_portal_lacks_or_gets_wrong(monkeypatch, portal, expected):
     monkeypatch.setattr("chainfill.ingest.transactions.portal.PortalClient", lambda *_: portal)
     node = Node()
-    await Fetcher(GAS_FIELDS, node, portal=Endpoint("http://portal", "portal")).check_values(build_logs([3] * 20))
+    await Fetcher(GAS_FIELDS, node, portal=Endpoint("http://portal", "portal")).check_values(
+        build_logs([3] * 20)
+    )
     assert node.calls == expected

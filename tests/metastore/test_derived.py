@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from chainfill.coordinator.derived.activation import would_lower_frontier
 from chainfill.coordinator.derived.planning import PAGE_ROW_COUNT, choose_merge
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.derived import get_frontier, get_timeline, list_timeline_specs
@@ -70,7 +71,9 @@ class Chain:
         return AppendDerivedRows(spec, (DerivedPage(first_block, last_block, blob, 1),), position, 0)
 
     def _build_record(self, number):
-        return AddRecord(ManifestEntry(str(number), RecordKind.EVENTS, number, number, b"", self.fingerprints))
+        return AddRecord(
+            ManifestEntry(str(number), RecordKind.EVENTS, number, number, b"", self.fingerprints)
+        )
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -81,7 +84,9 @@ def test_no_page_outlives_the_logs_that_it_was_fetched_for(seed):
     for step in range(1, 200):
         first_block = random.randint(1, LAST_BLOCK)
         last_block = min(first_block + random.randrange(12), LAST_BLOCK)
-        match random.choice(["fetch", "fetch", "commit", "commit", "commit", "reorg", "repair", "checkpoint"]):
+        match random.choice(
+            ["fetch", "fetch", "commit", "commit", "commit", "reorg", "repair", "checkpoint"]
+        ):
             case "fetch":
                 spec = random.choice(specs)
                 if spec.identity.is_ordered:
@@ -96,15 +101,21 @@ def test_no_page_outlives_the_logs_that_it_was_fetched_for(seed):
                 chain.extend(first_block)
                 versions[first_block:] = [step] * (LAST_BLOCK + 1 - first_block)
             case "repair":
-                change = Change(ChangeReason.REPAIR, first_block - 1, last_block, frozenset(chain.fingerprints))
+                change = Change(
+                    ChangeReason.REPAIR, first_block - 1, last_block, frozenset(chain.fingerprints)
+                )
                 chain.apply(PublishChanges((change,)))
                 versions[first_block : last_block + 1] = [step] * (last_block + 1 - first_block)
             case "checkpoint":
-                chain.state = ChainState.decode_checkpoint(chain.state.sequence, chain.state.encode_checkpoint())
+                chain.state = ChainState.decode_checkpoint(
+                    chain.state.sequence, chain.state.encode_checkpoint()
+                )
         keys = set()
         for spec in specs:
             timeline = get_timeline(chain.state.derived, spec)
-            blocks = [number for page in timeline.pages for number in range(page.first_block, page.last_block + 1)]
+            blocks = [
+                number for page in timeline.pages for number in range(page.first_block, page.last_block + 1)
+            ]
             assert blocks == [number for first, last in timeline.ranges for number in range(first, last + 1)]
             for page in timeline.pages:
                 inputs = slice(0 if spec.identity.is_ordered else page.first_block, page.last_block + 1)
@@ -119,7 +130,9 @@ def test_new_fields_keep_the_logs_and_prune_drops_only_the_earlier_timeline():
     [earlier] = list_timeline_specs(chain.state.query_definition)
     assert chain.commit(chain.build_append(earlier, 0, 30))
     late_append = chain.build_append(earlier, 31, 40)
-    assert chain.commit(ProposeDefinition(parse_definition(["from", "to"]))) and chain.commit(ActivateConfig(0.0))
+    assert chain.commit(ProposeDefinition(parse_definition(["from", "to"]))) and chain.commit(
+        ActivateConfig(0.0)
+    )
     state = chain.state
     [spec] = list_timeline_specs(state.query_definition)
     assert (state.get_watermark(state.query_definition), state.feed.epoch) == (LAST_BLOCK, 0)
@@ -130,12 +143,28 @@ def test_new_fields_keep_the_logs_and_prune_drops_only_the_earlier_timeline():
     assert list(state.derived) == [spec.key] and len(state.objects.blobs) == 1
 
 
+def test_a_switch_lowers_the_frontier_until_the_new_timeline_has_the_finalized_blocks():
+    chain = Chain(parse_definition([]))
+    chain.apply(SetBase(BlockId(40, b"hash")))
+    assert chain.commit(ProposeDefinition(parse_definition())) and not would_lower_frontier(chain.state)
+    assert chain.commit(ActivateConfig(0.0))
+    assert chain.commit(chain.build_append(*list_timeline_specs(chain.state.query_definition), 0, LAST_BLOCK))
+    assert chain.commit(ProposeDefinition(parse_definition(["from", "to"])))
+    [spec] = list_timeline_specs(chain.state.pending_query_definition)
+    for blocks in (0, 39), (40, 40):
+        assert would_lower_frontier(chain.state)
+        assert chain.commit(chain.build_append(spec, *blocks))
+    assert not would_lower_frontier(chain.state)
+
+
 def test_the_config_key_changes_no_fingerprint():
     plain = parse_config(CONFIG, Path()).chains["test"].definition
     assert parse_definition([]) == plain
     assert parse_definition(["to", "from", "to"]) == parse_definition(["from", "to"])
     assert parse_definition().sources[0].fingerprint == plain.sources[0].fingerprint
-    with pytest.raises(ConfigError, match=r"sources\.Token\.transaction_fields: unknown field 'gasUsed'.*gas_used"):
+    with pytest.raises(
+        ConfigError, match=r"sources\.Token\.transaction_fields: unknown field 'gasUsed'.*gas_used"
+    ):
         parse_definition(["gasUsed"])
 
 
@@ -146,7 +175,9 @@ def test_merges_keep_the_head_in_few_pages_and_rewrite_a_row_a_few_times(rows_pe
         pages.append(DerivedPage(number, number, None, rows_per_block))
         while run := choose_merge(pages):
             start, row_count = pages.index(run[0]), sum(page.row_count for page in run)
-            pages[start : start + len(run)] = [DerivedPage(run[0].first_block, run[-1].last_block, None, row_count)]
+            pages[start : start + len(run)] = [
+                DerivedPage(run[0].first_block, run[-1].last_block, None, row_count)
+            ]
             rewritten_count += row_count
         assert len(pages) <= 40 + number * rows_per_block // PAGE_ROW_COUNT
     assert rewritten_count <= 10 * block_count * rows_per_block

@@ -100,6 +100,7 @@ class SourceStatus(Struct):
     addresses: list[str] | str
     factories: list[Factory]
     events: list[EventDeclaration]
+    transaction_fields: list[str]
     start_block: int
     end_block: int | None
     watermark: int | None

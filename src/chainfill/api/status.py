@@ -303,6 +303,7 @@ def _describe_source(state: ChainState, definition: ChainDefinition, source: Sou
         addresses="*" if source.matches_any_address else [f"0x{item.hex()}" for item in source.addresses],
         factories=[_describe_factory(definition, rule) for rule in source.factories],
         events=[_describe_event(table) for table in list_tables(definition) if table.source == source.name],
+        transaction_fields=list(source.transaction_fields or ()),
         start_block=source.start_block,
         end_block=None if source.end_block == MAX_BLOCK else source.end_block,
         watermark=get_prefix_end(*RecordKind),

@@ -224,7 +224,7 @@ class ChainLeader:
             while True:
                 await self.committer.commit(self._decide_maintenance)
                 await self._request_source_checks()
-                if self._numbering.allows_activation():
+                if self._numbering.allows_activation() and self.derived.allows_activation():
                     await self.committer.commit_operation(ActivateConfig(time.time()))
                 await asyncio.sleep(MAINTENANCE_SECONDS)
 

@@ -6,9 +6,10 @@ from collections.abc import Callable
 from functools import partial
 
 from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.derived.activation import would_lower_frontier
 from chainfill.coordinator.derived.runner import RunnerContext, TimelineRunner
 from chainfill.ingest.derived import RowFetcher
-from chainfill.metastore.derived import TimelineSpec, list_timeline_specs
+from chainfill.metastore.derived import TimelineSpec, get_transaction_spec, list_timeline_specs
 from chainfill.metastore.operations import AppendDerivedRows, DiscardDerivedRows
 from chainfill.metastore.preconditions import PendingEntry, add_operation
 from chainfill.metastore.repair_requests import RepairRequest
@@ -72,6 +73,14 @@ class DerivedDriver:
     def get_stall_reason(self) -> str | None:
         reasons = (runner.get_stall_reason() for runner, _ in self._runners.values())
         return ". ".join(filter(None, reasons)) or None
+
+    def allows_activation(self) -> bool:
+        """The switch waits for the pending config's transaction fields, unless they are stalled."""
+        pending = self._state.pending_query_definition
+        if pending is None or (spec := get_transaction_spec(pending)) is None:
+            return True
+        is_stalled = spec.key in self._runners and self._runners[spec.key][0].get_stall_reason() is not None
+        return is_stalled or not would_lower_frontier(self._state)
 
     def start_request(self, request: TimestampRequest) -> None:
         """Fetch the blocks that a query waits for."""

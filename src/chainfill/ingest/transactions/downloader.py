@@ -11,7 +11,7 @@ Rules:
 import asyncio
 import math
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby, islice
@@ -47,6 +47,8 @@ CONCURRENT_GROUPS = 16
 MAX_GROUP_BLOCK_COUNT = 32
 MAX_BLOCK_CALL_COUNT = 8
 """In one batch. A block's receipts can have megabytes."""
+ATTEMPTS_PER_METHOD = 4
+"""A backend behind the URL may lag, and the next method can cost a call for each transaction."""
 AVOIDANCE_SECONDS = 600.0
 FIRST_PAUSE_SECONDS, MAX_PAUSE_SECONDS = 5.0, 300.0
 """For so long, an endpoint that does not answer gets only what the others cannot serve."""
@@ -137,7 +139,7 @@ class TransactionDownloader:
         state, client = self._endpoints[index], self._client.select_endpoint(index, priority)
         client.purpose, client.may_hedge = CallPurpose.TRANSACTIONS, priority < MAX_BLOCK
         tried = defaultdict[Transaction, set[str]](set)
-        failed = defaultdict[Transaction, set[str]](set)
+        failed = defaultdict[Transaction, Counter[str]](Counter)
         while routes := [
             route
             for block in blocks
@@ -154,18 +156,25 @@ class TransactionDownloader:
                 if all(result.failure and not _is_final(result) for result in results):
                     state.error = next(result.failure.message for result in results if result.failure)
                     state.start_pause()
-                    # A gateway may block one method in any way, so the next fetch begins with another.
-                    state.avoid_method(batch[0].method, batch[0].transactions[0].block_number)
+                    if (
+                        state.pause_seconds > FIRST_PAUSE_SECONDS
+                    ):  # A gateway may block one method in any way.
+                        state.avoid_method(batch[0].method, math.inf)
                     return False
                 remaining, state.pause_seconds = iter(results), 0.0
                 for route in batch:
                     needs = [list_methods(item, fields) for item in route.transactions]
-                    self._read_results(state, route, remaining)
+                    is_refused = self._read_results(state, route, remaining)
                     for item, methods in zip(route.transactions, needs, strict=True):
-                        tried[item].add(route.method)
                         if list_methods(item, fields) is methods:
-                            failed[item].add(route.method)
-                        elif route.method in BLOCK_METHODS and failed.pop(item, set()) - {*BLOCK_METHODS}:
+                            failed[item][route.method] += 1
+                            if (
+                                is_refused
+                                or item.is_absent
+                                or failed[item][route.method] == ATTEMPTS_PER_METHOD
+                            ):
+                                tried[item].add(route.method)
+                        elif route.method in BLOCK_METHODS and tried[item].difference(BLOCK_METHODS):
                             # Nodes keep the index by transaction hash only for recent blocks.
                             state.avoid_method(RECEIPT, item.block_number)
                             state.avoid_method(TRANSACTION, item.block_number)
@@ -180,20 +189,23 @@ class TransactionDownloader:
         methods = state.list_avoided_methods(block[0].block_number)
         return methods if client.limits.supports_receipts else [*methods, BLOCK_RECEIPTS]
 
-    def _read_results(self, state: _EndpointState, route: Route, results: Iterator[CallResult]) -> None:
-        is_block = route.method in BLOCK_METHODS
+    def _read_results(self, state: _EndpointState, route: Route, results: Iterator[CallResult]) -> bool:
+        """Return whether the endpoint does not support the method."""
+        is_block, is_refused = route.method in BLOCK_METHODS, False
         own_results = islice(results, 1 if is_block else len(route.transactions))
         for transaction, result in zip(route.transactions, list(own_results), strict=False):
             if result.failure is not None:
                 state.error = result.failure.message
                 if result.failure.outcome is Outcome.UNSUPPORTED_METHOD:
                     state.avoid_method(route.method, math.inf)
+                    is_refused = True
             elif route.method == BLOCK_RECEIPTS:
                 read_block_receipts(result.receipts_text or b"", route.transactions)
             elif route.method == BLOCK:
                 read_block(result.value, route.transactions)
             else:
                 (read_receipt if route.method == RECEIPT else read_transaction)(result.value, transaction)
+        return is_refused
 
     def _describe_failure(self, transaction: Transaction, fields: Collection[TransactionField]) -> str:
         missing = ", ".join(name for name in fields if name not in transaction.values)
