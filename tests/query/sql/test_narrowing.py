@@ -1,19 +1,28 @@
 """Shared scans with narrow columns, against the plan that reads whole tables with the general decoder."""
 
 import asyncio
+import json
 import os
 from collections import Counter
+from contextlib import closing
 from dataclasses import replace
+from pathlib import Path
 from random import Random
 
+import duckdb
+import numpy as np
 import pytest
 
+from chainfill.metastore.manifest import AddTimestamps, RequireTimestamps
 from chainfill.model.abi import narrow_words
+from chainfill.model.logs.block_timestamps import BlockTimestamps
 from chainfill.query.sql import group_scan
 from chainfill.query.sql.engine import shared_fragments
 from chainfill.query.sql.narrow_frames import ADDRESS_TAG, TAG
 from chainfill.query.sql.shared_scan import SharedScan
 from tests.model.abi.generators import encode_log, generate_integer
+from tests.query.bulk.local_readers import LocalReaders
+from tests.query.sql.local_engine import LocalEngine, LocalSession
 from tests.query.sql.test_distribution import run_both_plans  # noqa: F401
 from tests.query.stored_chain import StoredChain, parse_definition
 
@@ -57,7 +66,12 @@ TABLES = [
 NUMBERS = [
     *["a", "b", "abs(a)", "a + b", "a - b - b", "-a", "a + tick", "greatest(a, b, 0)"] * 3,
     *("a * tick", "a * b", "a // 7", "b % 1000", "if(flag, a, b)", "coalesce(a, 1)", "nullif(a, 0)"),
-    *(f"a + {2**127}", f"a - {2**126} - {2**126}", f"TRY(a + {2**126} + {2**126})", "TRY_CAST(a AS BIGINT)"),
+    *(
+        f"a + {2**127}",
+        f"a - {2**126} - {2**126}",
+        f"TRY(a + {2**126} + {2**126})",
+        "TRY_CAST(a AS BIGINT)::HUGEINT",
+    ),
     *(
         "TRY_CAST(a AS HUGEINT)::BIGNUM",
         "TRY_CAST(b AS UBIGINT)",
@@ -231,3 +245,34 @@ def test_tables_share_one_scan_within_small_limits(run_both_plans, tags, monkeyp
 def test_overflow_of_a_narrow_sum_is_computed_again(run_both_plans, tags):
     actual, _ = run_both_plans(f"SELECT sum(b + {2**126}) FROM Pool_Mint")
     assert list_encodings(actual) == {"b"} and tags[0]
+
+
+def read_swap_times(chain):
+    query = "SELECT block_timestamp, count(*) FROM Pool_Swap WHERE a = 1 GROUP BY 1 ORDER BY 1"
+    with (
+        closing(LocalEngine()) as engine,
+        closing(LocalSession(LocalReaders(chain.directory), [chain])) as session,
+    ):
+        return json.loads(engine.run_query(query, session).rows)
+
+
+@pytest.mark.parametrize("suffix", [b"", b"\0"], ids=["word decoder", "general decoder"])
+async def test_missing_timestamps_and_damage_are_errors_and_never_fewer_rows(tmp_path, tags, suffix):
+    definition = parse_definition(SOURCES)
+    log = encode_log(definition.sources[0].events[0], [ADDRESSES[1], 1, 2, 3, ADDRESSES[2], True])
+    logs = [replace(log, block_number=block, block_timestamp=0, data=log.data + suffix) for block in range(3)]
+    chain = StoredChain(tmp_path, definition, 2)
+    record = await chain.add_record(logs, 0, 2)
+    chain.commit(RequireTimestamps(((0, 2),)))
+    with pytest.raises(duckdb.Error, match="MissingTimestampsError"):
+        read_swap_times(chain)
+    chain.commit(AddTimestamps(BlockTimestamps(np.arange(3), np.array([60, 60, 120])).to_bytes()))
+    assert read_swap_times(chain) == [["1970-01-01 00:01:00", 2], ["1970-01-01 00:02:00", 1]]
+    assert set(tags) == {len(suffix)}
+
+    group = (await chain.scanner.reader.open_segment(record.logs)).footer.get_row_group(0)
+    content = (path := Path(chain.objects.get_local_path(record.logs.key))).read_bytes()
+    for offset in (group.offset + group.core_stop - 1, group.offset + group.size - 1):
+        path.write_bytes(content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :])
+        with pytest.raises(duckdb.Error, match="CorruptObjectError"):
+            read_swap_times(chain)

@@ -100,6 +100,14 @@ def test_one_shape_is_checked_once_and_few_rows_need_no_fragment(run_query, monk
     assert rows == results[-1] and scans[-1].fragment is not None
 
 
+def test_query_that_spells_a_sentinel_gives_no_form_to_another(run_query):
+    for day in ("2100-03-04", "2023-11-16"):
+        (columns, _), _ = run_query(
+            f"SELECT (SELECT max(tick) FROM Pool_Swap WHERE block_timestamp < '{day}')"
+        )
+        assert day in columns[0].name
+
+
 async def test_form_is_not_reused_for_another_schema(run_query, tmp_path):
     query = "SELECT sum(amount) FROM my_pool_Swap WHERE block_number > 200"
     for type_name, expected in ("int256", "BIGNUM"), ("int8", "HUGEINT"):

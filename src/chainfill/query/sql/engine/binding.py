@@ -45,7 +45,7 @@ class BoundQuery(NamedTuple):
 
 
 _forms: dict[str, _CachedForm] = {}
-"""By the text of the shape."""
+"""By the key of the shape."""
 
 
 def bind_statement(
@@ -66,7 +66,7 @@ def bind_query(database: Database, query: str, api: ApiClient, parameters: bytes
     if parameters is not None and bind_parameters(parser, tree := parse_statement(parser, query), parameters):
         query = parser.format_query(tree)
     shape = find_shape(parser, query)
-    if (form := _forms.get(shape.text)) is None:
+    if (form := _forms.get(shape.key)) is None:
         bind_parameters(parser, tree := parse_statement(parser, query), None)
         references = find_references(parser.parse_query(shape.text) if shape.values else tree)
     else:
@@ -94,7 +94,7 @@ def bind_query(database: Database, query: str, api: ApiClient, parameters: bytes
         prepared = form.query._replace(text=shape.insert_values(form.query.text))
     if len(query) <= MAX_CACHED_LENGTH:
         make_room(_forms)
-        _forms[shape.text] = form
+        _forms[shape.key] = form
     catalog.replace_placeholders(prepared.text)
     return BoundQuery(catalog, prepared, prepared)
 

@@ -38,6 +38,11 @@ class Shape(NamedTuple):
     values: dict[str, str]
     """By sentinel."""
 
+    @property
+    def key(self) -> str:
+        """A query may spell out what is a sentinel in another."""
+        return f"{' '.join(sorted(self.values))};{self.text}"
+
     def has_all_sentinels(self, text: str) -> bool:
         return {match.lower() for match in self._pattern.findall(text)} == set(map(str.lower, self.values))
 
