@@ -38,6 +38,7 @@ CASES: dict[str, tuple[str, list[str], str, dict[str, object]]] = {
         {"provider.requests_per_second": 500, "provider.latency_ms": 50},
     ),
     "portal": ("small,portal", GAS_FIELDS, "equal", {}),
+    "faults": ("small,item-errors,cut-bodies,html-errors", GAS_FIELDS, "equal", {}),
 }
 """The profile, the fields, the preset of `method_weights`, and the simulator's settings."""
 RECEIPT_METHODS = "eth_getTransactionReceipt", "eth_getBlockReceipts"
@@ -74,7 +75,7 @@ def run_case(name: str, directory: Path, arguments: argparse.Namespace) -> None:
         )
         simulator.config_path.write_text(text)
         applied_path = directory / "applied.toml"
-        applied_path.write_text(re.sub(r"(\[sources\.\w+\]\n)", rf"\1transaction_fields = {fields}\n", text))
+        applied_path.write_text(add_fields(text, fields))
         with Indexer(simulator.config_path, directory, worker_count=2).start() as indexer:
             watermark = indexer.wait_for_paused_head(simulator.chain)["watermark"]
             before, start_time = Counter(simulator.chain.get("counters")["calls_by_method"]), time.monotonic()
@@ -116,6 +117,25 @@ def run_case(name: str, directory: Path, arguments: argparse.Namespace) -> None:
             )
 
 
+def measure_head(directory: Path, fields: list[str], block_count: int = 40) -> None:
+    settings = {"chain.block_count": 200, "chain.event_count": 2000, "chain.block_time": 0.5}
+    with Simulator(directory, "small", settings) as simulator:
+        simulator.config_path.write_text(add_fields(simulator.config_path.read_text(), fields))
+        with Indexer(simulator.config_path, directory, worker_count=1).start() as indexer:
+
+            def count_calls(block_number: int) -> int:
+                indexer.wait_for_status(lambda item: (item["transaction_frontier"] or 0) >= block_number, "a block")
+                return int(indexer.api.get("activity")["calls_by_purpose"].get("transactions", 0))
+
+            first_block = indexer.wait_for_head()["watermark"] + 10
+            call_count = -count_calls(first_block) + count_calls(first_block + block_count)
+    print(f"head, {', '.join(fields)}: {call_count} further calls for {block_count} blocks", flush=True)
+
+
+def add_fields(config_text: str, fields: list[str]) -> str:
+    return re.sub(r"(\[sources\.\w+\]\n)", rf"\1transaction_fields = {fields}\n", config_text)
+
+
 def measure_pages(indexer: Indexer) -> int:
     """Return the bytes of the pages that the chain's state names."""
 
@@ -131,14 +151,18 @@ def measure_pages(indexer: Indexer) -> int:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", default=list(CASES), help=f"of {', '.join(CASES)}")
+    parser.add_argument("cases", nargs="*", default=[*CASES, "head"], help=f"of {', '.join(CASES)}, head")
     parser.add_argument("--blocks", type=int, default=20_000)
     parser.add_argument("--events", type=int, default=180_000)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     for name in arguments.cases:
         with tempfile.TemporaryDirectory() as directory:
-            run_case(name, Path(directory), arguments)
+            if name == "head":
+                measure_head(Path(directory, "gas"), GAS_FIELDS)
+                measure_head(Path(directory, "all"), [*GAS_FIELDS, "value"])
+            else:
+                run_case(name, Path(directory), arguments)
 
 
 if __name__ == "__main__":
