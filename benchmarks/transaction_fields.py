@@ -124,7 +124,9 @@ def measure_head(directory: Path, fields: list[str], block_count: int = 40) -> N
         with Indexer(simulator.config_path, directory, worker_count=1).start() as indexer:
 
             def count_calls(block_number: int) -> int:
-                indexer.wait_for_status(lambda item: (item["transaction_frontier"] or 0) >= block_number, "a block")
+                indexer.wait_for_status(
+                    lambda item: (item["transaction_frontier"] or 0) >= block_number, "a block"
+                )
                 return int(indexer.api.get("activity")["calls_by_purpose"].get("transactions", 0))
 
             first_block = indexer.wait_for_head()["watermark"] + 10

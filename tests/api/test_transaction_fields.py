@@ -16,6 +16,7 @@ from chainfill.metastore.manifest import Change, ChangeReason, PublishChanges, S
 from chainfill.metastore.timestamp_requests import receive_timestamp_requests
 from chainfill.model.config.derived import TRANSACTION_FIELDS
 from chainfill.model.transactions.rows import build_schema
+from chainfill.query.transactions import scans
 from chainfill.storage.derived_pages import write_pages
 from tests.api import scripted_leader
 from tests.api.deployment import Deployment
@@ -94,10 +95,13 @@ async def run_sql(server, query, expected_status=200, **fields):
     return await server.get("/v1/sql", expected_status, method="POST", body={"query": query, **fields})
 
 
-async def test_pages_and_the_sender_filter(server, leader):
+@pytest.mark.parametrize("max_page_count", [2, scans.MAX_JOINED_PAGES])
+async def test_pages_and_the_sender_filter(server, leader, monkeypatch, max_page_count):
+    monkeypatch.setattr(scans, "MAX_JOINED_PAGES", max_page_count)
     await save_transactions(leader, 60, 69)
     await server.wait_for_status(transaction_frontier=110)
     events = list_events(leader)
+    assert ((await server.get("events", limit=1000))["next_cursor"] is not None) == (max_page_count == 2)
     for order, step in ("asc", 1), ("desc", -1):
         assert await server.list_items("events", order=order, limit=37) == events[::step]
         for limit in 1, 7, 1000:

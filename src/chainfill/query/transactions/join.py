@@ -1,6 +1,7 @@
 """Joins logs to the rows of the transaction timeline of their snapshot. Raises `ObjectStoreError`."""
 
 from collections.abc import Iterator
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -73,6 +74,18 @@ async def join_transactions(
     if len(values) < len(logs):
         values = values.take(pa.array(np.cumsum(masks != 0) - 1, mask=masks == 0))
     return JoinResult(logs.with_transactions(values.append_column(FIELD_MASK, pa.array(masks))), error)
+
+
+def find_budget_block(
+    snapshot: Snapshot, spec: TimelineSpec, logs: LogBatch, max_page_count: int
+) -> int | None:
+    """Return the first block of `logs` whose join would read more than `max_page_count` pages."""
+    timeline = get_timeline(snapshot.derived, spec)
+    if min(len(logs), len(timeline.pages)) <= max_page_count:
+        return None
+    rows = compute_field_masks(snapshot.definition.sources, logs).nonzero()[0]
+    runs = islice(_list_runs(timeline, logs.block_number, rows), max_page_count, None)
+    return next((logs.block_number.item(run.rows[0]) for run in runs), None)
 
 
 def _list_runs(

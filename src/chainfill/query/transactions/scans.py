@@ -23,9 +23,11 @@ from chainfill.query.positions import (
 from chainfill.query.scan.data_limits import split_by_data_size
 from chainfill.query.scan.row_filter import filter_logs, match_logs
 from chainfill.query.scan.scanner import MAX_PAGE_DATA_BYTES, PAGE_BUDGET, Page, Scanner
-from chainfill.query.transactions.join import join_transactions
+from chainfill.query.transactions.join import find_budget_block, join_transactions
 from chainfill.query.transactions.senders import SenderFilter, scan_senders
 
+MAX_JOINED_PAGES = 256
+"""A page of events ends early once it has needed this many pages of transactions, which are read whole."""
 PAGES_PER_ITERATION = 256
 """Tests of cached Bloom filters do not suspend, so they would keep the event loop."""
 
@@ -57,16 +59,20 @@ async def join_page(scanner: Scanner, snapshot: Snapshot, page: Page, allows_sho
     """Raise `MissingDerivedRowsError`, or with `allows_short_page` end before it, if any row is left."""
     if (spec := get_transaction_spec(snapshot.definition)) is None or not page.logs:
         return page
+    if (next_block := find_budget_block(snapshot, spec, page.logs, MAX_JOINED_PAGES)) is not None:
+        page = _end_page(page.logs.slice(0, int((page.logs.block_number == next_block).argmax())), next_block)
     logs, error = await join_transactions(scanner.derived_reader, snapshot, spec, page.logs)
     if error is None:
         return Page(logs, page.resume)
     if not (logs and allows_short_page):
         raise error
-    missing_block = error.request.blocks[0]
-    is_ascending = missing_block > logs.block_number[-1]
-    return Page(
-        logs, get_block_end(missing_block - 1) if is_ascending else get_block_start(missing_block + 1)
-    )
+    return _end_page(logs, error.request.blocks[0])
+
+
+def _end_page(logs: LogBatch, next_block: int) -> Page:
+    """`logs` are not empty, and are all of the page's before `next_block`."""
+    is_ascending = next_block > logs.block_number[-1]
+    return Page(logs, get_block_end(next_block - 1) if is_ascending else get_block_start(next_block + 1))
 
 
 async def scan_events(
