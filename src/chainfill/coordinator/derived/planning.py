@@ -19,18 +19,23 @@ class StepSizer:
     """Chooses the number of logs whose rows are fetched and committed together."""
 
     def __init__(self, commits_prefixes: bool = False) -> None:
-        """With `commits_prefixes`, a slow step still progresses, so only failures shrink the steps."""
+        """With `commits_prefixes`, a slow step still progresses, so the first one is large."""
         self._commits_prefixes = commits_prefixes
         self.log_count = MAX_STEP_LOG_COUNT if commits_prefixes else FIRST_STEP_LOG_COUNT
 
     def record_success(self, log_count: int, seconds: float) -> None:
         if self._commits_prefixes:
-            self.log_count = min(16 * self.log_count, MAX_STEP_LOG_COUNT)
+            factor = 16 if seconds < STEP_SECONDS else 2
+            self.log_count = min(max(self.log_count, factor * log_count), MAX_STEP_LOG_COUNT)
         elif seconds > 4 * STEP_SECONDS:
             self.log_count = max(1, min(self.log_count, log_count) // 2)
         elif seconds < 2 * STEP_SECONDS:
             factor = 4 if seconds < STEP_SECONDS / 2 else 2
             self.log_count = min(max(self.log_count, factor * log_count), MAX_STEP_LOG_COUNT)
+
+    def record_timeout(self, committed_log_count: int) -> None:
+        """A query cannot move ahead the blocks of a running step, so it must not claim too many."""
+        self.log_count = max(1, committed_log_count // 2)
 
     def record_failure(self, log_count: int) -> None:
         """The steps shrink until the blocks before the failing one are committed."""

@@ -260,10 +260,10 @@ class TimelineRunner:
 
         async def commit_prefix(last_block: int, rows: pa.Table) -> None:
             if ranges := [(first, min(last, last_block)) for first, last in remaining if first <= last_block]:
-                if (
-                    not await self._commit_rows(step._replace(ranges=ranges), rows)
-                    or time.monotonic() > deadline
-                ):
+                if not await self._commit_rows(step._replace(ranges=ranges), rows):
+                    raise _StepEndedError
+                if time.monotonic() > deadline:
+                    self._sizer.record_timeout(len(step.logs.slice_blocks(0, last_block)))
                     raise _StepEndedError
                 remaining.remove(0, last_block)
 
