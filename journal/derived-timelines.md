@@ -36,7 +36,8 @@ column, which is nearly always 0, marks each further hash.
 | No hedge for the history | 1.004 | 1.003 | 1.002 |
 
 A wrong guess: that a null result means that a method does not work. Behind a URL with lagging backends, each null turned one call for a block into one for
-each transaction: 44,705 calls, where a healthy endpoint needed about 13,000. A method now has four attempts.
+each transaction: 44,705 calls, where a healthy endpoint needed about 13,000. A block's call now has four attempts.
+Those attempts made a stall on pruned receipts cost 12,423 calls in 20 s, so a retry first asks for one transaction.
 
 ## Size
 

@@ -242,7 +242,17 @@ async def test_a_failed_fetch_keeps_what_it_has_received():
         await fetcher.fetch_rows(logs)
     node.pruned_before, node.calls = 0, Counter()
     await fetcher.check_values(logs)
-    assert node.calls == {BLOCK_RECEIPTS: 1}
+    assert node.calls == {RECEIPT: 2}
+
+
+async def test_the_retry_of_a_stall_asks_for_one_transaction():
+    node, logs = Node(pruned_before=100), build_logs([5] * 100)
+    fetcher = Fetcher(GAS_FIELDS, node)
+    for _ in range(2):
+        node.calls.clear()
+        with pytest.raises(RpcError):
+            await fetcher.fetch_rows(logs)
+    assert node.calls == {RECEIPT: 2, BLOCK_RECEIPTS: 2, BLOCK: 1}
 
 
 @pytest.mark.parametrize("transaction_hash", [bytes(32), compute_hash("state sync")])

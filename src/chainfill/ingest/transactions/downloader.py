@@ -47,11 +47,12 @@ CONCURRENT_GROUPS = 16
 MAX_GROUP_BLOCK_COUNT = 32
 MAX_BLOCK_CALL_COUNT = 8
 """In one batch. A block's receipts can have megabytes."""
-ATTEMPTS_PER_METHOD = 4
+BLOCK_ATTEMPT_COUNT, OTHER_ATTEMPT_COUNT = 4, 2
 """A backend behind the URL may lag, and the next method can cost a call for each transaction."""
 AVOIDANCE_SECONDS = 600.0
 FIRST_PAUSE_SECONDS, MAX_PAUSE_SECONDS = 5.0, 300.0
 """For so long, an endpoint that does not answer gets only what the others cannot serve."""
+_NO_RESULT = "it has no result with the hash of the stored block"
 _TRANSIENT_OUTCOMES = (
     Outcome.RATE_LIMITED,
     Outcome.QUOTA_EXCEEDED,
@@ -68,7 +69,7 @@ class _EndpointState:
     """Of the last pause. 0 once it has answered."""
     failures: dict[str, tuple[float, float]] = field(default_factory=dict)
     """By method: the highest block for which it has failed while another worked, and when that expires."""
-    error: str = ""
+    pause_reason: str = ""
 
     def start_pause(self) -> None:
         if (now := time.monotonic()) > self.pause_end_time:
@@ -154,25 +155,21 @@ class TransactionDownloader:
                 batches, await gather_or_cancel(_send_routes(client, item) for item in batches), strict=True
             ):
                 if all(result.failure and not _is_final(result) for result in results):
-                    state.error = next(result.failure.message for result in results if result.failure)
+                    state.pause_reason = next(result.failure.message for result in results if result.failure)
                     state.start_pause()
                     if (
                         state.pause_seconds > FIRST_PAUSE_SECONDS
                     ):  # A gateway may block one method in any way.
                         state.avoid_method(batch[0].method, math.inf)
                     return False
-                remaining, state.pause_seconds = iter(results), 0.0
+                remaining, state.pause_seconds, state.pause_reason = iter(results), 0.0, ""
                 for route in batch:
                     needs = [list_methods(item, fields) for item in route.transactions]
-                    is_refused = self._read_results(state, route, remaining)
+                    attempt_count = self._read_results(index, route, remaining)
                     for item, methods in zip(route.transactions, needs, strict=True):
                         if list_methods(item, fields) is methods:
                             failed[item][route.method] += 1
-                            if (
-                                is_refused
-                                or item.is_absent
-                                or failed[item][route.method] == ATTEMPTS_PER_METHOD
-                            ):
+                            if item.is_absent or failed[item][route.method] >= attempt_count:
                                 tried[item].add(route.method)
                         elif route.method in BLOCK_METHODS and tried[item].difference(BLOCK_METHODS):
                             # Nodes keep the index by transaction hash only for recent blocks.
@@ -189,32 +186,36 @@ class TransactionDownloader:
         methods = state.list_avoided_methods(block[0].block_number)
         return methods if client.limits.supports_receipts else [*methods, BLOCK_RECEIPTS]
 
-    def _read_results(self, state: _EndpointState, route: Route, results: Iterator[CallResult]) -> bool:
-        """Return whether the endpoint does not support the method."""
-        is_block, is_refused = route.method in BLOCK_METHODS, False
+    def _read_results(self, index: int, route: Route, results: Iterator[CallResult]) -> int:
+        """Return the number of attempts after which the method is given up for a transaction."""
+        is_block, label = route.method in BLOCK_METHODS, self._client.chain.endpoints[index].label
+        attempt_count = BLOCK_ATTEMPT_COUNT if is_block else OTHER_ATTEMPT_COUNT
         own_results = islice(results, 1 if is_block else len(route.transactions))
         for transaction, result in zip(route.transactions, list(own_results), strict=False):
             if result.failure is not None:
-                state.error = result.failure.message
+                for item in route.transactions if is_block else [transaction]:
+                    item.errors[label] = result.failure.message
                 if result.failure.outcome is Outcome.UNSUPPORTED_METHOD:
-                    state.avoid_method(route.method, math.inf)
-                    is_refused = True
+                    self._endpoints[index].avoid_method(route.method, math.inf)
+                    attempt_count = 1
+                elif result.failure.outcome is Outcome.PRUNED:
+                    attempt_count = OTHER_ATTEMPT_COUNT
             elif route.method == BLOCK_RECEIPTS:
                 read_block_receipts(result.receipts_text or b"", route.transactions)
+                attempt_count = 1 if result.receipts_text else attempt_count
             elif route.method == BLOCK:
                 read_block(result.value, route.transactions)
+                attempt_count = 1 if result.value else attempt_count
             else:
                 (read_receipt if route.method == RECEIPT else read_transaction)(result.value, transaction)
-        return is_refused
+        return attempt_count
 
     def _describe_failure(self, transaction: Transaction, fields: Collection[TransactionField]) -> str:
         missing = ", ".join(name for name in fields if name not in transaction.values)
         causes = "; ".join(
-            f"{endpoint.label}: {state.error or 'it has no result with the hash of the stored block'}"
+            f"{endpoint.label}: {transaction.errors.get(endpoint.label) or state.pause_reason or _NO_RESULT}"
             for endpoint, state in zip(self._client.chain.endpoints, self._endpoints, strict=True)
         )
-        for state in self._endpoints:
-            state.error = ""
         return (
             f"no endpoint serves {missing} of transaction {transaction.hash} in block "
             f"{transaction.block_number} ({causes}). If this lasts, add an endpoint that keeps old receipts "

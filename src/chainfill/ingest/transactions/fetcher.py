@@ -12,6 +12,7 @@ from chainfill.ingest.derived import FetchRequest
 from chainfill.ingest.transactions.downloader import Downloader
 from chainfill.ingest.transactions.portal import PortalTransactions
 from chainfill.ingest.transactions.responses import Transaction, read_block_receipts, read_receipt
+from chainfill.ingest.transactions.routes import list_methods
 from chainfill.metastore.derived import Timelines
 from chainfill.metastore.manifest import TimelineIdentity
 from chainfill.model.logs import LogBatch
@@ -38,14 +39,16 @@ class TransactionFetcher:
             PortalTransactions(client.chain.portal, self._fields, download) if client.chain.portal else None
         )
         self._unsaved: dict[tuple[str, str], Transaction] = {}
-        """What failed fetches have received, by block hash and transaction hash."""
+        """Those of failed fetches, with the values received so far, by block hash and transaction hash."""
 
     async def fetch_rows(self, request: FetchRequest) -> pa.Table:
         logs, is_continued = _select_first_logs(request.logs)
         hashes = zip(_format_hashes(logs.block_hash), _format_hashes(logs.transaction_hash), strict=True)
+        keys = list(hashes)
+        failed = [self._unsaved[key] for key in keys if key in self._unsaved]
         transactions = [
             self._unsaved.pop(key) if key in self._unsaved else Transaction(number, *key)
-            for number, key in zip(logs.block_number.tolist(), hashes, strict=True)
+            for number, key in zip(logs.block_number.tolist(), keys, strict=True)
         ]
         for transaction in transactions:
             if transaction.hash == _ZERO_HASH:
@@ -57,15 +60,18 @@ class TransactionFetcher:
             if self._portal is not None and request.priority > 0:
                 await self._portal.add_values(logs, transactions, request.priority)
         try:
+            # One transaction tells whether a stall lasts, at the cost of a few calls for each retry.
+            probes = [item for item in failed if list_methods(item, self._fields)][:1]
+            await self._download(probes, self._fields, request.priority)
             await self._download(transactions, self._fields, request.priority)
         except RpcError:
             if len(self._unsaved) > MAX_UNSAVED_COUNT:
                 self._unsaved.clear()
-            self._unsaved.update(((item.block_hash, item.hash), item) for item in transactions if item.values)
+            self._unsaved.update(((item.block_hash, item.hash), item) for item in transactions)
             raise
-        keys = logs.block_number, logs.transaction_index, logs.log_index * is_continued
+        positions = logs.block_number, logs.transaction_index, logs.log_index * is_continued
         values = ([item.values[name] for item in transactions] for name in self._fields)
-        return pa.table([*keys, *values], build_schema(self._fields))
+        return pa.table([*positions, *values], build_schema(self._fields))
 
     async def _copy_stored_values(
         self,

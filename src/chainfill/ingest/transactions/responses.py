@@ -33,6 +33,8 @@ class Transaction:
     """Its receipt has no `effectiveGasPrice`, so that is the transaction's `gasPrice`."""
     is_absent: bool = False
     """An endpoint has served its block without it."""
+    errors: dict[str, str] = field(default_factory=dict)
+    """The last one of each endpoint, by its label."""
 
 
 class _Receipt(msgspec.Struct, rename="camel", gc=False):
