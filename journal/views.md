@@ -43,6 +43,8 @@ and a first build stops at the finalized block before it does the rest.
 - A read by key at an old block built the whole view. It now computes only its groups, until the block has had 16 such reads.
 - `latest` waited for the update. At 2,000 reads a second and 2 s blocks that alone put the p99 at 60 to 180 ms. Once 4 requests wait, further ones get the previous block for up to 250 ms.
   Doing so always was rejected: a single client that has seen a block in a stream would find the view behind it.
+- The first build relied on DuckDB to spill one `GROUP BY` with its sort. That worked for 1.8 million groups in 400 MiB on 4 threads, and ran out of memory in 280 MiB on 16, and in the default 2 GiB on the benchmark's largest view.
+  The engine now sorts bounded runs, and merges them by key range.
 - `create_sort_key` packs a short key into an integer, so every key ends with an empty text.
 - Aave's `Transfer` events do not sum to a position, and a small repayment emits `Mint`. The example divides `value - balanceIncrease` by the index as the contract does.
 

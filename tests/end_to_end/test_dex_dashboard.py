@@ -208,7 +208,8 @@ class Dashboard:
 
         def request_rows():
             try:
-                return request_json(f"{self.indexer.api.url}/v1/sql", body={"query": query})
+                body = {"query": query, "to_block": self.anvil.web3.eth.block_number}
+                return request_json(f"{self.indexer.api.url}/v1/sql", body=body)
             except HttpError as error:
                 if error.status != 503:
                     raise

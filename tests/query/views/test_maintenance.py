@@ -112,6 +112,7 @@ def use_small_limits(monkeypatch):
     monkeypatch.setattr(layers, "_page_cache", LruCache(50_000))
     monkeypatch.setattr(layers, "MIN_HASHED_KEYS", 2)
     monkeypatch.setattr(layer_builder, "BATCH_ROWS", 8)
+    monkeypatch.setattr(layer_builder, "MEMORY_FACTOR", 1 << 21)  # 512 bytes of input.
     monkeypatch.setattr(stacks, "MIN_SEPARATE_ROWS", 2)
     monkeypatch.setattr(maintained_view, "LARGE_BUILD_ROWS", 60)
     monkeypatch.setattr(engine_client, "MAX_SMALL_BUILD_EVENTS", 12)

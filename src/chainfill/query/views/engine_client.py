@@ -3,16 +3,14 @@
 import asyncio
 import socket
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AbstractAsyncContextManager, aclosing
+from contextlib import AbstractAsyncContextManager, aclosing, closing
 
 import msgspec
-import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.query.bulk.frames import Buffer, view_buffer
+from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.scan.scanner import Scanner
@@ -24,17 +22,18 @@ from chainfill.query.sql.scans import stream_scan
 from chainfill.query.sql.tables import Table
 from chainfill.query.sql.tasks import SchemaTask
 from chainfill.query.views.definitions import View
+from chainfill.query.views.layer_output import LayerOutput
 from chainfill.query.views.layers import Layer, LayerWriter
 from chainfill.query.views.messages import (
-    BLOCK_COLUMN,
-    KEY_COLUMN,
     MAX_FILTERED_BUILDS,
+    EngineCall,
     LayerRequest,
     LayerResult,
     PlanRequest,
+    ReadResults,
     ViewPlan,
+    WriteGroups,
 )
-from chainfill.query.views.stack_reads import find_rows
 from chainfill.query.views.stacks import get_stack_end
 from chainfill.runtime.fairness.accounts import run_in_thread
 
@@ -44,34 +43,7 @@ MAX_SMALL_BUILD_EVENTS = 100_000
 MAX_INLINE_OUTPUT_BYTES = 16 << 10
 """Handing less to a thread takes longer than processing it."""
 
-_message_decoder = msgspec.msgpack.Decoder(messages.Call | messages.Failure | ViewPlan | LayerResult)
-
-
-def read_schema(content: bytes) -> pa.Schema:
-    return pa.ipc.read_schema(pa.py_buffer(content))
-
-
-class _LayerOutput:
-    """Writes the groups that an engine sends, once it has merged their state in `stack` into them."""
-
-    def __init__(self, plan: ViewPlan, stack: Sequence[Layer], writer: LayerWriter, last_block: int) -> None:
-        self._schema = read_schema(plan.layer_schema)
-        self._state_names = read_schema(plan.state_schema).names
-        self._stack = stack
-        self._writer = writer
-        self._last_block = last_block
-        self._expects_merged_rows = False
-
-    def answer_output(self, content: bytes) -> Sequence[Buffer]:
-        batch = pa.ipc.read_record_batch(pa.py_buffer(content), self._schema)
-        batch.validate(full=True)
-        is_merged, self._expects_merged_rows = self._expects_merged_rows, False
-        if self._stack and not is_merged and (rows := find_rows(self._stack, batch[KEY_COLUMN].to_pylist())):
-            self._expects_merged_rows = True
-            return [view_buffer(pa.concat_batches(rows).select(self._state_names).serialize())]
-        blocks = pa.array(np.full(len(batch), self._last_block))
-        self._writer.append_rows(batch.append_column(BLOCK_COLUMN, blocks))
-        return []
+_message_decoder = msgspec.msgpack.Decoder(EngineCall | messages.Failure | ViewPlan | LayerResult)
 
 
 class EngineClient:
@@ -121,19 +93,19 @@ class EngineClient:
             for scan in (plan.scans if request.direct_rows is None else ())
         ]
 
-        async def answer_call(call: messages.Call) -> Sequence[Buffer]:
-            if not isinstance(call, messages.Output):
+        async def answer_call(call: EngineCall) -> Sequence[Buffer]:
+            if isinstance(call, ReadResults):
                 return first_results.pop() if first_results else await anext(results, [])
-            if len(call.content) <= MAX_INLINE_OUTPUT_BYTES:
-                return output.answer_output(call.content)
-            return await run_in_thread(output.answer_output, call.content)
+            if isinstance(call, WriteGroups) and len(call.content) <= MAX_INLINE_OUTPUT_BYTES:
+                return output.answer_call(call)
+            return await run_in_thread(output.answer_call, call)
 
         async with aclosing(_join_scans(scans)) as results:
             first_results: list[Sequence[Buffer]] = [await anext(results, [])]
             # An aggregate without grouping columns has a row even if there is no event.
             if first_results[0] or any((request.direct_rows or {}).values()) or not stack:
-                output = _LayerOutput(plan, stack, writer, last_block)
-                await self._run_request(request, answer_call)
+                with closing(LayerOutput(plan, stack, writer)) as output:
+                    await self._run_request(request, answer_call)
 
     async def _read_direct_rows(
         self, plan: ViewPlan, tables: dict[str, Table], snapshot: Snapshot, first_block: int, last_block: int
@@ -158,7 +130,7 @@ class EngineClient:
     async def _run_request(
         self,
         request: PlanRequest | LayerRequest,
-        answer_call: Callable[[messages.Call], Awaitable[Sequence[Buffer]]] | None,
+        answer_call: Callable[[EngineCall], Awaitable[Sequence[Buffer]]] | None,
     ) -> ViewPlan | LayerResult:
         async with self.open_connection() as connection:
             await connection.send_frame(msgspec.msgpack.encode(request))

@@ -77,8 +77,11 @@ class _Values(Sequence[bytes]):
 class Page:
     def __init__(self, batch: pa.RecordBatch) -> None:
         self.batch = batch
-        self.rows = _Values(batch[ROW_COLUMN])
         self.keys: Sequence[bytes] = _Values(batch[KEY_COLUMN])
+
+    @cached_property
+    def rows(self) -> Sequence[bytes]:
+        return _Values(self.batch[ROW_COLUMN])
 
     def select_keys(self, keys: Sequence[bytes]) -> list[int]:
         """Return the indexes of those that it has. `keys` ascend."""
@@ -172,12 +175,12 @@ class LayerWriter:
         self.path = directory / f"{name}{SUFFIX}"
         self._temporary_path = directory / f"{name}.tmp"
         self._file = self._temporary_path.open("wb")
-        self._footer = footer
+        self.footer = footer
         self._pending: list[pa.RecordBatch] = []
 
     def append_rows(self, batch: pa.RecordBatch) -> None:
         """Its keys ascend, and are above all earlier ones."""
-        self._footer.row_count += len(batch)
+        self.footer.row_count += len(batch)
         while len(batch):
             free_rows = PAGE_ROWS - sum(map(len, self._pending))
             self._pending.append(batch[:free_rows])
@@ -188,7 +191,7 @@ class LayerWriter:
     def finish_file(self) -> None:
         if self._pending:
             self._write_page()
-        content = msgspec.msgpack.encode(self._footer)
+        content = msgspec.msgpack.encode(self.footer)
         self._file.write(content + _TRAILER.pack(len(content), xxhash.xxh3_64_intdigest(content)))
         self._file.close()
         self._temporary_path.rename(self.path)
@@ -202,7 +205,7 @@ class LayerWriter:
         batch, self._pending = pa.concat_batches(self._pending), []
         content = batch.serialize()
         checksum = xxhash.xxh3_64_intdigest(content)
-        self._footer.pages.append(
+        self.footer.pages.append(
             PageEntry(batch[KEY_COLUMN][0].as_py(), self._file.tell(), len(content), checksum)
         )
         self._file.write(content)

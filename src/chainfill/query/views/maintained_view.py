@@ -32,7 +32,8 @@ from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange
 from chainfill.query.views.definitions import View
 from chainfill.query.views.directory import LayerDirectory, hold_lock
-from chainfill.query.views.engine_client import EngineClient, read_schema
+from chainfill.query.views.engine_client import EngineClient
+from chainfill.query.views.layer_output import read_schema
 from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, write_layer
 from chainfill.query.views.messages import BLOCK_COLUMN, ViewPlan
 from chainfill.query.views.stack_reads import scan_rows

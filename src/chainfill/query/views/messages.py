@@ -1,8 +1,7 @@
 """What a view engine and its client send each other as MessagePack.
 
-A `PlanRequest` is answered with a `ViewPlan`. During a `LayerRequest` the engine reads the results of all
-scans with `ReadScan`, and sends their groups in key order, as `Output`. The answer to each has the previous
-state of those groups. If that is not empty, the next `Output` has the same groups with that state merged in.
+A `PlanRequest` is answered with a `ViewPlan`. During a `LayerRequest` the engine makes calls, each of which is
+answered with one frame of Arrow IPC messages, and it ends with a `LayerResult`.
 """
 
 from collections.abc import Mapping, Sequence
@@ -84,8 +83,38 @@ class LayerRequest(Struct, tag=True):
     is_small: bool
     """One thread is then faster: with 16, a block takes 2.5 times the CPU time."""
     direct_rows: dict[str, bytes] | None = None
-    """The Arrow IPC messages of each direct input's scan, in place of `ReadScan`."""
+    """The Arrow IPC messages of each direct input's scan, in place of `ReadResults`."""
 
 
 class LayerResult(Struct, tag=True):
     pass
+
+
+class ReadResults(Struct, tag=True):
+    """Answered with the next results of the plan's scans, or with no bytes at their end."""
+
+
+class WriteGroups(Struct, tag=True):
+    """The next groups in key order. An answer that is not empty has their previous state.
+
+    They are then sent again, with that state merged in.
+    """
+
+    content: bytes
+    is_merged: bool
+
+
+class WriteRun(Struct, tag=True):
+    """The next keys and states of a sorted run."""
+
+    index: int
+    content: bytes
+
+
+class ReadRuns(Struct, tag=True):
+    """Answered with the states of all runs for the next range of keys, or with no bytes at their end."""
+
+    max_bytes: int
+
+
+EngineCall = ReadResults | WriteGroups | WriteRun | ReadRuns

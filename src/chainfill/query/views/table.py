@@ -14,8 +14,8 @@ from chainfill.query.errors import UnavailableError
 from chainfill.query.sql.derived_tables import DerivedTable, PartitionStream, TableContext
 from chainfill.query.sql.messages import Scan, TableSchema, TextField
 from chainfill.query.views.definitions import View, list_views
-from chainfill.query.views.engine_client import read_schema
 from chainfill.query.views.keys import END_KEY, build_key_filter
+from chainfill.query.views.layer_output import read_schema
 from chainfill.query.views.layers import DamagedLayerError
 from chainfill.query.views.maintained_view import Stack
 from chainfill.query.views.messages import ROW_COLUMN, ViewPlan

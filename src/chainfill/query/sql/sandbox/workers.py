@@ -29,7 +29,7 @@ from chainfill.query.sql.engine.queries import run_query
 from chainfill.query.sql.sandbox.confinement import confine_process, confine_to_directory, import_seccomp
 from chainfill.query.sql.sandbox.launcher import SandboxOptions
 from chainfill.query.views.engine.layer_builder import answer_request, decode_request
-from chainfill.query.views.messages import LayerRequest
+from chainfill.query.views.messages import EngineCall, LayerRequest
 
 QUERY_NICENESS = 10
 BULK_NICENESS = 19
@@ -145,7 +145,7 @@ class _Client:
         self._is_idle = Event()
         exit_on_hangup(connection, unless=self._is_idle)
 
-    def call(self, limits: messages.Limits, message: messages.Call) -> Buffer:
+    def call(self, limits: messages.Limits, message: messages.Call | EngineCall) -> Buffer:
         with self._call_lock:
             if isinstance(message, messages.References | messages.RequiredChains):
                 self._is_idle.set()
