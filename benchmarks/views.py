@@ -53,7 +53,7 @@ API_PROCESS_COUNT = 4
 CLIENT_COUNT = 2
 BLOCK_COUNT = 30
 SETTLING_SECONDS = 5
-MAX_SETTLING_SECONDS = 90
+MAX_SETTLING_SECONDS = 150
 
 
 class MemoryMeter:
@@ -179,10 +179,10 @@ class ViewBenchmark:
             flush=True,
         )
 
-    def measure_reads(self, client_cores):
-        """Pools are drawn by their number of swaps. Blocks arrive meanwhile."""
-        options, weights = self._options, [count for count, _ in self._pools.values()]
-        pools = self._random.choices(list(self._pools), weights, k=20_000)
+    def measure_reads(self, client_cores, is_uniform):
+        """Otherwise pools are drawn by their number of swaps. Blocks arrive meanwhile."""
+        options, weights = self._options, [1 if is_uniform else count for count, _ in self._pools.values()]
+        pools = self._random.choices(list(self._pools), weights, k=100_000)
         path = f"/v1/chains/{self._api.chain}/views/{self._name}"
         requests = [
             encode_request(f"{path}?{urlencode({'pool': pool, 'order': 'desc', 'limit': 1})}", "")
@@ -197,26 +197,32 @@ class ViewBenchmark:
             CLIENT_COUNT, get_context("fork"), os.sched_setaffinity, (0, client_cores)
         ) as executor:
             for rate in options.rates:
-                arguments = (
-                    [self._api.url],
-                    requests,
-                    rate / CLIENT_COUNT,
-                    options.seconds,
-                    time.time() + 1,
-                    50,
-                )
-                futures = [executor.submit(send_requests, *arguments) for _ in range(CLIENT_COUNT)]
+                arguments = rate / CLIENT_COUNT, options.seconds, time.time() + 1, 50
+                start_seconds = measure_api_cpu(self._indexer)
+                futures = [
+                    executor.submit(send_requests, [self._api.url], requests[index::CLIENT_COUNT], *arguments)
+                    for index in range(CLIENT_COUNT)
+                ]
                 results = [future.result() for future in futures]
+                cpu_seconds = measure_api_cpu(self._indexer) - start_seconds
                 statuses = np.concatenate([result.statuses for result in results])
                 latencies = np.concatenate([result.latencies for result in results])
                 median, high = 1000 * np.percentile(latencies, [50, 99])
-                bodies = [item for result in results for item in result.bodies.items()]
-                self.check_pages([(pools[index], json.loads(body)) for index, body in bodies])
+                self.check_pages(
+                    (pools[client + CLIENT_COUNT * index], json.loads(body))
+                    for client, result in enumerate(results)
+                    for index, body in result.bodies.items()
+                )
                 print(
-                    f"  {rate:,} reads a second: p50 {median:.1f} ms, p99 {high:.1f} ms, "
-                    f"{np.count_nonzero(statuses != 200)} failed",
+                    f"  {rate:,} reads/s, {'uniform' if is_uniform else 'skewed'}: "
+                    f"p50 {median:.1f} ms, p99 {high:.1f} ms, "
+                    f"{np.count_nonzero(statuses != 200)} failed, {1e6 * cpu_seconds / len(statuses):.0f} us",
                     flush=True,
                 )
+
+
+def measure_api_cpu(indexer):
+    return sum(sum(psutil.Process(item["pid"]).cpu_times()[:2]) for item in indexer.list_processes("api"))
 
 
 def set_api_cores(indexer, cores):
@@ -279,7 +285,8 @@ def main():
             benchmark.measure_build(path)
             benchmark.measure_blocks()
             set_api_cores(indexer, node_cores[-API_PROCESS_COUNT:])
-            benchmark.measure_reads(other_cores)
+            for is_uniform in (False, True):
+                benchmark.measure_reads(other_cores, is_uniform)
             set_api_cores(indexer, node_cores)
         print("All answers are right.")
 

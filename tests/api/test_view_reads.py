@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from chainfill.api.view_cache import ViewCache
 from chainfill.api.view_reads import ViewReader
 from chainfill.metastore.manifest import RequireTimestamps
 from chainfill.query.errors import IncompleteRangeError
@@ -93,6 +94,21 @@ async def test_reorg_during_an_update_gives_only_the_new_branch(server):
         await server.read_block(build_timeout=0.01)
     server.may_write.set()
     assert await asyncio.gather(*waiters) == [len(server.chain.blocks) - 1] * len(waiters)
+
+
+async def test_cached_response_lasts_only_while_its_block_is_current_and_confirmed(server):
+    async def add_body(view):
+        cache.add_body("/target", "latest", view.pinned, b"body")
+
+    cache, request = ViewCache(), RangeRequest(timeout=0)
+    for change in (server.chain.mine_blocks, server.chain.repair_block, None):
+        await ViewReader(server, "total", None, 120).read_view(request, add_body)
+        assert await cache.find_body(server.reader, "/target") == b"body"
+        if change:
+            await change()
+        else:
+            server.reader.replica.is_confirmed = lambda _: False
+        assert await cache.find_body(server.reader, "/target") is None
 
 
 async def test_update_stops_at_the_frontier_of_the_timestamps(server):

@@ -20,6 +20,7 @@ from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.api.reported_sequences import ReportedSequences
 from chainfill.api.request_metrics import RequestMetrics
+from chainfill.api.view_cache import ViewCache
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.snapshot import Snapshot
@@ -177,6 +178,7 @@ class Context:
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.admission = AdmissionControl(self.shared_directory, settings.api_process_count)
         self.filters = FilterStore(self.shared_directory / "filters")
+        self.view_cache = ViewCache()
         self.arrival_clock = ArrivalClock()
         self.subscription_memory = MemoryBudget()
         self.bulk_launcher = BulkLauncher(settings, config)

@@ -82,5 +82,10 @@ def show_status(
         for label, field in optional_fields.items():
             if status.get(field) is not None:
                 print(f"  {label:<10}{format_count(status[field]):>16}")
+        for view in status.get("views", ()):
+            progress = (
+                "not built" if view["built_block"] is None else f"through block {view['built_block']:,}"
+            )
+            print(f"  view {view['name']}: {'; '.join(filter(None, [progress, view['error']]))}")
     if statuses and statuses[0].get("config_warning"):
         print(f"warning: {statuses[0]['config_warning']}")

@@ -56,6 +56,8 @@ async def get_rows(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     chain = context.get_chain(request)
     await chain.wait_for_reported_state()
+    if body := await context.view_cache.find_body(chain.reader, request.raw_path):
+        return web.Response(body=body, content_type="application/json")
     query = Query(request, VIEW_PARAMETERS, takes_any_filter=True)
     limit, filters = query.get_limit(), query.get_other_filters()
     cursor = decode_view_cursor(query.get_values("cursor")[0], query.digest) if "cursor" in query else None
@@ -72,7 +74,7 @@ async def get_rows(request: web.Request) -> web.Response:
                 page = await run_in_thread(read_page, *arguments)
         rows, snapshot = b"[%b]" % b",".join(page.rows), view.pinned.snapshot
         request[OPEN_REQUEST].hold_response(len(rows))
-        return create_json_response(
+        body = msgspec.json.encode(
             models.ViewPage(
                 cast("list[dict[str, object]]", msgspec.Raw(rows)),
                 view.encode_page_cursor(query.digest, page.bound),
@@ -82,6 +84,9 @@ async def get_rows(request: web.Request) -> web.Response:
                 snapshot.definition.version,
             )
         )
+        if cursor is None:
+            context.view_cache.add_body(request.raw_path, range_request.to_block, view.pinned, body)
+        return web.Response(body=body, content_type="application/json")
 
     reader = ViewReader(
         chain, request.match_info["view"], cursor, context.api_config.sql_timeout_seconds, filters

@@ -122,6 +122,8 @@ class Layer:
         self.first_block, self.last_block = self.footer.first_block, self.footer.cursor.covered_block
         self.row_count = self.footer.row_count
         self._id = next(_layer_ids)
+        self._all_keys: list[bytes] | None = None
+        """Of a single page. Most layers are that small, and each read searches all of them."""
 
     @cached_property
     def first_keys(self) -> list[bytes]:
@@ -140,14 +142,17 @@ class Layer:
             page = _page_cache.get((self._id, index))
         if page is None:
             page = self.read_page(index)
-            if len(self.first_keys) == 1:  # Most layers are that small, and each read searches all of them.
-                page.keys = page.batch[KEY_COLUMN].to_pylist()
+            if len(self.first_keys) == 1:
+                page.keys = self._all_keys = page.batch[KEY_COLUMN].to_pylist()
             with _cache_lock:
                 _page_cache.put((self._id, index), page, self.footer.pages[index].size + PAGE_OVERHEAD_BYTES)
         return page
 
     def find_pages(self, start_key: bytes, stop_key: bytes) -> range:
         """Return the indexes of those that can have a key from `start_key` on and below `stop_key`."""
+        if (keys := self._all_keys) is not None:
+            index = bisect_left(keys, start_key)
+            return range(index < len(keys) and keys[index] < stop_key)
         first_keys = self.first_keys
         return range(max(bisect_right(first_keys, start_key) - 1, 0), bisect_left(first_keys, stop_key))
 

@@ -1,7 +1,7 @@
 """What a view engine and its client send each other as MessagePack.
 
-A `PlanRequest` is answered with a `ViewPlan`. During a `LayerRequest` the engine makes calls, each of which is
-answered with one frame of Arrow IPC messages, and it ends with a `LayerResult`.
+A `PlanRequest` is answered with a `ViewPlan`. During a `LayerRequest` the engine makes calls. Each is
+answered with one frame of Arrow IPC messages. The engine ends with a `LayerResult`.
 """
 
 from collections.abc import Mapping, Sequence
