@@ -1,5 +1,6 @@
 """The derived timelines against a model that tracks the version of each block's logs and rows."""
 
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
@@ -155,6 +156,18 @@ def test_a_switch_lowers_the_frontier_until_the_new_timeline_has_the_finalized_b
         assert would_lower_frontier(chain.state)
         assert chain.commit(chain.build_append(spec, *blocks))
     assert not would_lower_frontier(chain.state)
+
+
+def test_rows_that_a_repair_has_changed_are_published_and_replace_only_their_blocks():
+    chain = Chain(parse_definition())
+    [spec] = list_timeline_specs(chain.state.query_definition)
+    assert chain.commit(chain.build_append(spec, 0, LAST_BLOCK))
+    append = replace(chain.build_append(spec, 10, 12), are_changed=True)
+    assert chain.commit(append)
+    [change] = chain.state.feed.list_changes(append.position)
+    assert (change.reason, change.ancestor_block, change.last_block) == (ChangeReason.REPAIR, 9, 12)
+    timeline = chain.state.derived[spec.key]
+    assert timeline.ranges == ((0, LAST_BLOCK),) and timeline.get_pages(10, 12) == append.pages
 
 
 def test_the_config_key_changes_no_fingerprint():

@@ -145,7 +145,7 @@ export function updateChainCard(card, status, activity) {
     `chain id ${status.chain_id}, replication factor ${status.replication_factor}` +
     (isChanging ? ", backfilling a config change" : "") +
     (status.assurance_warning ? `. ${status.assurance_warning}` : "");
-  const warnings = [status.finality_warning, status.verification_warning, status.portal_warning, status.config_warning, ...status.source_warnings];
+  const warnings = [status.finality_warning, status.verification_warning, status.portal_warning, status.derived_stall_reason, status.config_warning, ...status.source_warnings];
   const problem = status.stall_reason ?? warnings.filter(Boolean).join("\n");
   Object.assign(card.querySelector(".alert"), { textContent: problem, hidden: !problem });
   showLastError(card, status);
