@@ -106,7 +106,9 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Serving under load](api-serving.md)
 - [Snapshots, cursors and the stream](api-snapshots-and-cursors.md)
 - [Scans of segments that are not cached](cold-scans.md)
+- [Key-ordered copies](key-ordered-copies.md)
 - [Log filters and subscriptions](log-filters.md)
+- [The lookup path](lookup-path.md)
 - [Scans on the holders](scans-on-holders.md)
 
 ## SQL, exports and the sink

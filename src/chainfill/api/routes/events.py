@@ -35,7 +35,7 @@ async def _render_events(
         )
     if logs.transactions is not None:
         return join_json_array(render_events(renderer, logs, finalized_block, b","))
-    return join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
+    return join_json_array(renderer.render_json_view(logs, finalized_block, b",") if len(logs) else b"")
 
 
 def _describe_page(query: Query, pinned: PinnedRange, resume: Position | None) -> dict[str, object]:
