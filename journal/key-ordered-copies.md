@@ -9,7 +9,7 @@ Segments are in block order, so those 2.5 KB of rows took about 100 reads of 1 M
 ## Options
 
 `benchmarks/key_layouts.py` builds both layouts from the same 10 million events, with the same keys and row encoding, and compares their answers.
-It is one run on a busy machine, warm and without HTTP. The times include about 7 µs of Python.
+It is one run on a busy machine, warm and without HTTP. The times include the Python around each kernel.
 
 | | 16-row pages in block order, with a posting for each row | **Key-ordered runs** |
 |---|---|---|
@@ -39,10 +39,10 @@ changes the backfill's writer. As a second copy they are no smaller than the run
 - **One kind of failure.** A missing run, a damaged page, a truncated key and a silent holder all return a gap, which the scan reads from the segments.
 - **Holders return rows, not JSON.** Timestamps, transaction fields, the `finalized` label and the rows of other partitions are joined from the API server's snapshot.
   Rendering costs the same CPU on either side, the rows are smaller than their JSON, and a holder needs no ABI.
-- **No shuffle.** Each holder reads every segment and keeps its sixth or so. With 12 holders that is 9 µs of CPU an event in all, against 1.5 on one node, and
+- **No shuffle.** Each holder reads every segment and keeps its sixth or so. With 12 holders that is 9 µs of CPU an event in all, against 1.2 on one node, and
   60 bytes an event of traffic to each holder. It grows with the number of holders, and a cluster of a hundred would want a shuffle.
 - **Holders tell what they have.** API servers never compute the placement, so they need not agree on the membership, and old runs serve while new ones are built.
-- **Two holders that take turns.** With one, a failure would send a twelfth of the lookups down a path that costs ten times as much. With a preferred one, the other's copy
+- **Two holders that take turns.** With one, a failure would send a twelfth of the lookups down a path that costs five times as much. With a preferred one, the other's copy
   would be cold, which is what refused 6% of the lookups in the [full-scale run](scans-on-holders.md#the-full-store).
 
 ## What failed
