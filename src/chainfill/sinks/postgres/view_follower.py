@@ -63,22 +63,12 @@ class _ViewCopy:
 
     def copy_changes(self, to_block: int, may_reload: bool) -> None:
         """Bring the table to `to_block`, or to its last block that has not changed, if that is higher."""
-        stored, void_keys = self._stored, []
+        stored = self._stored
+        void_keys: list[bytes] = []
         try:
             if stored.watermark is None:
                 raise _ReloadError
-            try:
-                update = self._fetch_update(stored.cursor, max(to_block, stored.watermark))
-            except ApiRequestError as error:
-                if error.code != "reorg":
-                    raise
-                ancestor_block, cursor = error.details["ancestor_block"], error.details["resume_cursor"]
-                if cursor is None or ancestor_block < max(stored.finalized_block, 0):
-                    raise _ReloadError from None
-                void_keys = self._table.delete_groups_above(ancestor_block)
-                if any(len(key) > MAX_REQUESTED_KEY_BYTES for key in void_keys):
-                    raise _ReloadError from None
-                update = self._fetch_update(cursor, max(to_block, ancestor_block))
+            update = self._resume_copy(to_block, stored.watermark, void_keys)
         except _ReloadError:
             if not may_reload:
                 raise
@@ -94,6 +84,22 @@ class _ViewCopy:
             groups = self._fetch_update(update.poll_cursor, update.to_block, keys).groups
             self._table.write_groups(groups, finalized_block)
         self._table.save_position(StoredView(update.to_block, finalized_block, update.poll_cursor))
+
+    def _resume_copy(self, to_block: int, watermark: int, void_keys: list[bytes]) -> ViewUpdate:
+        """Return the first page. Groups that a rollback deletes are added to `void_keys`."""
+        cursor = self._stored.cursor
+        while True:  # A `resume_cursor` is refused too if the view's SQL has changed with its events.
+            try:
+                return self._fetch_update(cursor, max(to_block, watermark))
+            except ApiRequestError as error:
+                if error.code != "reorg":
+                    raise
+                watermark, cursor = error.details["ancestor_block"], error.details["resume_cursor"]
+            if cursor is None or watermark < max(self._stored.finalized_block, 0):
+                raise _ReloadError
+            void_keys += self._table.delete_groups_above(watermark)
+            if any(len(key) > MAX_REQUESTED_KEY_BYTES for key in void_keys):
+                raise _ReloadError
 
     def _fetch_update(self, cursor: str | None, to_block: int, keys: list[bytes] | None = None) -> ViewUpdate:
         update = self._client.fetch_view_update(self._table.name, ViewUpdateRequest(to_block, cursor, keys))
