@@ -146,6 +146,8 @@ def test_plans_agree_on_generated_queries(run_both_plans, seed):
         " FROM volumes GROUP BY ALL ORDER BY 1",
         "SELECT avg(abs(amount)), stddev(tick), arg_max(sender, log_index) FROM test.Pool_Swap",
         "SELECT first(amount ORDER BY log_index), last(sender ORDER BY log_index) FROM test.Pool_Swap",
+        "SELECT arg_max(amount, (tick, log_index)), last(tick ORDER BY (amount, (sender, log_index)))"
+        " FROM test.Pool_Swap",
         "SELECT count(DISTINCT sender) FROM Pool_Swap",
         "SELECT amount % 3, sum(amount * tick), max(amount * amount // 7) * count(*) FROM Pool_Swap"
         " WHERE amount * 0.997 > 0.5 GROUP BY amount % 3 ORDER BY 1",

@@ -73,7 +73,7 @@ VIEWS = {
         SELECT address AS pool, date_trunc('hour', block_timestamp) AS hour, count(*) AS swap_count,
             first(amount ORDER BY block_number, log_index) AS open, max(amount) AS high, min(tick) AS low,
             last(amount ORDER BY block_number, log_index) FILTER (tick > 0) AS close,
-            sum(abs(amount)) AS volume,
+            sum(abs(amount)) AS volume, arg_min(amount, (tick, block_number, log_index)) AS amount_at_low,
             arg_max(sender, block_number * 1000 + log_index) AS last_sender, close - open AS change
         FROM Pool_Swap GROUP BY ALL""",
     "balances": """

@@ -59,7 +59,7 @@ def split_aggregate(parser: Parser, call: Node, first_index: int) -> SplitAggreg
     if orders:
         if name not in ("first", "last"):
             return None
-        partials += [vary_call(f"{name}($1)", order["expression"]) for order in orders]
+        partials += [vary_call(f"{name}($1)", _name_fields(parser, order["expression"])) for order in orders]
         # FILTER may leave a part no row, and its null sort keys must then not compete.
         has_row = parser.parse_expression(get_partial_name(first_index + len(partials)))
         partials.append(vary_call(f"{name}(true)"))
@@ -86,7 +86,8 @@ def split_aggregate(parser: Parser, call: Node, first_index: int) -> SplitAggreg
         merge = f"sum({first})::DOUBLE / sum({second})"
     elif name in _ARGUMENT_OF_EXTREME and len(arguments) == 2:
         # These skip the rows whose first argument is null.
-        partials.append(vary_call(f"{name}(CASE WHEN $1 IS NOT NULL THEN $2 END, $2)", *arguments))
+        operands = arguments[0], _name_fields(parser, arguments[1])
+        partials.append(vary_call(f"{name}(CASE WHEN $1 IS NOT NULL THEN $2 END, $2)", *operands))
         combiners = [f"{name}({first}, {second})", f"{name}({second}, {second})"]
     elif name in _STATISTICS:
         partials[0]["export_state"] = True
@@ -99,6 +100,15 @@ def split_aggregate(parser: Parser, call: Node, first_index: int) -> SplitAggreg
         parser.parse_expression(merge or combiners[0]),
         list(map(parser.parse_expression, combiners)),
     )
+
+
+def _name_fields(parser: Parser, sort_key: Node) -> Node:
+    """Return a tuple as a struct, which sorts alike. Arrow would change the type of a tuple."""
+    if sort_key["class"] != "FUNCTION" or sort_key["function_name"].lower() != "row":
+        return sort_key
+    fields = [_name_fields(parser, field) for field in list_arguments(sort_key)]
+    assignments = ", ".join(f"field_{number} := ${number}" for number in range(1, len(fields) + 1))
+    return parser.parse_expression(f"struct_pack({assignments})", *fields)
 
 
 def is_costly_call(node: Node) -> bool:
