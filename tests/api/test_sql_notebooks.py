@@ -66,6 +66,7 @@ async def test_files_have_the_requested_type_for_wide_integers(server, leader, t
         fields = {"format": file_format, "wide_integers": "decimal", "parameters": [value - 1]}
         assert f"value {value - 1}. wide_integers" in (await fetch_error(server, query, **fields))["message"]
     assert "needs the format" in (await fetch_error(server, "SELECT 1", wide_integers="double"))["message"]
+    assert await fetch_rows(server, query, format="json", parameters=[1]) == [["1", [{"sum": "1"}], 7]]
     for parameters in ({}, {"format": "arrow", "event": "Swap"}, {"format": "parquet"}):
         error = await server.get_error("events", 400, wide_integers="decimal", **parameters)
         assert "wide_integers" in error["message"]

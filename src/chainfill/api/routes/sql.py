@@ -1,6 +1,6 @@
 """`POST /v1/sql`: pins the chains that a query names, runs it, and confirms their branches."""
 
-from typing import Annotated, Any, cast
+from typing import Annotated, Any, Literal, cast
 
 import msgspec
 from aiohttp import web
@@ -34,8 +34,8 @@ class SqlRequest(Struct, forbid_unknown_fields=True):
     timeout: Annotated[float, Meta(ge=0, le=MAX_TIMEOUT_SECONDS)] = DEFAULT_TIMEOUT_SECONDS
     chain: str | None = None
     """The query sees only the tables of this chain."""
-    format: messages.FileFormat | None = None
-    """Send a result of any size as a file of this format."""
+    format: Literal["json"] | messages.FileFormat | None = None
+    """Any but `json` sends a result of any size as a file of this format."""
     parameters: list[Any] | dict[str, Any] | None = None
     """The values of `?` or `$1` in order, or of `$name` by name."""
     wide_integers: messages.WideIntegers = "text"
@@ -89,14 +89,15 @@ class SqlService:
                 raise UnknownChainError(f"to_block has the unknown chain {name!r}. Use {', '.join(chains)}.")
         if body.chain is not None and body.chain not in chains:
             raise UnknownChainError(f"Unknown chain {body.chain!r}. The chains are {', '.join(chains)}.")
-        if body.wide_integers != "text" and body.format in (None, "ndjson"):
+        file_format = None if body.format == "json" else body.format
+        if body.wide_integers != "text" and file_format in (None, "ndjson"):
             raise InvalidRequestError("wide_integers needs the format parquet, arrow or csv.")
-        query = messages.QueryRequest(body.query, body.format, wide_integers=body.wide_integers)
+        query = messages.QueryRequest(body.query, file_format, wide_integers=body.wide_integers)
         if body.parameters:
             query.parameters = bytes(msgspec.json.decode(content, type=_RawParameters).parameters)
-        if body.format is None:
+        if file_format is None:
             return create_json_response(_create_response(*await self._run_until_confirmed(body, query, None)))
-        export = SqlExport(request, CONTENT_TYPES[body.format])
+        export = SqlExport(request, CONTENT_TYPES[file_format])
         with export.abort_on_error():
             session, _ = await self._run_until_confirmed(body, query, export)
             await export.finish_response(session)
