@@ -100,6 +100,11 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Ingest into Garage on separate machines](object-store-ingest.md)
 - [The segment format](segment-format.md)
 
+## Derived data
+
+- [Contract calls](contract-calls.md)
+- [Filters on indexed arguments](filter-on-arguments.md)
+
 ## Lookups and streams
 
 - [Sharing capacity among keys](admission.md)

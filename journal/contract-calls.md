@@ -44,4 +44,6 @@ A step has up to 32,768 logs and commits its finished blocks every second. Steps
 
 - The repair of a lost page of a `first_event` table read that same page for its known keys, and never ended.
 - The sink asked for a repaired range of event tables and call tables in one request, and for blocks that the calls had not reached again.
+- A tester created a pair with a precompile as its token, and the unknown error stalled the table. Those addresses are no longer called.
+- A gateway that answered the probe with HTTP 500 stalled every table, although numbers worked.
 - After a reorg, the calls for an abandoned block were retried for 2 s before the new block got its turn. A step now ends when its logs change.

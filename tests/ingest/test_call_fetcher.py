@@ -75,6 +75,14 @@ async def test_blocks_before_a_failing_call_are_committed_and_none_of_its_own(tm
     assert prefixes[-1][0] == 5
 
 
+async def test_precompile_is_a_result_without_a_call(tmp_path):
+    precompile = (9).to_bytes(20)
+
+    rows = await Fetcher(tmp_path, (2, precompile)).fetch_rows([build_creation(2, precompile, FIRST)])
+
+    assert rows["error"].to_pylist() == ["the address is a precompile", None]
+
+
 class Session:
     def __init__(self):
         self.messages, self.unreachable_chains, self.task_chains = asyncio.Queue(), set(), {}

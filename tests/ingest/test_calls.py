@@ -103,7 +103,8 @@ def test_arguments_are_part_of_the_key_and_lose_dirty_padding():
         ("", "decimals()", "function: expected a declaration with its outputs"),
         ("", "decimals() returns ()", "at least one value"),
         ("", "decimals() returns (Token)", "not an ABI type"),
-        ('at = "now"', "a() returns (uint8)", "at: invalid"),
+        ('at = "now"', "a() returns (uint8)", "at: invalid.*first_event"),
+        ("contracts = []", "a() returns (uint8)", "expected at least one"),
         ('contract = "token0"', "a() returns (uint8)", "unknown key"),
         ('contracts = "fee"', "a() returns (uint8)", "expected address"),
         ('contracts = "token"', "a() returns (uint8)", "no parameter 'token'"),
@@ -206,6 +207,8 @@ class Node:
     async def handle_request(self, request):
         body = await request.json()
         calls = body if isinstance(body, list) else [body]
+        if self.hash_support == "crash" and "blockHash" in str(calls):
+            return web.Response(status=500)
         self.batch_sizes += filter(None, [sum(call["method"] == "eth_call" for call in calls)])
         replies = [{"id": call["id"]} | self._reply(call["method"], *call["params"]) for call in calls]
         return web.json_response(replies if isinstance(body, list) else replies[0])
@@ -273,7 +276,7 @@ def shorten_retries(monkeypatch):
     monkeypatch.setattr(executor, "MIN_FAILURE_SECONDS", 0)
 
 
-@pytest.mark.parametrize("hash_support", ["supported", "error", "ignored"])
+@pytest.mark.parametrize("hash_support", ["supported", "error", "ignored", "crash"])
 async def test_each_call_reads_the_state_of_its_block_in_a_batch(hash_support):
     node = Node(hash_support)
 

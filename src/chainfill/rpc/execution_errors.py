@@ -27,11 +27,12 @@ _REVERT = re.compile(
 _HALTS = [
     (name, re.compile(pattern, re.IGNORECASE))
     for name, pattern in (
-        ("invalid opcode", r"invalid ?(fe|ef)?opcode|opcodenotfound|bad ?instruction"),
+        ("invalid opcode", r"invalid ?(fe|ef)?opcode|opcodenotfound|notactivated|bad ?instruction"),
         ("invalid jump", r"invalid ?jump|bad jump"),
         ("stack underflow", r"stack ?underflow"),
         ("stack overflow", r"stack limit reached|stackoverflow|out of stack"),
-        ("out of gas", r"out ?of ?gas|gas uint64 overflow"),
+        ("out of gas", r"out ?of ?gas|gas uint64 overflow|(memory(limit)?|invalidoperand|precompile)oog"),
+        ("precompile error", r"precompileerror"),
         ("return data out of bounds", r"return data out of bounds|outofoffset"),
     )
 ]

@@ -33,7 +33,7 @@ BlockParameter = str | dict[str, object]
 
 MAX_OUTPUT_BYTES = 1 << 20
 HEAD_LIFETIME_SECONDS = 2.0
-PROBE_LIFETIME_SECONDS = 600.0
+PROBE_LIFETIME_SECONDS, PROBE_RETRY_SECONDS = 600.0, 60.0
 NUMBER_TRIAL_SECONDS = 1.0
 TRANSIENT_OUTCOMES = Outcome.RATE_LIMITED, Outcome.BATCH_TOO_LARGE, Outcome.TIMEOUT
 _DELEGATION_PREFIX = "0xef01"
@@ -101,9 +101,13 @@ class EndpointCaller:
             if time.monotonic() - self._probe_time > PROBE_LIFETIME_SECONDS:
                 call = _build_call(bytes(ADDRESS_SIZE), self._selector, _name_hash(secrets.token_bytes(32)))
                 [result] = await client.call([call], _is_final)
-                if result.failure is not None and _is_transient(result.failure):
+                if result.failure is not None and result.failure.outcome in TRANSIENT_OUTCOMES:
                     raise _BatchFailedError(result.failure)
                 self._ignores_hash, self._probe_time = result.value is not None, time.monotonic()
+                # A gateway may crash on the parameter, which looks like an outage, so numbers are tried.
+                if not _is_final(result):
+                    self._ignores_hash = True
+                    self._probe_time -= PROBE_LIFETIME_SECONDS - PROBE_RETRY_SECONDS
 
     async def _call_by_hash(
         self,

@@ -13,7 +13,7 @@ from chainfill.ingest.calls.endpoint_caller import CallOutput
 from chainfill.ingest.calls.known_keys import KnownKeys, find_new_keys
 from chainfill.ingest.calls.requests import CallRequest, find_call_sites
 from chainfill.ingest.derived import FetchRequest
-from chainfill.model.abi.call_rows import CALL_SCHEMA
+from chainfill.model.abi.call_rows import ADDRESS_SIZE, CALL_SCHEMA
 from chainfill.model.config.derived import CallDefinition
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.execution_errors import ExecutionError
@@ -24,6 +24,9 @@ CallFunction = Callable[[CallDefinition, Sequence[CallRequest], int], AsyncGener
 """See `CallExecutor.execute_calls`."""
 
 COMMIT_INTERVAL_SECONDS = 1.0
+LAST_PRECOMPILE = 0x11
+"""Anyone can name one as a token. They have no functions, and each node words their errors differently."""
+PRECOMPILE_ERROR = ExecutionError("the address is a precompile")
 
 
 class CallFetcher:
@@ -37,6 +40,11 @@ class CallFetcher:
         assert call is not None
         calls = await self._list_calls(call, request)
         outputs = await self._read_stored_outputs(request, calls)
+        outputs.update(
+            ((item.block_number, item.key), PRECOMPILE_ERROR)
+            for item in calls
+            if 0 < int.from_bytes(item.key[:ADDRESS_SIZE]) <= LAST_PRECOMPILE
+        )
         missing = [item for item in calls if (item.block_number, item.key) not in outputs]
         answered_count, commit_time = 0, time.monotonic()
 

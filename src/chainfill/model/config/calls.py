@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from hashlib import sha256
+from typing import cast, get_args
 
 import msgspec
 
@@ -31,7 +32,7 @@ class CallTable(msgspec.Struct):
     function: str
     contracts: list[str | int] | str = EMITTER_NAME
     arguments: list[str | int] | str = []
-    at: CallTiming = "first_event"
+    at: str = "first_event"
 
 
 def declare_calls(
@@ -92,6 +93,10 @@ def _declare_call(name: str, table: CallTable, sources: Mapping[str, DeclaredSou
     if (source := sources.get(table.source)) is None:
         choices = describe_choices(table.source, sources)
         raise ConfigError(f"{key}.source: unknown source {table.source!r}; {choices}")
+    if table.at not in (timings := get_args(CallTiming)):
+        raise ConfigError(f"{key}.at: invalid value {table.at[:80]!r}; expected one of {', '.join(timings)}")
+    if not table.contracts:
+        raise ConfigError(f"{key}.contracts: expected at least one; without the key, it is the emitter")
     event = _select_event(table, source, f"{key}.event")
     try:
         function = parse_function(table.function, source.abi.structs)
@@ -102,8 +107,7 @@ def _declare_call(name: str, table: CallTable, sources: Mapping[str, DeclaredSou
         for items in (table.contracts, table.arguments)
     )
     contracts = dict.fromkeys(
-        _find_contract(event, text, f"{key}.contracts[{index}]")
-        for index, text in enumerate(contract_names or [EMITTER_NAME])
+        _find_contract(event, text, f"{key}.contracts[{index}]") for index, text in enumerate(contract_names)
     )
     inputs = function.inputs.parameters
     if len(argument_names) != len(inputs):
@@ -120,7 +124,15 @@ def _declare_call(name: str, table: CallTable, sources: Mapping[str, DeclaredSou
         for index, (item, path) in enumerate(zip(inputs, paths, strict=True))
     ]
     return CallDefinition(
-        name, "", table.source, event, tuple(contracts), paths, tuple(names), function, table.at
+        name,
+        "",
+        table.source,
+        event,
+        tuple(contracts),
+        paths,
+        tuple(names),
+        function,
+        cast("CallTiming", table.at),
     )
 
 
