@@ -1,5 +1,6 @@
 """Fixtures shared by all test packages."""
 
+import random
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -19,6 +20,12 @@ def preload_kernels():
     """As in a node's processes. Compiling on first use would block the event loop beyond its timeouts."""
     for step in worker_warm_up.WARM_UP_STEPS + query_warm_up.WARM_UP_STEPS:
         step()
+
+
+@pytest.fixture(autouse=True)
+def seed_random_samples(request):
+    """Admission draws its samples from `random`. The campaigns and the scenarios' --seed vary them."""
+    random.seed(request.node.name)
 
 
 @pytest.fixture(scope="session")

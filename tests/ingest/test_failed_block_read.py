@@ -20,9 +20,10 @@ async def test_block_over_a_hidden_cap_is_read_after_a_failed_read(monkeypatch):
     read_whole_blocks, read_blocks = filter_stream.read_whole_blocks, []
     monkeypatch.setattr(filter_stream, "read_whole_blocks", fail_once)
     provider = FakeProvider([*range(100), *[LARGE_BLOCK] * 80], HEAD_BLOCK)
-    provider.corrupt = lambda logs, *_: logs[:HIDDEN_CAP]
     async with open_client(provider) as (client, _), asyncio.timeout(60):
-        await fetch_keys(client, 0, 3)
+        # Admission that meets the cap may choose a workaround, which reads the block by another route.
+        await fetch_keys(client, 0, LARGE_BLOCK - 1)
+        provider.corrupt = lambda logs, *_: logs[:HIDDEN_CAP]
         client.report(truncation_count=HIDDEN_CAP)
         assert await fetch_keys(client, 0, 99) == provider.list_keys(0, 99)
     assert read_blocks.count(LARGE_BLOCK) >= 2
