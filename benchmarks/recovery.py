@@ -23,11 +23,12 @@ from benchmarks.recovery_probes import add_ground_truth, record_probes
 from tests.promises.chain_driver import SimulatorControl
 from tests.promises.checks import check_history
 from tests.promises.history import Exchange, Fault, read_history
-from tests.promises.node import ALL_NODES, apply_to_processes, draw_nodes, list_node_faults
+from tests.promises.node import METADATA_NODE_COUNT, apply_to_processes, draw_nodes, list_node_faults
 from tests.promises.recorder import Workload
 from tests.promises.scenarios import Scenario, start_scenario
 
 FAULT_SECONDS = 7
+ALL_NODES = range(METADATA_NODE_COUNT)
 REJOIN_SECONDS = 6
 LIVE_SETTINGS = {"chain.event_count": 400_000, "provider.max_results": 10_000}
 REFETCH_FAULTS = (
@@ -153,7 +154,7 @@ async def measure_returns(directory: Path, workload: Workload, isolate: bool) ->
             indexes = (
                 [await scenario.find_leader()]
                 if target == "leader"
-                else draw_nodes(scenario.generator, target)
+                else draw_nodes(scenario.generator, role, target, len(ALL_NODES))
             )
             await scenario.inject_fault(kind, role, indexes, FAULT_SECONDS)
             start = time.monotonic()
