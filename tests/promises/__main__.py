@@ -20,6 +20,7 @@ SettingsOption = Annotated[str, typer.Option(help='JSON, such as {"provider.late
 EndpointOptions = Annotated[list[str] | None, typer.Option(help="As for `chainfill simulate`.")]
 NodeOptions = Annotated[list[str] | None, typer.Option(help="Added to `chainfill node`. Repeatable.")]
 RateOption = Annotated[float | None, typer.Option(help="Start the block check at once, at this call rate.")]
+DerivedOption = Annotated[bool, typer.Option(help="Add transaction fields, calls and a view of senders.")]
 NodeCountOption = Annotated[int, typer.Option(min=3, help="All store segments; the first three run etcd.")]
 
 
@@ -36,6 +37,7 @@ def run_locally(
     node_count: NodeCountOption = 5,
     required_assurance: str | None = None,
     block_check_rate: RateOption = None,
+    derived: DerivedOption = False,
 ):
     """Start a simulator and the nodes, inject faults, record and check.
 
@@ -49,6 +51,7 @@ def run_locally(
             seed,
             fault_count,
             json.loads(settings),
+            has_derived_data=derived,
             is_isolated=isolate,
             has_other_chains=other_chains,
             endpoints=endpoint or (),
@@ -73,6 +76,7 @@ def run_operations(
     node_count: NodeCountOption = 5,
     required_assurance: str | None = None,
     block_check_rate: RateOption = None,
+    derived: DerivedOption = False,
 ):
     """Like `run`, with repairs, restores, config changes, a rerouted provider and disk replacements."""
     from tests.promises.operations import run_random_operations
@@ -84,6 +88,7 @@ def run_operations(
             operation_count,
             only,
             json.loads(settings),
+            has_derived_data=derived,
             endpoints=endpoint or (),
             node_options=node_option or (),
             node_count=node_count,

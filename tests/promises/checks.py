@@ -9,17 +9,19 @@ import itertools
 import math
 import operator
 import statistics
-from collections import Counter, defaultdict
+from collections import Counter
 from dataclasses import dataclass, field
 
 import msgspec
 
 from tests.promises.config_timeline import ConfigTimeline
+from tests.promises.derived import VIEW_KEYS, create_expected_calls, create_expected_groups
 from tests.promises.filters import parse_conditions
 from tests.promises.history import (
     AGGREGATE_INTERFACES,
     COMMAND_TIMEOUT_FAILURE,
     ROW_FORMATS,
+    VIEW_INTERFACES,
     WATCH_INTERFACES,
     Audit,
     ChainAction,
@@ -32,7 +34,6 @@ from tests.promises.history import (
     ProviderSample,
     SinkSnapshot,
     create_aggregate_rows,
-    create_group_row,
     get_address_id,
     read_history,
 )
@@ -51,6 +52,8 @@ MAX_RPC_RESULTS = 10_000
 MAX_NULL_COUNT_SECONDS = 60
 """Counting rows after a config change may wait for several node faults, but not for good."""
 DISK_FAULT_KINDS = ("empty-disk", "old-disk", "flip-bits")
+ROW_PROMISES = {"calls": Promise.CALLS, **dict.fromkeys(VIEW_INTERFACES, Promise.VIEW)}
+"""By interface, the promise that wrong rows break, unless it is that of events."""
 PROCESS_FAULT_KINDS = {f"{kind} {role}" for kind in ("kill", "pause") for role in ROLES}
 
 
@@ -161,27 +164,14 @@ def get_last_block(stop):
     return stop[0] - 1 if len(stop) == 1 else stop[0]
 
 
-def create_expected_groups(items, argument, counts_transactions):
-    groups, rows = defaultdict(list), []
-    for item in items:
-        groups[item.values["address"]].append(item)
-    for address, group in groups.items():
-        values = [int(item.values[argument]) for item in group]
-        transaction_count = len({item.values["transaction_hash"] for item in group})
-        aggregates = (
-            len(values),
-            sum(values),
-            min(values),
-            values[-1],
-            *[transaction_count] * counts_transactions,
-        )
-        rows.append(create_group_row(address, group[-1].position[0], *aggregates))
-    return sorted(rows)
-
-
 def create_expected_rows(exchange, items):
-    if exchange.interface in ("sql groups", "view"):
-        return create_expected_groups(items, exchange.request["sum"], exchange.interface != "view")
+    request = exchange.request
+    if exchange.interface == "calls":
+        return create_expected_calls(request["table"], items)
+    if exchange.interface in VIEW_INTERFACES:
+        return create_expected_groups(items, VIEW_KEYS[request["table"]], request["sum"])
+    if exchange.interface == "sql groups":
+        return create_expected_groups(items, "address", request["sum"], counts_transactions=True)
     if exchange.interface != "sql aggregate":
         row_format = ROW_FORMATS[exchange.interface]
         return [item.rows[row_format] for item in items]
@@ -538,7 +528,8 @@ class Checker:
             self._check_claim(exchange, session, rows, start, session.position)
             session.logs += rows
         # A subscription is silent while its logs are unconfirmed, which a client can't tell from a delay.
-        if exchange.interface == "log filter" and session.blocks:
+        # A poll with only removals is a rollback message, and confirms nothing.
+        if exchange.interface == "log filter" and session.blocks and (rows or not exchange.removed_rows):
             self._check_freshness(exchange, session.blocks)
 
     def _check_progress(self, exchange, session):
@@ -573,7 +564,8 @@ class Checker:
             expected_rows = {key: remove_rows(expected) for key, expected in expected_rows.items()}
         matches = [key for key, expected in expected_rows.items() if expected == rows]
         if not matches:
-            raise self._describe_difference(rows, expected_rows)
+            error = self._describe_difference(rows, expected_rows)
+            raise BrokenPromiseError(ROW_PROMISES.get(exchange.interface, error.promise), str(error))
         blocks = list({block for block, _ in matches})
         session.config_candidates = {is_reduced for _, is_reduced in matches}
         if session.blocks is not None:

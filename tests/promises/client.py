@@ -14,6 +14,7 @@ import aiohttp
 import msgspec
 
 from tests.promises.configs import VIEW_REQUEST
+from tests.promises.derived import convert_call_row
 from tests.promises.filters import format_query
 from tests.promises.formats import (
     convert_events_row,
@@ -311,7 +312,9 @@ class RecordingClient:
             rows = (dict(zip(names, row, strict=True)) for row in result["rows"])
             if interface == "sql aggregate":
                 exchange.rows = create_aggregate_rows(*result["rows"][0])
-            elif interface == "sql groups":
+            elif interface == "calls":
+                exchange.rows = sorted(map(convert_call_row, rows))
+            elif interface in ("sql groups", "sql view"):
                 exchange.rows = sorted(itertools.starmap(create_group_row, result["rows"]))
             elif interface == "sql events":
                 self._add_rows(exchange, map(convert_events_row, rows))
@@ -322,15 +325,26 @@ class RecordingClient:
             }
             # A result that reaches its LIMIT claims only the positions through its last row.
             exchange.response["aborted"] = len(exchange.rows) == request.get("limit")
-        self._record(exchange)
+        return self._record(exchange)
 
     async def read_view(self, server, request):
-        """The groups of some pools, in one page."""
+        """Read all pages of the view `request["table"]`, each from the next server, as one answer."""
         exchange = Exchange("view", "view", server, request | VIEW_REQUEST, time.time())
-        url = self._get_url(server, "/views/pool_totals")
-        if await self._send(exchange, "GET", url, params=request):
-            exchange.rows = sorted(create_group_row(*row.values()) for row in exchange.response.pop("rows"))
-        self._record(exchange)
+        parameters = {name.replace(".", "_"): value for name, value in request.items()}
+        path, rows, first_page = f"/views/{parameters.pop('table')}", [], None
+        for page_index in itertools.count():
+            url, exchange.status = self._get_url((server + page_index) % len(self.api_urls), path), 0
+            if not await self._send(exchange, "GET", url, params=parameters):
+                return self._record(exchange)
+            rows += exchange.response.pop("rows")
+            parameters["cursor"] = exchange.response.pop("next_cursor")
+            first_page = first_page or exchange.response
+            if not parameters["cursor"]:
+                break
+        exchange.response = first_page
+        groups = (create_group_row(*row.values()) for row in rows)
+        exchange.rows = sorted(groups, reverse=request.get("order") == "desc")
+        return self._record(exchange)
 
     async def read_stream(
         self, server, request, session, last_event_id, deadline, reader="stream", handle_message=None

@@ -16,6 +16,7 @@ from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.verification import GroundTruthMismatchError, verify_ranges
 from chainfill.testbed.waiting import WaitTimeoutError, wait_until
 from tests.promises.configs import OTHER_CHAINS_MARKER, VIEW_CONFIG
+from tests.promises.derived import add_derived_config
 from tests.promises.node import METADATA_NODE_COUNT, Node
 
 PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
@@ -114,6 +115,7 @@ class Deployment:
         required_assurance=None,
         block_check_rate=None,
         has_other_chains=False,
+        has_derived_data=False,
     ):
         """`settings` and `endpoints` are the simulator's.
 
@@ -132,6 +134,8 @@ class Deployment:
         if block_check_rate:
             endpoint = rf"{{ url = \1, block_check_calls_per_second = {block_check_rate} }}"
             config = re.sub(r'("http[^"]+")', endpoint, config)
+        if has_derived_data:
+            config = add_derived_config(config)
         config += f"{VIEW_CONFIG}\n[api]\npublic = {json.dumps(is_public)}\n"
         self.other_chains = []
         if has_other_chains:

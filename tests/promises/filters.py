@@ -5,7 +5,15 @@ import operator
 from datetime import UTC, datetime
 from typing import NamedTuple
 
-EQUALITY_FIELDS = ("transaction_hash", "block_hash", "address", "parent", "event", "source")
+EQUALITY_FIELDS = (
+    "transaction_hash",
+    "block_hash",
+    "address",
+    "transaction.from",
+    "parent",
+    "event",
+    "source",
+)
 """The most selective comes first."""
 POSITION_COLUMNS = ("block_number", "transaction_index", "log_index")
 COMPARISONS = {">=": operator.ge, "<=": operator.le}
@@ -22,6 +30,8 @@ class Condition(NamedTuple):
 def get_filter_values(item):
     """The values of an event or a child, by the field names of `Condition`."""
     values = {field: item[field] for field in (*EQUALITY_FIELDS, "block_timestamp") if field in item}
+    if item.get("transaction"):
+        values["transaction.from"] = item["transaction"]["from"]
     return values | {f"args.{name}": format_value(value) for name, value in item["args"].items()}
 
 
@@ -87,12 +97,12 @@ def apply_condition(items, condition):
 
 
 def format_column(field):
-    return f'"{field.removeprefix("args.")}"'
+    return f'"{field.removeprefix("args.").replace(".", "_")}"'
 
 
 def format_predicate(request, implied_fields):
     """The WHERE clause. `implied_fields` are those that the table's name selects."""
-    predicates = [f"block_number >= {request['from_block']}"]
+    predicates = [f"block_number >= {request['from_block']}" if "from_block" in request else "true"]
     for field, comparison, operand in parse_conditions(request):
         if field == "block_timestamp":
             predicates.append(f"block_timestamp {comparison} '{format_time(operand)}'")
@@ -103,6 +113,9 @@ def format_predicate(request, implied_fields):
 
 
 def format_query(chain, interface, request):
+    if interface in ("calls", "sql view"):
+        predicate = format_predicate(request, ("source", "event"))
+        return f"SELECT * EXCLUDE (chain) FROM {chain}.{request['table']} WHERE {predicate}"
     order = ", ".join(f"{column} {request.get('order', 'asc')}" for column in POSITION_COLUMNS)
     if interface == "sql events":
         table = f"{chain}.events WHERE {format_predicate(request, ())}"

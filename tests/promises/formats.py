@@ -10,7 +10,9 @@ import pyarrow.parquet
 from tests.promises.filters import POSITION_COLUMNS, parse_time
 from tests.promises.history import IDENTITY_FIELDS
 
+TRANSACTION_FIELDS = ("from", "to", "value", "gas_used", "effective_gas_price")
 COMMON_COLUMNS = {
+    *(f"transaction_{field}" for field in TRANSACTION_FIELDS),
     *(*POSITION_COLUMNS, "block_timestamp", *IDENTITY_FIELDS),
     *("chain", "finalized", "decode_error", "raw_topics", "raw_data"),
 }
@@ -26,6 +28,21 @@ def convert_log(log):
     } | log
 
 
+def convert_transaction_value(field, value):
+    if not isinstance(value, bytes):
+        return str(value)
+    return f"0x{value.hex()}" if field in ("from", "to") else str(int.from_bytes(value))
+
+
+def convert_transaction_columns(row):
+    """The member `transaction`, which is None for a source without transaction fields."""
+    values = {field: row.get(f"transaction_{field}") for field in TRANSACTION_FIELDS}
+    fields = {
+        field: convert_transaction_value(field, value) for field, value in values.items() if value is not None
+    }
+    return {"transaction": fields or None}
+
+
 def convert_table_row(row):
     """A row of a SQL table or of its Parquet or CSV export."""
     arguments = {
@@ -33,15 +50,23 @@ def convert_table_row(row):
         for name, value in row.items()
         if name not in COMMON_COLUMNS
     }
-    return row | {"args": arguments, "block_timestamp": parse_time(row["block_timestamp"])}
+    return (
+        row
+        | convert_transaction_columns(row)
+        | {"args": arguments, "block_timestamp": parse_time(row["block_timestamp"])}
+    )
 
 
 def convert_events_row(row):
     """A row of the SQL table `CHAIN.events`."""
-    return row | {
-        "args": msgspec.json.decode(row["args"]),
-        "block_timestamp": parse_time(row["block_timestamp"]),
-    }
+    return (
+        row
+        | convert_transaction_columns(row)
+        | {
+            "args": msgspec.json.decode(row["args"]),
+            "block_timestamp": parse_time(row["block_timestamp"]),
+        }
+    )
 
 
 def read_parquet_rows(path):
@@ -60,12 +85,14 @@ def read_csv_rows(path):
 
 
 def convert_arrow_row(row):
-    return {
-        name: f"0x{value.hex()}" if isinstance(value, bytes) else value for name, value in row.items()
-    } | {
-        "topics": [f"0x{topic.hex()}" for topic in row["topics"]],
-        "args": row["args"] and msgspec.json.decode(row["args"]),
-    }
+    return (
+        {name: f"0x{value.hex()}" if isinstance(value, bytes) else value for name, value in row.items()}
+        | convert_transaction_columns(row)
+        | {
+            "topics": [f"0x{topic.hex()}" for topic in row["topics"]],
+            "args": row["args"] and msgspec.json.decode(row["args"]),
+        }
+    )
 
 
 def read_arrow_events(body):

@@ -136,6 +136,8 @@ class SinkSnapshot(msgspec.Struct, tag=True):
     tables: dict[str, SinkTable]
     operation: str | None = None
     """Set in the audit after an operation."""
+    views: dict[str, SinkTable] = {}
+    """With all their rows. Only an audit reads them."""
 
 
 class InitialConfig(msgspec.Struct, tag=True):
@@ -193,7 +195,9 @@ def get_address_id(address):
 
 
 def create_row(item, fields):
-    checksum = compute_checksum([item[field] for field in fields])
+    checksum = compute_checksum(
+        [item.get(field) if field == "transaction" else item[field] for field in fields]
+    )
     position = item["block_number"], item["transaction_index"], item["log_index"]
     return *position, checksum, get_address_id(item["address"])
 
@@ -208,14 +212,24 @@ def create_group_row(address, last_block, *aggregates):
     return last_block, 0, 0, compute_checksum(list(map(str, aggregates))), get_address_id(address)
 
 
-AGGREGATE_INTERFACES = ("sql aggregate", "sql groups", "view")
+VIEW_INTERFACES = ("view", "sql view")
+AGGREGATE_INTERFACES = ("sql aggregate", "sql groups", "calls", *VIEW_INTERFACES)
 WATCH_INTERFACES = ("log filter", "log subscription")
 IDENTITY_FIELDS = ("block_hash", "transaction_hash", "address")
 ROW_FIELDS = {
-    "decoded": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args"),
+    "decoded": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args", "transaction"),
     "raw": (*IDENTITY_FIELDS, "topics", "data"),
-    "decoded and raw": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args", "topics", "data"),
-    "postgres": (*IDENTITY_FIELDS, "block_timestamp", "lower_case_args"),
+    "decoded and raw": (
+        *IDENTITY_FIELDS,
+        "block_timestamp",
+        "source",
+        "event",
+        "args",
+        "transaction",
+        "topics",
+        "data",
+    ),
+    "postgres": (*IDENTITY_FIELDS, "block_timestamp", "lower_case_args", "transaction"),
     "child": (
         *IDENTITY_FIELDS,
         "block_timestamp",

@@ -292,7 +292,7 @@ class Operator:
         """The saved blocks must stay readable. Any row of the other network is a wrong answer."""
         async with self._chain.action_lock, self._record_operation("reroute", other_network):
             await self._scenario.wait_for_head()
-            saved_block = self._scenario.get_finalized_block()
+            saved_block = self._scenario.get_saved_block()
             if restarts_nodes:
                 self._kill_nodes()
             await self._chain.set_network(other_network)
@@ -352,7 +352,7 @@ class Operator:
         async with self._chain.action_lock, self._record_operation("disk replacement", role or "node"):
             await self._scenario.wait_for_head()
             await self.wait_for_replicas()
-            saved_block = self._scenario.get_finalized_block()
+            saved_block = self._scenario.get_saved_block()
             async with self._chain.hold_outage("http"):
                 await self.wait_for_replicas()
                 for index in self._generator.sample(self._indexes, len(self._indexes)):
@@ -380,7 +380,7 @@ class Operator:
             async with self._role_fault_lock, self._chain.hold_outage("http"):
                 await self.recorder.wait_for_status(lambda status: status["state"] == "stalled")
                 await self.wait_for_replicas()
-                saved_block = self._scenario.get_finalized_block()
+                saved_block = self._scenario.get_saved_block()
                 self._kill_nodes()
                 for node in [*drained_nodes, *self._generator.sample(self._nodes[:METADATA_NODE_COUNT], 2)]:
                     node.delete_directory("storage")
@@ -442,13 +442,19 @@ async def start_operations(directory, workload, settings=OPERATION_SETTINGS, **o
         print(f"objects deleted by garbage collection: {operator.count_deleted_objects()}")
 
 
-async def run_random_operations(directory, seed, operation_count, name_pattern, settings, **options):
+async def run_random_operations(
+    directory, seed, operation_count, name_pattern, settings, has_derived_data, **options
+):
     """Each round has every operation whose method name contains `name_pattern` once."""
     generator = random.Random(f"{seed} operations")
     operations = [operation for operation in list_operations() if name_pattern in operation[0].__name__]
     rounds = (generator.sample(operations, len(operations)) for _ in itertools.count())
     async with start_operations(
-        directory, create_long_workload(seed), OPERATION_SETTINGS | settings, is_public=False, **options
+        directory,
+        create_long_workload(seed, has_derived_data),
+        OPERATION_SETTINGS | settings,
+        is_public=False,
+        **options,
     ) as operator:
         for run_operation, arguments, run_faults in itertools.islice(
             itertools.chain.from_iterable(rounds), operation_count

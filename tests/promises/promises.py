@@ -8,7 +8,9 @@ SINK_PAUSE_SECONDS = 2
 
 
 class Promise(Enum):
-    COMPLETE = "P1, P3: an answer has every matching event of its range, once, in order and unchanged"
+    COMPLETE = "P1, P3: an answer has every matching event of its range, once, in order, with all its fields"
+    VIEW = "P1, P4: a view equals its SQL at the same to_block"
+    CALLS = "P1, P4: a table of calls has exactly the results for one branch's events through to_block"
     COUNTS = "P1: the status has the hash and the event count of the chain at the watermark"
     CONFIG = "P1: once a server's status shows a new config, the old one answers no new query there"
     RANGE = "P3: an answer covers the requested range, whose end only a reorg moves between pages"

@@ -5,10 +5,13 @@ import itertools
 import time
 
 from tests.promises.client import EXPORT_PARAMETERS, TABLE_READERS
+from tests.promises.configs import VIEW_REQUEST
+from tests.promises.derived import CALL_REQUESTS, VIEW_KEYS
 from tests.promises.filters import (
     CHILD_FILTER_KINDS,
     EVENT_FILTER_KINDS,
     draw_filter,
+    get_filter_values,
     list_integer_arguments,
     parse_conditions,
 )
@@ -46,6 +49,10 @@ class Readers:
             self.run_sql,
             self.run_view,
         ]
+
+    def list_derived_clients(self):
+        """They need `DERIVED_CONFIG`."""
+        return [self.run_derived_view, self.run_calls, self.run_lookup]
 
     async def _pause(self, generator, factor=1):
         await asyncio.sleep(generator.uniform(0, 2 * factor * self._pause_seconds))
@@ -273,4 +280,62 @@ class Readers:
                     ["latest", "watermark", self._draw_range(generator, 1)["to_block"]]
                 )
                 addresses = generator.sample(pools, min(len(pools), 5))
-                await self._client.read_view(server, {"address": addresses, "to_block": to_block})
+                await self._client.read_view(
+                    server, {"table": "pool_totals", "address": addresses, "to_block": to_block}
+                )
+
+    def _draw_values(self, generator, source, name):
+        """Up to five values of the filter `name`, from received events of `source`."""
+        events = [event for event in self._client.recent_items["events"] if event["source"] == source]
+        events = generator.sample(events, min(len(events), generator.choice([1, 5])))
+        return sorted({value for event in events if (value := get_filter_values(event).get(name))})
+
+    async def run_derived_view(self, server, generator):
+        """Both views, in pages of two rows and through SQL."""
+        for (table, key), is_sql in itertools.cycle(itertools.product(VIEW_KEYS.items(), (False, True))):
+            await self._pause(generator, 5)
+            if not (values := self._draw_values(generator, VIEW_REQUEST["source"], key)):
+                continue
+            request = {"table": table, key: values, "to_block": self._draw_range(generator, 1)["to_block"]}
+            if is_sql:
+                await self._client.run_sql(server, "sql view", request | VIEW_REQUEST)
+            else:
+                await self._client.read_view(
+                    server, request | {"limit": 2, "order": generator.choice(["asc", "desc"])}
+                )
+
+    async def run_calls(self, server, generator):
+        for table, events in itertools.cycle(CALL_REQUESTS.items()):
+            await self._pause(generator, 5)
+            request = {"table": table} | events | self._draw_range(generator, 300)
+            if table == "first_balances":
+                request |= {
+                    "from_block": 0,
+                    "address": self._draw_values(generator, events["source"], "address"),
+                }
+            if request.get("address") != []:
+                await self._client.run_sql(server, "calls", request)
+
+    async def run_lookup(self, server, generator):
+        """The newest events of one key, which key-ordered copies serve, or of some senders."""
+        keys = [
+            ("V3Pool", "transaction.from"),
+            ("V3Pool", "address"),
+            ("V2Pair", "address"),
+            ("V3Pool", "args.recipient"),
+            ("V2Pair", "args.to"),
+        ]
+        for source, name in itertools.cycle(keys):
+            await self._pause(generator, 2)
+            if values := self._draw_values(generator, source, name):
+                request = {name: values if name == "transaction.from" else values[0], "order": "desc"}
+                request |= {
+                    "limit": generator.choice([50, 600]),
+                    "to_block": self._draw_range(generator, 1)["to_block"],
+                }
+                session = next(self._client.sessions)
+                for _ in range(3):
+                    page = await self._client.get_page("lookup", "events", server, request, session)
+                    if not page.is_answered or not page.response["next_cursor"]:
+                        break
+                    request = request | {"cursor": page.response["next_cursor"]}

@@ -13,7 +13,9 @@ import msgspec
 
 from tests.promises.chain_driver import ChainDriver, SimulatorControl
 from tests.promises.client import RecordingClient, get_headers
+from tests.promises.configs import VIEW_REQUEST
 from tests.promises.consumers import create_consumers
+from tests.promises.derived import CALL_REQUESTS, VIEW_KEYS
 from tests.promises.history import Audit, HistoryWriter
 from tests.promises.log_watchers import create_log_watchers
 from tests.promises.promises import Promise
@@ -38,10 +40,14 @@ class Workload:
     awaits_recheck: bool = False
     """Whether the final audit demands `rechecked_block`, which takes at least the recheck's start delay."""
     chain: str = "sim"
+    has_derived_data: bool = False
+    """Whether the config has what `add_derived_config` adds."""
 
 
-def create_long_workload(seed):
-    return Workload(seed, has_sink=True, has_log_watchers=True, awaits_recheck=True)
+def create_long_workload(seed, has_derived_data):
+    return Workload(
+        seed, has_sink=True, has_log_watchers=True, awaits_recheck=True, has_derived_data=has_derived_data
+    )
 
 
 class Recorder:
@@ -54,6 +60,7 @@ class Recorder:
         self._generator = random.Random(f"{workload.seed} consumers")
         self.recovery_timeout = workload.recovery_timeout
         self._export_timeout = workload.export_timeout or workload.recovery_timeout
+        self.has_derived_data = workload.has_derived_data
         self.consumers = []
         self.log_watchers = []
         self.sink = None
@@ -131,11 +138,29 @@ class Recorder:
             self.record_audit(Promise.CONFIG, f"config {version} after {operation}, with {is_reduced=}")
         for consumer in self.consumers:
             self.history.append(consumer.create_copy(operation, version))
+        if self.has_derived_data:
+            await self.audit_derived_tables()
         if self.log_watchers:
             await self._audit_log_watchers(operation, version)
         if self.sink:
             failure = await self.sink.audit_copy(operation, target_block, version, self.recovery_timeout)
             self.record_audit(Promise.RECOVERS, failure)
+
+    async def audit_derived_tables(self):
+        """Demand all rows of each view and each table of calls from each server, at its watermark."""
+        requests = [("sql view", {"table": table} | VIEW_REQUEST) for table in VIEW_KEYS]
+        requests += [("calls", {"table": table} | events) for table, events in CALL_REQUESTS.items()]
+        deadline = time.monotonic() + self.recovery_timeout
+        for server, (interface, request) in itertools.product(self._servers, requests):
+            request = request | {"to_block": "watermark"}
+            while not (exchange := await self.client.run_sql(server, interface, request)).is_answered:
+                if time.monotonic() > deadline:
+                    self.record_audit(
+                        Promise.RECOVERS, f"server {server} refuses {request}: {exchange.response}"
+                    )
+                    return
+                await asyncio.sleep(0.2)
+        self.record_audit(Promise.RECOVERS, None)
 
     async def _audit_log_watchers(self, operation, version):
         """A watcher is told no watermark, so it has caught up once it holds the chain's last matching log."""
@@ -250,8 +275,9 @@ async def record_history(directory, api_urls, simulator_url, workload, api_key=N
                     tasks += map(
                         group.create_task, (sink.run_supervisor(), sink.run_faults(), sink.run_reader())
                     )
+                derived_clients = readers.list_derived_clients() if workload.has_derived_data else []
                 for server in range(len(api_urls)):
-                    for run_reader in readers.list_probes() + readers.list_clients():
+                    for run_reader in readers.list_probes() + readers.list_clients() + derived_clients:
                         generator = random.Random(f"{workload.seed} {server} {run_reader.__name__}")
                         tasks.append(group.create_task(run_reader(server, generator)))
                 if workload.has_log_watchers:
@@ -273,5 +299,7 @@ async def record_history(directory, api_urls, simulator_url, workload, api_key=N
             if head_block is not None:
                 await recorder.audit_export(Promise.RECOVERS, head_block)
             await recorder.chain.take_sample()
-        truth = await download_truth(recorder.chain.control, recorder.client.watermark_hashes)
+        truth = await download_truth(
+            recorder.chain.control, recorder.client.watermark_hashes, workload.has_derived_data
+        )
         (directory / TRUTH_FILE_NAME).write_bytes(msgspec.msgpack.encode(truth))

@@ -134,6 +134,12 @@ class Scenario:
     def get_finalized_block(self):
         return max(status["finalized_block"] or 0 for status in self.recorder.client.statuses.values())
 
+    def get_saved_block(self):
+        """The highest finalized block through which a server has reported all fields of the events."""
+        statuses = self.recorder.client.statuses.values()
+        frontier = "transaction_frontier" if self.recorder.has_derived_data else "finalized_block"
+        return max(min(status["finalized_block"] or 0, status[frontier] or 0) for status in statuses)
+
     def count_rollbacks(self):
         return sum(node.count_rollbacks() for node in self.deployment.nodes)
 
@@ -156,7 +162,7 @@ class Scenario:
 
     async def audit_durability(self, promise=Promise.DURABLE, clears_caches=False):
         """Kill every node, and demand what was reported as saved while the provider is down."""
-        saved_block = self.get_finalized_block()
+        saved_block = self.get_saved_block()
         with self.record_fault("kill node", self.deployment.indexes):
             self.kill_nodes()
         async with self.chain.hold_outage("http"):
@@ -275,6 +281,16 @@ async def poll_across_reorg(scenario):
     await get_page(request | {"cursor": page.response["poll_cursor"]})
 
 
+async def read_derived_data_across_reorg(scenario):
+    """Have each server hold views and calls of the blocks that a reorg then abandons, and read them again."""
+    await scenario.wait_for_head()
+    await scenario.recorder.audit_derived_tables()
+    await scenario.chain.apply_action("deep")
+    await scenario.wait_for_head()
+    await scenario.recorder.audit_derived_tables()
+    await scenario.recorder.audit_export(Promise.RECOVERS, "watermark")
+
+
 async def wait_for_answers(scenario, interfaces):
     async with asyncio.timeout(START_TIMEOUT_SECONDS):
         while not interfaces <= scenario.recorder.client.answered_interfaces:
@@ -315,7 +331,14 @@ async def fail_during_recheck(scenario, requests_per_second):
 async def start_scenario(directory, workload, settings, **options):
     """Record from the first start. `settings` override `CHAIN_SETTINGS`; `options` are for `Deployment`."""
     with contextlib.ExitStack() as cleanups:
-        deployment = Deployment(cleanups, directory, workload.seed, CHAIN_SETTINGS | settings, **options)
+        deployment = Deployment(
+            cleanups,
+            directory,
+            workload.seed,
+            CHAIN_SETTINGS | settings,
+            has_derived_data=workload.has_derived_data,
+            **options,
+        )
         async with record_history(
             directory, deployment.api_urls, deployment.simulator.url, workload, deployment.api_key
         ) as recorder:
@@ -325,11 +348,16 @@ async def start_scenario(directory, workload, settings, **options):
             yield Scenario(deployment, recorder, workload.seed)
 
 
-async def run_random_faults(directory, seed, fault_count, settings, **options):
+async def run_random_faults(directory, seed, fault_count, settings, has_derived_data, **options):
     """A rate limit stretches the backfill. It ends after a third of the faults."""
     settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": 30} | settings
     async with start_scenario(
-        directory, create_long_workload(seed), settings, changes_config=True, is_public=False, **options
+        directory,
+        create_long_workload(seed, has_derived_data),
+        settings,
+        changes_config=True,
+        is_public=False,
+        **options,
     ) as scenario:
         faults, stop = [], asyncio.Event()
         config_changes = asyncio.create_task(

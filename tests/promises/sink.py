@@ -16,8 +16,17 @@ from psycopg.sql import SQL, Identifier
 
 from chainfill.testbed.postgres import PostgresServer
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess, ProcessExitedError
+from tests.promises.derived import convert_call_row
 from tests.promises.formats import convert_table_row
-from tests.promises.history import ROW_FIELDS, Audit, Fault, SinkSnapshot, SinkTable, create_row
+from tests.promises.history import (
+    ROW_FIELDS,
+    Audit,
+    Fault,
+    SinkSnapshot,
+    SinkTable,
+    create_group_row,
+    create_row,
+)
 from tests.promises.node import apply_to_processes
 from tests.promises.promises import SINK_PAUSE_SECONDS, Promise
 
@@ -25,6 +34,7 @@ MEAN_FAULT_INTERVAL_SECONDS = 12
 MEAN_SNAPSHOT_INTERVAL_SECONDS = 0.5
 SNAPSHOT_BLOCK_COUNT = 300
 """More than the deepest reorg. The rows of earlier blocks are only counted, except in an audit."""
+ALL_BLOCKS = 1 << 62
 FOLLOWER_LOG_MARKERS = ("watermark", "retrying", "Cannot write", "Traceback")
 """A sink may exit only because a server is down at its start, which is before it logs any of these."""
 
@@ -34,9 +44,25 @@ def read_table(connection, identifier, watermark, from_block):
     query = SQL("SELECT * FROM {} WHERE block_number >= {}").format(identifier, from_block)
     rows = []
     for row in connection.execute(query):
+        if "call_error" in row:
+            rows.append(convert_call_row(row))
+            continue
         item = convert_table_row(row | {"block_timestamp": row["block_timestamp"].astimezone(UTC)})
         rows.append(create_row(item | {"lower_case_args": item["args"]}, ROW_FIELDS["postgres"]))
     return SinkTable(-1 if watermark is None else watermark, row_count, sorted(rows))
+
+
+def read_views(connection, chain):
+    views = {}
+    for view in connection.execute("SELECT * FROM chainfill.views WHERE chain = %s", [chain]).fetchall():
+        rows = connection.execute(SQL("SELECT * FROM {}").format(Identifier(chain, view["table_name"])))
+        groups = sorted(
+            create_group_row(*(value for name, value in row.items() if name != "_chainfill_group_id"))
+            for row in rows
+        )
+        watermark = -1 if view["watermark"] is None else view["watermark"]
+        views[view["table_name"]] = SinkTable(watermark, len(groups), groups)
+    return views
 
 
 def read_snapshot(url, chain, block_count):
@@ -55,6 +81,7 @@ def read_snapshot(url, chain, block_count):
                 name: read_table(connection, Identifier(chain, name), watermark, from_block)
                 for name, watermark in watermarks.items()
             },
+            views=read_views(connection, chain) if block_count == ALL_BLOCKS else {},
             from_block=from_block,
             watermark=-1 if status["watermark"] is None else status["watermark"],
             finalized_block=status["finalized_block"],
@@ -157,14 +184,17 @@ class SinkConsumer:
 
         def is_current(snapshot):
             return (
-                snapshot and snapshot.watermark >= target_block and snapshot.config_version == config_version
+                snapshot
+                and snapshot.watermark >= target_block
+                and snapshot.config_version == config_version
+                and all(view.watermark >= target_block for view in snapshot.views.values())
             )
 
         async with self._fault_lock:
             deadline = time.monotonic() + timeout
             while time.monotonic() < deadline:
                 status = await self._read_snapshot(block_count=-1)
-                if is_current(status) and is_current(copy := await self._read_snapshot(1 << 62)):
+                if is_current(status) and is_current(copy := await self._read_snapshot(ALL_BLOCKS)):
                     copy.operation = operation
                     self._history.append(copy)
                     return None

@@ -131,9 +131,8 @@ def create_groups(total):
 
 
 def create_view_groups(total):
-    return create_page(
-        99, [create_group_row("0xa6", 6, 1, total, 6, 6)], 6, {"sum": "args.amount"}, interface="view"
-    )
+    request = {"table": "pool_totals", "sum": "args.amount"}
+    return create_page(99, [create_group_row("0xa6", 6, 1, total, 6, 6)], 6, request, interface="view")
 
 
 def create_snapshot(pool_rows, added_rows, watermarks=(10, 10), **fields):
@@ -212,6 +211,15 @@ CASES = {
     "log between two polls": ([create_poll(98, OLD[:2]), create_poll(99, OLD[3:])], Promise.COMPLETE),
     "log in two polls": ([create_poll(98, OLD[:2]), create_poll(99, OLD[1:])], Promise.COMPLETE),
     "poll confirms abandoned logs": ([create_poll(99, OLD), create_poll(106, [])], Promise.FRESH),
+    "late removal": ([create_poll(99, OLD), create_poll(106, [], OLD[-1:])], None),
+    "late removal with an abandoned log": (
+        [create_poll(99, OLD), create_poll(106, OLD[-1:], OLD[-1:])],
+        Promise.FRESH,
+    ),
+    "poll after a late removal": (
+        [create_poll(99, OLD), create_poll(106, [], OLD[-1:]), create_poll(107, [])],
+        Promise.FRESH,
+    ),
     "proven above rechecked": (
         [create_status(0, 10, "old", 11, proven_block=6, rechecked_block=5)],
         Promise.ASSURED,
@@ -276,7 +284,7 @@ CASES = {
     "right group": ([create_groups(6)], None),
     "wrong group": ([create_groups(12)], Promise.COMPLETE),
     "right view": ([create_view_groups(6)], None),
-    "wrong view": ([create_view_groups(12)], Promise.COMPLETE),
+    "wrong view": ([create_view_groups(12)], Promise.VIEW),
     "overload": ([create_refusal(503, code="unavailable")], None),
     "overload without Retry-After": (
         [

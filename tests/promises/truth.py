@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from tests.promises.configs import INITIAL_START_BLOCK, is_in_initial_config
+from tests.promises.derived import TRANSACTION_SOURCE
 from tests.promises.filters import Condition, apply_condition, get_filter_values
 from tests.promises.history import ROW_FIELDS, Row, create_row
 
@@ -77,7 +78,7 @@ class Truth(msgspec.Struct):
     """Responses with HTTP 200 that the simulator made wrong."""
 
 
-async def download_truth(control, block_hashes):
+async def download_truth(control, block_hashes, has_transactions=False):
     """`control` is a `SimulatorControl` of a paused chain."""
     reorgs = msgspec.convert((await control.get("/reorgs"))["reorgs"], list[Reorg])
     status = await control.get()
@@ -91,7 +92,13 @@ async def download_truth(control, block_hashes):
     early_addresses = {child["address"] for child in early_children}
     for index, branch in branches.items():
         await _download_items(
-            control, early_addresses, branch, index, branch.fork_block + 1, branch.head_block
+            control,
+            early_addresses,
+            branch,
+            index,
+            branch.fork_block + 1,
+            branch.head_block,
+            has_transactions,
         )
     blocks_by_hash = {}
     for block_hash in block_hashes:
@@ -101,20 +108,28 @@ async def download_truth(control, block_hashes):
     return Truth(branches, reorgs, blocks_by_hash, (await control.get("/counters"))["faults_injected"])
 
 
-async def _download_items(control, early_addresses, branch, branch_index, first_block, last_block):
+async def _download_items(
+    control, early_addresses, branch, branch_index, first_block, last_block, has_transactions
+):
     scope = {"branch": branch_index, "from_block": first_block, "to_block": last_block}
     if (
         first_block < last_block
         and (await control.get("/truth", **scope))["event_count"] > EVENTS_PER_DOWNLOAD
     ):
         middle = (first_block + last_block) // 2
-        await _download_items(control, early_addresses, branch, branch_index, first_block, middle)
-        await _download_items(control, early_addresses, branch, branch_index, middle + 1, last_block)
+        await _download_items(
+            control, early_addresses, branch, branch_index, first_block, middle, has_transactions
+        )
+        await _download_items(
+            control, early_addresses, branch, branch_index, middle + 1, last_block, has_transactions
+        )
         return
-    events = (await control.get("/events", **scope))["events"]
+    events = (await control.get("/events", transactions=str(has_transactions).lower(), **scope))["events"]
     logs = (await control.get("/events", raw="true", **scope))["events"]
     children = {child["address"]: child for child in (await control.get("/children", **scope))["children"]}
     for event, log in zip(events, logs, strict=True):
+        if event["source"] != TRANSACTION_SOURCE:
+            event["transaction"] = None
         branch.events.append(create_item(log | event, EVENT_ROW_FORMATS, early_addresses))
         for value in event["args"].values():
             child = children.get(value)

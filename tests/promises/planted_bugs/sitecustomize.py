@@ -1,6 +1,6 @@
 """Removes one safeguard from every process that has this directory on PYTHONPATH.
 
-Python imports `sitecustomize` at start-up. PLANTED_BUG names one of this module's functions.
+Python imports `sitecustomize` at start-up. PLANTED_BUG names some of this module's functions.
 COLLECTION_INTERVAL_SECONDS replaces the hour that garbage collection waits, so that a run sees it delete.
 `mock.patch` raises on a name that no longer exists, and the marker file is then not created.
 """
@@ -103,10 +103,36 @@ def report_empty_replicas_healthy():
     )
 
 
+def keep_view_layers():
+    """A view's layers stay valid when their events change."""
+    replace("chainfill.query.views.maintained_view.MaintainedView._find_change", lambda *_: None)
+
+
+def keep_call_rows():
+    """The results of calls stay when their events change."""
+    from chainfill.metastore.derived import find_changed_blocks
+
+    replace(
+        "chainfill.metastore.derived.find_changed_blocks",
+        lambda identity, change: (
+            find_changed_blocks(identity, change) if identity.transaction_fields else None
+        ),
+    )
+
+
+def join_first_transaction():
+    """Each event gets the fields of the first transaction of its page."""
+    from chainfill.model.transactions.rows import find_rows
+
+    replace(
+        "chainfill.query.transactions.join.find_rows", lambda *arguments: find_rows(*arguments).clip(max=0)
+    )
+
+
 # The sandboxed SQL processes start without these variables.
 if interval := os.environ.get("COLLECTION_INTERVAL_SECONDS"):
     replace("chainfill.metastore.object_keys.MAX_SNAPSHOT_AGE_SECONDS", float(interval))
-if bug_name := os.environ.get("PLANTED_BUG"):
+for bug_name in os.environ.get("PLANTED_BUG", "").split():
     globals()[bug_name]()
 if marker_path := os.environ.get("PLANTED_BUG_MARKER"):
     Path(marker_path).touch()
