@@ -75,6 +75,10 @@ class DerivedTimeline(Struct, frozen=True):
     def list_gaps(self, first_block: int, last_block: int) -> list[tuple[int, int]]:
         return BlockSet(self.ranges).list_gaps(first_block, last_block) if first_block <= last_block else []
 
+    def list_stored_ranges(self, first_block: int, last_block: int) -> list[tuple[int, int]]:
+        clipped = ((max(first, first_block), min(last, last_block)) for first, last in self.ranges)
+        return [(first, last) for first, last in clipped if first <= last]
+
     def slice_blocks(self, first_block: int, last_block: int) -> "DerivedTimeline":
         """Keep only the pages that intersect the range."""
         pages = self.get_pages(first_block, last_block)

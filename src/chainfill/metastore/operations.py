@@ -272,10 +272,12 @@ class AppendDerivedRows:
 
 @dataclass(frozen=True)
 class DiscardDerivedRows:
-    """Remove the blocks of a lost object from a timeline, so that they are fetched again."""
+    """Remove blocks from a timeline, so that they are fetched again."""
 
     key: str
     ranges: tuple[tuple[int, int], ...]
+    may_be_wrong: bool = False
+    """Consumers are then told, since the new rows can't be compared with these."""
 
 
 TimestampOperation = AppendTimestamps | CompactTimestamps | InvalidateTimestamps
@@ -502,7 +504,9 @@ def _build_derived_mutations(
     else:
         save = SaveDerivedPages(operation.key, state.derived[operation.key].identity, (), operation.ranges)
         specs = (spec for item in state.query_definitions for spec in list_timeline_specs(item))
-        are_changed = any(spec.key == operation.key and spec.is_volatile for spec in specs)
+        are_changed = any(
+            spec.key == operation.key and (spec.is_volatile or operation.may_be_wrong) for spec in specs
+        )
         first_block, last_block = operation.ranges[0][0], operation.ranges[-1][1]
     change = Change(ChangeReason.REPAIR, first_block - 1, last_block, save.identity.parts)
     return [*_publish_changes([change] if are_changed else []), save]

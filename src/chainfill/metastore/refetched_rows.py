@@ -16,6 +16,7 @@ from chainfill.metastore.config_changes import (
 )
 from chainfill.metastore.copy_origins import CopyOrigin
 from chainfill.metastore.coverage import get_start_block
+from chainfill.metastore.derived import find_unused_timelines, get_transaction_spec
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.metastore.shared_logs import add_timestamp_changes
 from chainfill.metastore.source_dependencies import find_used_fingerprints
@@ -67,7 +68,26 @@ def find_proposal_changes(state: ChainState, proposed: ChainDefinition) -> list[
         if versions and saved_block < MAX_BLOCK:
             change = create_part_change([part], part, saved_block + 1, part.events)
             changes.append(replace(change, kind=None, versions=frozenset(versions)))
-    return changes
+    return changes + _list_discarded_transactions(state, new, retained)
+
+
+def _list_discarded_transactions(
+    state: ChainState, new: ChainDefinition, retained: Mapping[str, ChainDefinition]
+) -> list[Change]:
+    """A repair discards the fields that no config uses, and `new` may then fetch other values."""
+    spec = get_transaction_spec(new)
+    if spec is None or spec.key not in find_unused_timelines(state.derived, state.query_definitions):
+        return []
+    timeline = state.derived[spec.key]
+    gaps = timeline.list_gaps(spec.start_block, MAX_BLOCK)
+    versions = frozenset(
+        version
+        for version, definition in retained.items()
+        if (previous := get_transaction_spec(definition)) and previous.key == spec.key
+    )
+    if not (timeline.revision and gaps and versions):
+        return []
+    return [Change(ChangeReason.CONFIG, gaps[0][0] - 1, sources=spec.identity.parts, versions=versions)]
 
 
 def _map_parts(definition: ChainDefinition, source: Source | None = None) -> _Parts:

@@ -122,6 +122,9 @@ def list_call_updates(
     if cursor is not None and (previous := state.find_definition(cursor.config_version)):
         changes = list_data_changes(state, cursor.position, cursor.config_version)
         changes += state.list_lost_blocks(cursor.position, cursor.to_block or 0)
+        end_block = definition.end_block
+        if end_block is not None and (previous.end_block is None or end_block < previous.end_block):
+            changes.append(Change(ChangeReason.CONFIG, end_block))  # The timelines keep their keys.
         previous_keys = {table: table.get_spec(previous).key for table in list_call_tables(previous)}
     frontiers = dict(
         zip((spec.key for spec in list_timeline_specs(definition)), next_cursor.frontiers, strict=True)

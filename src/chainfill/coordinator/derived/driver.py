@@ -7,7 +7,7 @@ from functools import partial
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.derived.activation import would_lower_frontier
-from chainfill.coordinator.derived.runner import RunnerContext, TimelineRunner
+from chainfill.coordinator.derived.runner import Ranges, RunnerContext, TimelineRunner
 from chainfill.ingest.derived import RowFetcher
 from chainfill.metastore.derived import TimelineSpec, get_transaction_spec, list_timeline_specs
 from chainfill.metastore.operations import AppendDerivedRows, DiscardDerivedRows
@@ -15,6 +15,7 @@ from chainfill.metastore.preconditions import PendingEntry, add_operation
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.timestamp_requests import TimestampRequest
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.query.scan.scanner import Scanner
 from chainfill.storage import BlobStore
 from chainfill.storage.derived_pages import DerivedReader
@@ -122,12 +123,27 @@ class DerivedDriver:
         )
 
     async def _repair_rows(self, request: RepairRequest) -> None:
+        if request.object_key is None:
+            await self._repair_range(request.first_block, request.last_block)
+            return
         for key, (runner, _) in list(self._runners.items()):
-            if request.object_key is None:
-                await runner.refetch_blocks(request.first_block, request.last_block, is_damaged=False)
-            else:
-                for blocks in self._find_ranges(key, request.object_key):
-                    await runner.refetch_blocks(*blocks, is_damaged=True)
+            for blocks in self._find_ranges(key, request.object_key):
+                await runner.refetch_blocks(*blocks, is_damaged=True)
+
+    async def _repair_range(self, first_block: int, last_block: int) -> None:
+        """Rows that can't be fetched now are discarded: those of earlier configs, and above the watermark."""
+        for key in dict.fromkeys([*self._state.derived.keys() - self._runners.keys(), *self._runners]):
+            ranges: Ranges = []
+            if key in self._runners:
+                ranges = await self._runners[key][0].refetch_blocks(first_block, last_block, is_damaged=False)
+            elif timeline := self._state.derived.get(key):
+                end_block = MAX_BLOCK if timeline.identity.is_ordered else last_block
+                ranges = timeline.list_stored_ranges(first_block, end_block)
+            if ranges:
+                await self._discard_rows(DiscardDerivedRows(key, tuple(ranges), may_be_wrong=True))
+
+    async def _discard_rows(self, operation: DiscardDerivedRows) -> None:
+        await self._committer.commit(lambda: [operation] if operation.key in self._state.derived else [])
 
     def _update_runners(self) -> None:
         definitions = self._state.query_definitions

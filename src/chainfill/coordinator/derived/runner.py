@@ -131,18 +131,22 @@ class TimelineRunner:
                 continue
             return
 
-    async def refetch_blocks(self, first_block: int, last_block: int, is_damaged: bool) -> None:
-        """Replace the stored rows of the range. Consumers are told if they may differ."""
+    async def refetch_blocks(self, first_block: int, last_block: int, is_damaged: bool) -> Ranges:
+        """Replace the stored rows of the range. Consumers are told if they may differ.
+
+        Return the stored blocks that are left because the watermark has fallen below them.
+        """
         failure_count = 0
-        while (watermark := self._get_watermark()) is not None:
-            gaps = BlockSet(self._get_timeline().list_gaps(first_block, last_block))
-            if not (ranges := gaps.list_gaps(first_block, min(last_block, watermark))):
-                return
+        while True:
+            timeline, watermark = self._get_timeline(), self._get_watermark()
+            end_block = -1 if watermark is None else min(last_block, watermark)
+            if not (ranges := timeline.list_stored_ranges(first_block, end_block)):
+                return timeline.list_stored_ranges(first_block, last_block)
             if failure_count >= MAX_REFETCH_ATTEMPTS and not is_damaged:
                 logger.warning(
                     "The repair keeps the stored %s from block %d on", self.spec.label, first_block
                 )
-                return
+                return []
             failure_count += 1
             async with self._guard_step(ranges[0][0]):
                 if (step := await self._read_step(ranges[:1])) and await self._replace_rows(step, is_damaged):
@@ -192,7 +196,10 @@ class TimelineRunner:
         return self._list_open_blocks([(0, self._get_history_end())]), BACKGROUND_PRIORITY
 
     def _choose_ordered_blocks(self) -> tuple[Ranges, int]:
-        gaps = self._get_timeline().list_gaps(self.spec.start_block, self._get_watermark() or -1)[:1]
+        watermark = self._get_watermark()
+        gaps = self._get_timeline().list_gaps(self.spec.start_block, -1 if watermark is None else watermark)[
+            :1
+        ]
         if gaps and gaps[0][0] > self._get_history_end():
             return gaps, 0
         if time.monotonic() < self._request_deadline:
