@@ -2,7 +2,8 @@
 
 The other endpoints join a read that is slow, whose logs are rejected, or that has no receipts. A result
 without receipts is used only once every other endpoint has none either, is silent, or has failed to supply
-them for `PROOF_WAIT_SECONDS`.
+them for `PROOF_WAIT_SECONDS`. An endpoint whose receipts are always late, and have never differed from the
+results that waited for them, gets only `TRIAL_SECONDS`: longer waits would refuse the head for good.
 """
 
 import asyncio
@@ -32,6 +33,8 @@ SILENCE_SECONDS = 6.5
 """An endpoint that answers no call for this long is down. A first attempt may time out meanwhile."""
 TRIAL_SECONDS = 2.5
 """The same for one that has been down since. The last confirmation lasts a little longer."""
+MAX_LATE_SECONDS = 30.0
+"""Of successive waits above `TRIAL_SECONDS`, after which an endpoint is persistently late."""
 PROBE_SECONDS = 0.5
 """Between the calls that show whether an awaited endpoint still answers."""
 MIN_BACKOFF_SECONDS = 4.0
@@ -50,9 +53,18 @@ class _ReceiptsBackoff:
     end_time: float = -math.inf
     absent_block: float = math.inf
     """The endpoint was silent or lagged at this block, so the backoff ends when it is back at the head."""
+    late_seconds: float = 0.0
+    has_refuted_logs: bool = False
 
-    def record_receipts(self) -> None:
+    @property
+    def is_persistently_late(self) -> bool:
+        return self.late_seconds >= MAX_LATE_SECONDS and not self.has_refuted_logs
+
+    def record_receipts(self, waited_seconds: float, refutes_logs: bool) -> None:
         self.seconds, self.end_time, self.absent_block = 0.0, -math.inf, math.inf
+        self.has_refuted_logs |= refutes_logs
+        change = waited_seconds if waited_seconds > TRIAL_SECONDS else -TRIAL_SECONDS
+        self.late_seconds = min(max(0.0, self.late_seconds + change), MAX_LATE_SECONDS)
 
     def record_failure(self, now: float, waited_seconds: float = 0, absent_block: float = math.inf) -> None:
         self.absent_block = absent_block
@@ -74,6 +86,8 @@ class _Race:
     is_urgent: asyncio.Event = field(default_factory=asyncio.Event)
     """The other endpoints start at once, since the first will not supply receipts."""
     unverified: dict[int, HeadLogs] = field(default_factory=dict)
+    wait_start_time: float = math.inf
+    """When the first of them arrived."""
     rejection: RejectedLogsError | None = None
     rejected_indexes: set[int] = field(default_factory=set)
 
@@ -155,9 +169,14 @@ class HeadFallback:
                 continue
             if not result.lacks_receipts:
                 if result.needed_receipts:
-                    self._backoffs[index].record_receipts()
+                    refutes_logs = not all(
+                        have_equal_rows(result.logs, other.logs) for other in race.unverified.values()
+                    )
+                    waited_seconds = max(0.0, time.monotonic() - race.wait_start_time)
+                    self._backoffs[index].record_receipts(waited_seconds, refutes_logs)
                 return result
             race.unverified[index] = result
+            race.wait_start_time = min(race.wait_start_time, time.monotonic())
             if not result.has_skipped_receipts:
                 self._backoffs[index].record_failure(time.monotonic())
         return None
@@ -176,14 +195,15 @@ class HeadFallback:
             race.reads[index] = asyncio.create_task(self._hedge_read(race, request, index))
 
     async def _watch_endpoint(self, race: _Race, index: int) -> None:
-        """Return once the endpoint is silent, or has had `PROOF_WAIT_SECONDS` to supply its receipts."""
+        """Return once the endpoint is silent, or has had its time to supply its receipts."""
         client, backoff, last = self._clients[index], self._backoffs[index], race.request.headers[-1]
         is_still_absent = client.limits.lowest_head <= backoff.absent_block < math.inf
         timeout = TRIAL_SECONDS if is_still_absent else SILENCE_SECONDS
+        max_seconds = TRIAL_SECONDS if backoff.is_persistently_late else PROOF_WAIT_SECONDS
         start_time, loop = time.monotonic(), asyncio.get_running_loop()
         has_block, silence = False, asyncio.timeout(timeout)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(PROOF_WAIT_SECONDS), silence:
+            async with asyncio.timeout(max_seconds), silence:
                 while True:
                     await asyncio.sleep(PROBE_SECONDS)
                     with contextlib.suppress(RpcError):
