@@ -80,7 +80,6 @@ async def test_tables_hold_the_events_with_types_and_finality(server, leader):
     assert await fetch_rows(server, "SHOW TABLES") == [
         ["test", "Factory_PoolCreated"],
         ["test", "Pool_Swap"],
-        ["test", "children"],
         ["test", "events"],
     ]
     joined = "SELECT pool, count(*) FROM pool_swap s JOIN factory_poolcreated ON s.address = pool GROUP BY 1"

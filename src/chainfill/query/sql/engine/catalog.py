@@ -20,7 +20,9 @@ from chainfill.query.sql.messages import References
 
 TABLE_LIST_QUERY = f"""
     SELECT table_schema AS chain, table_name AS name FROM information_schema.tables
-    WHERE table_catalog = '{CATALOG}' AND table_schema <> '{UNION_SCHEMA}' ORDER BY ALL"""
+    WHERE table_catalog = '{CATALOG}' AND table_schema <> '{UNION_SCHEMA}' AND table_name <> 'children'
+    ORDER BY ALL"""
+"""Without `children`: clients take each listed table but `events` for one that a sink copies."""
 _CATALOG_NAMES = frozenset({CATALOG, "temp", "system"})
 
 
