@@ -90,3 +90,24 @@ def test_repetition_with_more_logs_in_a_block_shows_that_block():
     excerpt = build_ledger([20]).choose_excerpt(0, {0: LIMITS})
     assert excerpt.find_unknown_block(np.arange(3, 19)) is None
     assert excerpt.find_unknown_block(np.array([3, 4, 4, 5])) == 4
+
+
+def list_suspect_blocks(ledger):
+    return sorted(excerpt.blocks.start // WIDTH for excerpt in iter(ledger.pop_suspect_excerpt, None))
+
+
+def test_saved_responses_with_the_count_of_an_incomplete_one_are_repeated_once_by_any_task():
+    earlier = build_ledger([66, 70, 66, 80, 5])
+    earlier.record_confirmation(2**40)
+    ledger = CountLedger(earlier.histories)
+    for count, expected_indexes in (66, [0, 2]), (66, []), (67, []), (5, []):
+        ledger.histories[0].record_incomplete_response(count)
+        assert list_suspect_blocks(ledger) == expected_indexes
+
+
+def test_history_retains_a_bounded_number_of_logs():
+    ledger = build_ledger([9_000, *[8_000] * 66])
+    ledger.histories[0].record_incomplete_response(9_000)
+    assert list_suspect_blocks(ledger) == []
+    ledger.histories[0].record_incomplete_response(8_000)
+    assert len(list_suspect_blocks(ledger)) == REPEATED_TIE_COUNT

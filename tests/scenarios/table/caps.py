@@ -20,7 +20,7 @@ from tests.scenarios.faults import (
     cap_range,
     cap_silently,
 )
-from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, Scenario
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITHOUT_ROOT, Scenario
 
 BURST_CHAIN = Chain(
     4_000, own=[*range(20, 4_000, 20), *[*range(2_300, 2_340)] * 30, *[3_100] * 240], other=()
@@ -71,6 +71,23 @@ class LateCaps(Fault):
         if (number + 1) % self._cut_count == 0 and len(self._counts) > 1:
             del self._counts[0]
         return CAP_ORDERS[self._order](logs, count)
+
+
+class CutTwice(Fault):
+    """A rarely used backend cuts the 30th response above `count`, and then one query for known blocks."""
+
+    def __init__(self, count):
+        self._count, self._served_ranges, self._is_done = count, [], False
+
+    def edit_logs(self, logs, call):
+        if call.route != Route.RANGE or len(logs) <= self._count or self._is_done:
+            return logs
+        self._is_done = any(
+            call.blocks[0] in blocks and call.blocks[-1] in blocks for blocks in self._served_ranges[30:]
+        )
+        self._served_ranges.append(call.blocks)
+        is_cut = self._is_done or len(self._served_ranges) == 30
+        return CAP_ORDERS["inner"](logs, self._count) if is_cut else logs
 
 
 def build_late_cap_row(name, counts, order, *faults, cut_count=3, **options):
@@ -131,6 +148,12 @@ ROWS = [
     ),
     build_late_cap_row(
         "under_a_rate_limit", [59], "partition", endpoint_options={"max_requests_per_second": 25}
+    ),
+    replace(
+        build_late_cap_row("cuts_one_response_and_a_later_repetition", [], "inner"),
+        faults=[CutTwice(47), cap_range(50)],
+        variants=WITHOUT_ROOT,
+        timeout_seconds=90,
     ),
     Scenario(
         "late_inner_cuts_one_response",

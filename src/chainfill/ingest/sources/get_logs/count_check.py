@@ -73,6 +73,8 @@ class CountCheck:
                 await _Repetition(self._client, self, excerpt).run()
                 self.ledger.record_repetition(excerpt)
                 deadline, self._awaited_response_count = 0.0, RESPONSES_PER_REPETITION
+            while (excerpt := self.ledger.pop_suspect_excerpt()) is not None:
+                await _Repetition(self._client, self, excerpt).run()
             self.ledger.record_confirmation(last_block)
 
 
@@ -126,6 +128,7 @@ class _Repetition:
     def _compare_logs(self, context: RequestContext, logs: LogBatch, blocks: range) -> bool:
         """Return whether `logs` confirm the excerpt. Raises `UnconfirmedResponseError`."""
         response, _, known_blocks = self._excerpt
+        history = self._check.ledger.histories[response.endpoint_index]
         if (number := self._excerpt.find_unknown_block(logs.block_number)) is not None:
             cause = f"its response with {response.log_count} logs has lacked a log of block {number}"
             log = build_reference_log(logs, int(logs.block_number.searchsorted(number)))
@@ -134,10 +137,13 @@ class _Repetition:
                 truncation_count=response.log_count,
                 contradiction=Contradiction(number, cause, log),
             )
+            history.clear_excerpts()
             raise self._build_error(context, cause)
         # Some endpoints leave out the last block of a range.
         if logs.block_number.searchsorted(blocks[-1]) == known_blocks.searchsorted(blocks[-1]):
             return bool(logs) or not len(known_blocks)
+        if len(logs) != context.limits.truncation_count:
+            history.record_incomplete_response(len(logs))
         if logs and len(logs) in self._partial_counts:
             self._client.report(context.permit.endpoint_index, truncation_count=len(logs))
             raise self._build_error(context, f"it now cuts its responses at {len(logs)} logs")

@@ -7,14 +7,15 @@ blocks are saved, a response therefore needs one of these:
 - A repetition without its last block with logs, which a cap would fill up with the logs that it had dropped.
 
 A cap that has risen or ended, or that only some backends have, passes the first test. It shows as a count
-that is far more frequent than its neighbours, so such a count needs a repetition too.
+that is far more frequent than its neighbours, so such a count needs a repetition too. So does the count of
+a response that has lacked known logs, also in the recent responses whose blocks are already saved.
 
 See journal/caps-that-begin-late.md.
 """
 
 import math
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -32,6 +33,10 @@ NEIGHBOUR_SHARE, MIN_NEIGHBOUR_DISTANCE = 0.05, 2
 MAX_TIE_PROBABILITY = 0.005
 MAX_RESPONSE_COUNT = 512
 """The frequencies then start anew, so that a long history does not hide a new cap."""
+MAX_RECENT_LOG_COUNT = 2**19
+"""In the excerpts that a `CountHistory` retains, at 8 bytes each."""
+MIN_CUT_COUNT = 32
+"""Smaller counts tie by chance, and are no plausible cap."""
 
 
 class AcceptedResponse(NamedTuple):
@@ -70,6 +75,10 @@ class CountHistory:
     def __init__(self) -> None:
         self.frequent_counts: set[int] = set()
         """No response with one of these has been repeated since it has become frequent."""
+        self.suspect_excerpts: list[Excerpt] = []
+        """Of responses with as many logs as an incomplete one. Any task repeats them."""
+        self._recent_excerpts: deque[Excerpt] = deque()
+        self._recent_log_count = 0
         self._frequencies: Counter[int] = Counter()
         self._checked_frequencies: Counter[int] = Counter()
         self._response_count = 0
@@ -114,6 +123,29 @@ class CountHistory:
         self.frequent_counts.discard(count)
         self._checked_frequencies[count] = self._frequencies[count]
 
+    def record_excerpt(self, excerpt: Excerpt) -> None:
+        if excerpt.response.log_count < MIN_CUT_COUNT:
+            return
+        self._recent_excerpts.append(excerpt)
+        self._recent_log_count += len(excerpt.log_blocks)
+        while (
+            self._recent_log_count > MAX_RECENT_LOG_COUNT or len(self._recent_excerpts) > MAX_RESPONSE_COUNT
+        ):
+            self._recent_log_count -= len(self._recent_excerpts.popleft().log_blocks)
+
+    def record_incomplete_response(self, count: int) -> None:
+        """A response with `count` logs has lacked known ones, and no known cap explains that."""
+        ties = [item for item in self._recent_excerpts if item.response.log_count == count]
+        self.suspect_excerpts += sorted(ties, key=lambda item: len(item.blocks))[-REPEATED_TIE_COUNT:]
+        self._recent_excerpts = deque(
+            item for item in self._recent_excerpts if item.response.log_count != count
+        )
+        self._recent_log_count -= sum(len(item.log_blocks) for item in ties)
+
+    def clear_excerpts(self) -> None:
+        """All blocks of the endpoint are fetched again."""
+        self.suspect_excerpts, self._recent_excerpts, self._recent_log_count = [], deque(), 0
+
 
 class CountLedger:
     """Belongs to one task."""
@@ -145,7 +177,16 @@ class CountLedger:
                 max(blocks.start, response.blocks.start), min(blocks.stop, response.blocks.stop)
             ):
                 start, stop = log_blocks.searchsorted((shared.start, shared.stop)).tolist()
-                self._excerpts.append(Excerpt(response, shared, log_blocks[start:stop].copy()))
+                self._excerpts.append(excerpt := Excerpt(response, shared, log_blocks[start:stop].copy()))
+                self.histories[response.endpoint_index].record_excerpt(excerpt)
+
+    def pop_suspect_excerpt(self) -> Excerpt | None:
+        """It may be of an earlier task, whose config had the endpoint at another index."""
+        for index, history in enumerate(self.histories):
+            if history.suspect_excerpts:
+                excerpt = history.suspect_excerpts.pop()
+                return excerpt._replace(response=excerpt.response._replace(endpoint_index=index))
+        return None
 
     def choose_excerpt(self, last_block: int, limits: Mapping[int, EndpointLimits]) -> Excerpt | None:
         """Return the next one to repeat before the blocks through `last_block` are saved."""

@@ -619,6 +619,9 @@ class FilterStream:
                 and not (claim.is_tail and claim.response.is_sequential),
                 is_block_truncation=claim.response.has_single_block,
             )
+            if self._count_check is not None and not is_truncation:
+                history = self._count_check.ledger.histories[claim.response.endpoint_index]
+                history.record_incomplete_response(claim.response.log_count)
         is_refuted = any(claim.response.query is query for claim in refuted)
         if batch.is_forward and not is_refuted:
             self._failed_endpoints = 0
