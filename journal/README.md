@@ -146,6 +146,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Review of the fault tests that changed with the backfill](review-of-backfill-tests.md)
 - [Tests that changed with the verification redesign](review-of-changed-tests.md)
 - [Review of the tests that changed with the block tree](review-of-head-tests.md)
+- [Review of the tests that changed with the fixes of known losses](review-of-changed-tests.md)
 - [The table of provider scenarios](scenario-table.md)
 - [The simulator: 2 billion logs with no storage](simulator.md)
 - [Campaigns of the new verification](verification-campaigns.md)

@@ -59,7 +59,7 @@ In virtual time and without the recheck, with one to three caps of 33 to 71 logs
 | Caps that begin and rise | 37 | 1 wrong: 63 logs for five responses, and then 69 |
 | A late cap on 30% or 60% of the calls | 28 | 2 wrong, 1 repaired, and 2 still fetching again after 60 s |
 
-The wrong ones were not traced. They fit the undecidable kind, since counts this small tie often by chance. Seed 165375787 was exact in 5 of 5 runs with real processes.
+Those seeds were not kept. [A second sweep](review-of-changed-tests.md#late-caps) traced one run of each family: one was decidable, and is fixed. Seed 165375787 was exact in 5 of 5 runs with real processes.
 
 ## Requests that hang
 

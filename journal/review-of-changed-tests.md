@@ -1,30 +1,49 @@
-# Tests that changed with the verification redesign
+# Review of the tests that changed with the fixes of known losses
 
-An independent tester (a model) compared the tests that their authors changed after 311ec84 with their earlier form. The rows of `tests/scenarios` had their own review.
+By an independent tester (a model), who wrote none of the changes. It covers the changed and deleted tests since 0344e7bc. The three fixes below are the tester's own, and nobody else has reviewed them.
 
-## Weaker
+## Reads of `latest` behind honest providers
 
-| Change | What it hid | Now |
-|---|---|---|
-| The cost tests of the range fetcher subtract admission's calls, where they subtracted a fixed 2,304 to 2,324 | Two of them spend 3,722 and 3,782 calls on admission, which reads 2,048 headers at both ends of an empty run | Bounded again, at that documented cost. The earlier bound is missed |
-| The campaign's malformed logs run on a chain without a root (2b8e1fba) | Its reason holds for `data` only. Under a real root, a null `transactionHash` or `transactionIndex` of an unrelated log does no harm. Its `logIndex` of 2^64 - 1 stalls the head, although the receipts as served reproduce the root: they are sorted first, so that the root proves the stored order | A stall that names a setting, where 311ec84 read no root. Open |
-| The campaign's endpoint without old headers has `history_start_block` (4f980f96) | Without the key that endpoint was exact, and now stalls | [Deliberate](endpoint-admission.md). The scenarios have both forms. The campaign no longer mixes the form without the key with other faults |
-| `test_replacement_machine_with_an_outdated_file_reverts_nothing` is gone | Without any `apply`, that file now reverts the config | Deliberate, and in the manual. The table had no row for an edited node that is replaced, and has one now |
-| `test_key_rotation` needs an `apply`, and `test_pruned_addition` a `start_block` | Both went on without | Deliberate. Each still asserts its outcome |
-| `test_receipts_refused_in_unknown_words…` no longer asserts `supports_receipts == False` | One block at the head no longer sets it | Not restored. It affects only the number of calls |
+`chainfill run` behind scripted nodes with 2 s blocks. Of 240 reads in 120 s with `timeout=2`, the table has those that were answered. One run each, at a load of 80 to 170 on 32 cores.
 
-## As strict
+| Provider | 311ec84 | Before this review | Now |
+|---|---|---|---|
+| One of four backends is 1.5 s late, a reorg every 6 s or 20 s, timestamps from the clock | 240 | 240 | |
+| The same every 6 s, with timestamps that follow from the block numbers | 75 | 19 | **Open** |
+| One of two backends is 12 s late, a reorg every 30 s | 204 | 193 | |
+| A prompt endpoint without receipts, beside one with receipts that is 8 s late | 240 | 8 | 208 |
 
-- **A restart fetches no saved range again.** `test_crash_recovery.py` is unchanged, and runs with the recheck on. `recheck = false` is in two tests that count the logs of a config change.
-  One of them had the block check off for the same reason, and the other is new.
-- **`test_consumer_simulation`** gained the leader's step that clears `unchecked_blocks`. No assertion changed. The old file fails 2 of 40 seeds on the new source, with a refusal and no wrong row, and 0 of 40 at 311ec84.
-  The rule that sets those marks is as it was. The new file passes 80 of 80.
-- **`test_config_starts.py`** runs each sequence with 36 edits, and also checks the warning. What it lacks are the cases of the merge.
-- **`is_witness_query`** exempts admission's padded queries in two tests. A repeated query of the saved source still fails. The exempt ones return 2,666 logs where the source has 300, under a limit of 3,500.
-- **`test_quorum_survives_the_loss_of_a_machine_during_the_restart_of_another`** demands more than the script that it replaces, but only of etcd. That script, waiting for either kind of rejoin, passes with all roles.
-  The change that it tests [let two members share an id](etcd-three-peer-rejoin.md), which is fixed.
+The second row is the 10 s of [case 6](undecidable-branches.md#6-all-samples-miss-a-backend), with reorgs that follow faster than that. It was not traced why 311ec84 answers more of them.
 
-## Not checked before
+The last row was a regression: each block waited for the late receipts. An endpoint is now awaited for only 2.5 s once its successive long waits add up to 30 s, unless its receipts have ever refuted
+the other's logs (`test_late_receipts.py`). The price: if the prompt endpoint begins to alter logs only after that, they are served until the recheck. 311ec84 never waited for receipts there.
 
-The promise checker had no log filter, and did not read `rechecked_block` or `proven_block`. In its first run with them, no fault fell into a recheck: config changes and bursts never left the workers
-idle for 45 s. `run` now ends with faults that wait for it.
+## Verdicts
+
+| Change | Verdict |
+|---|---|
+| Lower readable shares in `test_head_simulation.py` | Accepted. The old bounds rested on rules that served abandoned blocks. The new ones are within 0.11 of the measured means (0.61, 0.44, 0.61), and the table above has the cost |
+| The catch-up behind a barely faster provider is confirmed from 65 s on | Accepted: case 7. The test of a stopped backend now has forks of up to 1,500 blocks |
+| The row `("probe", 0)` of `test_follower.py` was deleted | Restored as an expected failure, since it is a known wrong answer. 311ec84 also confirms that branch, from its second poll |
+| `is_refused`, and the rows of `test_fork_choice.py` | Stricter |
+| The campaign waits for a served block before it pauses a stuck fork | Accepted. A wrongly served block ends the wait too, and the comparison follows. A refusal is still a stall. The idle chain is case 9 |
+| `test_extended_source.py` has no total for repetitions | Weaker for cost only. Each response is exempt once, so fetching the 34,000 saved events again still fails |
+| The calls of admission: from 200 to about 2,000 beyond 1%, and from 48 to 193 in `test_gap_search.py` | Weaker, for a real rise in cost, which finds holes that the budget had skipped. No assertion about events changed |
+| Scenario rows | Each changed expectation is stricter. The deleted tests of `test_cap_order.py` are rows now |
+| `SHOW TABLES` was expected to list `children` | Reverted. A script that compares each listed table with the PostgreSQL copy failed, since no sink copies it |
+| Lookups, SQL and fairness | Moved names and fixtures. No assertion about a result is weaker |
+
+## Late caps
+
+Caps of 33 to 71 logs among responses of about 70, in virtual time and without the recheck: 15 runs with a cap on 30% or 60% of the calls, and 35 with a rising cap.
+
+**On a share of the calls: one wrong, and decidable.** Nine accepted responses had been cut to 66 logs, which is not frequent among such counts. Then a repetition with 66 logs lacked known ones.
+That showed the cap, but only the repetition was retried. Now a response that lacks known logs has up to three recent responses with its count repeated, also saved ones, and a new log there has all blocks fetched again.
+That run is exact, and so is `caps/late_inner_cuts_one_response_and_a_later_repetition`, which had wrong reads. A worker retains 512 excerpts or 4 MiB for each endpoint, and none of a count below 32.
+
+**Rising: one had wrong reads, and was repaired.** Its cap was 62 for five responses, and then 65. Its calls were not traced. Until a cut response is read again, these two answer alike:
+
+- Honest: no cap, and those five ranges have just the 62 logs that were sent, which ties by chance among counts of about 70.
+- Faulty: the cap has dropped inner logs of them, and the larger responses that follow exceed it.
+
+Only a second read of those blocks differs, and any response could be one of them. So telling them apart before the commit doubles the calls of every honest provider. The recheck is that read.

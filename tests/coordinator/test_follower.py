@@ -883,8 +883,18 @@ def test_node_that_unwinds_during_each_reorg_is_confirmed_at_once(poller, endpoi
         assert poller.poll(0, blocks) and poller.is_on(blocks)
 
 
+MISSED_BY_ALL_SAMPLES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It has the responses of one node that unwinds in a reorg"
+)
+
+
 @pytest.mark.parametrize(
-    ("evidence", "prompt_count"), [("probe", 1), *itertools.product(["recurrence", "growth"], [0, 1])]
+    ("evidence", "prompt_count"),
+    [
+        ("probe", 1),
+        pytest.param("probe", 0, marks=MISSED_BY_ALL_SAMPLES),
+        *itertools.product(["recurrence", "growth"], [0, 1]),
+    ],
 )
 def test_lagging_backend_is_not_taken_for_a_node_that_unwinds(poller, evidence, prompt_count):
     """Unless a sample finds the prompt backend, "probe" has the responses of the node that unwinds."""
