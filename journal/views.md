@@ -45,6 +45,8 @@ and a first build stops at the finalized block before it does the rest.
   Doing so always was rejected: a single client that has seen a block in a stream would find the view behind it.
 - The first build relied on DuckDB to spill one `GROUP BY` with its sort. That worked for 1.8 million groups in 400 MiB on 4 threads, and ran out of memory in 280 MiB on 16, and in the default 2 GiB on the benchmark's largest view.
   The engine now sorts bounded runs, and merges them by key range.
+- At 10,000 reads a second, 11 to 90% of the reads failed on 4 cores, the more the busier the host was. The early rejection did not know the route, so a rejection cost almost as much as an answer.
+  With it, one process answers 2,300 to 2,650 a second of 7,000, on a loaded machine. The cache of responses was added before that was found, and its gain has not been shown.
 - `create_sort_key` packs a short key into an integer, so every key ends with an empty text.
 - Aave's `Transfer` events do not sum to a position, and a small repayment emits `Mint`. The example divides `value - balanceIncrease` by the index as the contract does.
 

@@ -3,10 +3,11 @@
 import asyncio
 import math
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from chainfill.api.admission.early_rejection import EarlyRejecter
 from chainfill.api.view_cache import ViewCache
 from chainfill.api.view_reads import ViewReader
 from chainfill.metastore.manifest import RequireTimestamps
@@ -109,6 +110,19 @@ async def test_cached_response_lasts_only_while_its_block_is_current_and_confirm
         else:
             server.reader.replica.is_confirmed = lambda _: False
         assert await cache.find_body(server.reader, "/target") is None
+
+
+@pytest.mark.parametrize(
+    ("path", "route"), [("views/total?a=1", "views/{view}"), ("events", "events"), ("views", None)]
+)
+def test_overload_rejects_a_read_of_a_view_before_it_is_parsed(path, route):
+    context = Mock()
+    context.access.find_quota_error.return_value = None
+    (rejecter := EarlyRejecter(context))._end_time = math.inf
+    response = rejecter.find_rejection(f"GET /v1/chains/test/{path} HTTP/1.1\r\n\r\n".encode(), Mock())
+    assert (response or b"").startswith(b"HTTP/1.1 503") == bool(route)
+    routes = [call.args[0] for call in context.metrics.record_response.call_args_list]
+    assert routes == [f"/v1/chains/{{chain}}/{route}"] * bool(route)
 
 
 async def test_update_stops_at_the_frontier_of_the_timestamps(server):

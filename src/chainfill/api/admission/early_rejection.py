@@ -24,13 +24,16 @@ ACTIVE_SECONDS = 1.0
 """Requests are inspected only for this long after a rejection, so that a healthy server pays nothing."""
 
 _HEAD_END = b"\r\n\r\n"
-_LOOKUP_LINE = re.compile(rb"GET /v1/chains/[^/ ]+/(events|children)(?:\?[^ ]*)? HTTP/1\.1(?=\r\n)")
+_LOOKUP_LINE = re.compile(
+    rb"GET /v1/chains/[^/ ]+/(?:(events|children)|views/\w+)(?:\?[^ ]*)? HTTP/1\.1(?=\r\n)"
+)
 _RELEVANT_HEADER = re.compile(
     rb"\n(?i:authorization: Bearer ([^\r]+)|authorization|origin|content-length|transfer-encoding"
     rb"|connection(?!: keep-alive\r))"
 )
 """Captures a token. An empty capture is a header that changes the framing or the response."""
 _ROUTES = {name.encode(): f"/v1/chains/{{chain}}/{name}" for name in ("events", "children")}
+_VIEW_ROUTE = "/v1/chains/{chain}/views/{view}"
 
 
 @functools.lru_cache(maxsize=256)
@@ -66,7 +69,7 @@ class EarlyRejecter:
             code, response = UnavailableError.code, _encode_rejection(OVERLOAD_MESSAGE, None)
         else:
             return None
-        context.metrics.record_response(_ROUTES[line[1]], code, None)
+        context.metrics.record_response(_ROUTES.get(line[1], _VIEW_ROUTE), code, None)
         context.admission.ledger.count_request(client.slot)
         context.admission.ledger.count_rejection(client.slot)
         return response
