@@ -5,6 +5,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 
 ## Proofs and verification
 
+- [Hidden caps that begin during a backfill](caps-that-begin-late.md)
 - [A chain's profile](chain-profiles.md)
 - [Proving a range complete](completeness-witnesses.md)
 - [Comparing a new endpoint's ranges with another endpoint](cross-check.md)
@@ -35,6 +36,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [A discovery pass against one scan with a commit gate](discovery-pass-or-gate.md)
 - [Fewer calls on bursty chains](fetch-cursor.md)
 - [Address lists against topic scans](fetch-plans.md)
+- [Where the calls above the floor go](floor-accounting.md)
 - [Learning limits without reading the error](limit-search.md)
 - [Weights by method](method-weights.md)
 - [Estimating a backfill from 200 calls](plan-command.md)
@@ -65,6 +67,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 
 ## The head
 
+- [Where a block's time to its PostgreSQL rows goes](block-to-row.md)
 - [Following a dense chain](dense-chains.md)
 - [One function chooses the head](fork-choice.md)
 - [Fewer calls at the head](head-cost.md)
@@ -103,7 +106,9 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 ## Derived data
 
 - [Contract calls](contract-calls.md)
+- [Timelines for transaction fields and contract calls](derived-timelines.md)
 - [Filters on indexed arguments](filter-on-arguments.md)
+- [Maintained views](views.md)
 
 ## Lookups and streams
 
@@ -115,16 +120,19 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Log filters and subscriptions](log-filters.md)
 - [The lookup path](lookup-path.md)
 - [Scans on the holders](scans-on-holders.md)
+- [One task for the streams that have caught up](stream-broadcast.md)
 
 ## SQL, exports and the sink
 
 - [The bulk service](bulk-service.md)
 - [SQL on the cluster](distributed-sql.md)
 - [Exact arithmetic in SQL](exact-sql-arithmetic.md)
-- [Maintained views](views.md)
+- [Narrow SQL columns and shared scans](narrow-sql-columns.md)
 - [The PostgreSQL sink](postgres-sink.md)
 - [Blocked tables and timeouts in the sink](sink-blocked-tables.md)
 - [Confining SQL](sql-confinement.md)
+- [Parameters, wide integers and the children table](sql-for-notebooks.md)
+- [Small SQL queries: cached forms and direct scans](sql-plan-cache.md)
 - [SQL](sql.md)
 
 ## Config and installation
@@ -144,9 +152,8 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [The promise checker](promise-checker.md)
 - [Figures of release 0.1.0](release-figures.md)
 - [Review of the fault tests that changed with the backfill](review-of-backfill-tests.md)
-- [Tests that changed with the verification redesign](review-of-changed-tests.md)
-- [Review of the tests that changed with the block tree](review-of-head-tests.md)
 - [Review of the tests that changed with the fixes of known losses](review-of-changed-tests.md)
+- [Review of the tests that changed with the block tree](review-of-head-tests.md)
 - [The table of provider scenarios](scenario-table.md)
 - [The simulator: 2 billion logs with no storage](simulator.md)
 - [Campaigns of the new verification](verification-campaigns.md)
