@@ -26,7 +26,7 @@ With 10,000 streams, half of the profile is the kernel's `write`, for about 16,0
 
 ## What it leaves
 
-The target of 250 ms for 10,000 streams is missed: on an idle machine the p99 was 0.74, 1.23 and 1.87 s. In those runs the slowest block took 0.46, 0.97 and 1.84 s to reach its *first* client, and the last client of any block came at most 0.3 s after that.
+The target of 250 ms for 10,000 streams is missed: on an idle machine the p99 was 0.74, 1.23 and 1.87 s. In those runs the slowest block took 0.46, 0.97 and 1.84 s to reach its *first* client, and the slowest delivery of each run took at most 0.3 s longer.
 So most of the tail lies before the broadcast. It was not traced. The process was 75 to 87% busy with status messages, and reading a block takes many turns of the event loop, each behind a 1 ms slice: pausing those slices during a read is the first thing to try.
 
 A rollback takes every stream through its own loop, at the old cost. `eth_subscribe` keeps a task for each subscription, since each records the logs that it has sent.
