@@ -47,3 +47,9 @@ That run is exact, and so is `caps/late_inner_cuts_one_response_and_a_later_repe
 - Faulty: the cap has dropped inner logs of them, and the larger responses that follow exceed it.
 
 Only a second read of those blocks differs, and any response could be one of them. So telling them apart before the commit doubles the calls of every honest provider. The recheck is that read.
+
+## Two bounds that failed in a full run
+
+- `test_crash_recovery` allowed 100 served events below the saved watermark, and got 105 and 119. In six traced runs they were those of the 51 blocks below it, which a task's first request overlaps, and one of block 1.
+  So the count followed the density at the crash. The test now exempts 64 blocks, and allows 30 events below them.
+- `test_extended_source` counted the repetitions that rule out a late cap as saved events that were fetched again, and exceeded a bound by 0.3%. Its other three tests of that bound now subtract them as the first one does. The bound is unchanged.

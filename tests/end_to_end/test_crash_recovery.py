@@ -16,8 +16,10 @@ SETTINGS = {
     "provider.max_results": 1000,
     "provider.requests_per_second": 40,
 }
-MAX_OVERLAP_COUNT = 100
-"""A request overlaps its neighbours by a few logs, which prove that the response is complete."""
+MAX_OVERLAP_BLOCKS = 64
+"""A task's first request overlaps the saved blocks, whose logs prove that the response is complete."""
+MAX_SAMPLED_COUNT = 30
+"""Admission and the checks read a few older logs."""
 
 
 @pytest.mark.parametrize("mode", ["run", "cluster"])
@@ -51,7 +53,8 @@ def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(
 
     assert indexer.api.get_status()["watermark"] >= saved["watermark"]
     assert_matches_ground_truth(indexer, chain)
-    assert chain.get("served", to_block=saved["watermark"])["events_served"] <= MAX_OVERLAP_COUNT
+    old_blocks = chain.get("served", to_block=saved["watermark"] - MAX_OVERLAP_BLOCKS)
+    assert old_blocks["events_served"] <= MAX_SAMPLED_COUNT
     # Ranges that were committed out of order, above the watermark, are not fetched again either.
     served = chain.get("served")
     fetched_event_count = served["events_served"] - served["events_served_again"]

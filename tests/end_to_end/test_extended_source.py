@@ -116,33 +116,41 @@ def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(
 def test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap(testbed):
     simulator = testbed.start_simulator("small", {"chain.block_time": 0, "provider.max_block_range": 2_000})
     chain, path = simulator.chain, testbed.directory / "first.toml"
+    proxy = start_proxy(testbed, simulator)
     path.write_text(format_config(simulator, **LAST_OPTIONS | {"rule_count": 2}))
     indexer = testbed.start_indexer(path)
     previous_count = indexer.wait_for_paused_head(chain)["event_count"]
     chain.post("counters/reset")
+    proxy.reset_count()
 
     apply_config(testbed, indexer, format_config(simulator, **LAST_OPTIONS), "--wait")
 
     added_count = chain.get("truth")["event_count"] - previous_count
-    assert 0 < added_count <= chain.get("served")["events_served"] < added_count + previous_count // 3
+    served_count = chain.get("served")["events_served"]
+    assert 0 < added_count <= served_count
+    assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
     assert_has_whole_chain(indexer, chain)
 
 
 def test_added_source_with_the_events_of_a_saved_one_is_not_fetched_by_a_scan(testbed):
     simulator = testbed.start_simulator("small", {"chain.block_time": 0, "provider.max_block_range": 2_000})
     chain, path = simulator.chain, testbed.directory / "first.toml"
+    proxy = start_proxy(testbed, simulator)
     config = format_config(simulator, **LAST_OPTIONS | {"rule_count": 1})
     path.write_text(config)
     indexer = testbed.start_indexer(path)
     previous_count = indexer.wait_for_paused_head(chain)["event_count"]
     chain.post("counters/reset")
+    proxy.reset_count()
     added = format_config(simulator, **LAST_OPTIONS).partition("[sources.Pool]")[2]
 
     config += "[sources.OtherPool]" + re.sub(r"\{ source.*?\}, ", "", added, count=1)
     apply_config(testbed, indexer, config, "--wait")
 
     added_count = chain.get("truth")["event_count"] - previous_count
-    assert 0 < added_count <= chain.get("served")["events_served"] < added_count + previous_count // 3
+    served_count = chain.get("served")["events_served"]
+    assert 0 < added_count <= served_count
+    assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
     assert_has_whole_chain(indexer, chain)
 
 
@@ -170,16 +178,19 @@ def test_added_children_that_need_several_address_lists_repeat_no_saved_events(t
     }
     simulator = testbed.start_simulator("small", settings)
     chain, path = simulator.chain, testbed.directory / "first.toml"
+    proxy = start_proxy(testbed, simulator)
     path.write_text(format_config(simulator, **LAST_OPTIONS | {"rule_count": 2}))
     indexer = testbed.start_indexer(path)
     previous_count = indexer.wait_for_paused_head(chain)["event_count"]
     chain.post("counters/reset")
+    proxy.reset_count()
 
     apply_config(testbed, indexer, format_config(simulator, **LAST_OPTIONS), "--wait")
 
     assert_has_whole_chain(indexer, chain)
     added_count = chain.get("truth")["event_count"] - previous_count
-    if (excess_count := chain.get("served")["events_served"] - added_count) >= previous_count // 3:
+    excess_count = chain.get("served")["events_served"] - proxy.cap_check_log_count - added_count
+    if excess_count >= previous_count // 3:
         raise RepeatedEventsError(f"{excess_count} excess events were fetched beside {previous_count} saved")
 
 
