@@ -66,3 +66,16 @@ One run each, on a loaded machine, at 51a2d703. The last three ran again with a 
 | 143989466 | An outage leads to single blocks, whose reads of 64 never succeeded beside a pruned backend. A failed read is now shortened, which a scenario row shows. The seed now advances, but only to block 203 in 200 s, since the workaround itself outlasts the outage |
 
 That row also showed a wrong answer: single blocks lost their system logs, since the query was compared with the receipts only by count.
+
+## With derived data and the count ledger
+
+On a machine at a load of 25 to 110. No run had a wrong digest.
+
+| Options | Seeds | Right | Rightly stalled | Wrongly stalled |
+|---|---|---|---|---|
+| None, at ecca6f90 | 965310220 to 965310279 | 48 | 11 | 965310252, which stalls at 311ec84 too |
+| `--head` | 313079710 to 313079749 | 40 | 0 | None |
+| `--rare` | 108225456 to 108225485 | 25 | 5 | None |
+| None, at c27948d0, after the last change | 233017437 to 233017556 | 102 | 14 | 233017438, 233017472, 233017478 and 233017523, not traced |
+
+The promise checker with `--derived` at c27948d0 had no violation in 198,492 answers, with 106 faults and 167 reorgs. It answered only 13% of the head probes, and whether the load or the faults explain that is not known.

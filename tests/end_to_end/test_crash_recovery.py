@@ -53,8 +53,14 @@ def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(
 
     assert indexer.api.get_status()["watermark"] >= saved["watermark"]
     assert_matches_ground_truth(indexer, chain)
-    old_blocks = chain.get("served", to_block=saved["watermark"] - MAX_OVERLAP_BLOCKS)
-    assert old_blocks["events_served"] <= MAX_SAMPLED_COUNT
+    last_old_block = saved["watermark"] - MAX_OVERLAP_BLOCKS
+    assert chain.get("served", to_block=last_old_block)["events_served"] <= MAX_SAMPLED_COUNT
+    # That response may be repeated once, to rule out a hidden cap.
+    overlap_count = chain.get("truth", from_block=last_old_block + 1, to_block=saved["watermark"])[
+        "event_count"
+    ]
+    served_count = chain.get("served", to_block=saved["watermark"])["events_served"]
+    assert served_count <= 2 * overlap_count + MAX_SAMPLED_COUNT
     # Ranges that were committed out of order, above the watermark, are not fetched again either.
     served = chain.get("served")
     fetched_event_count = served["events_served"] - served["events_served_again"]

@@ -129,6 +129,7 @@ def test_added_factory_rule_is_not_fetched_by_a_scan_under_a_range_cap(testbed):
     served_count = chain.get("served")["events_served"]
     assert 0 < added_count <= served_count
     assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
+    assert proxy.cap_check_log_count < previous_count
     assert_has_whole_chain(indexer, chain)
 
 
@@ -151,6 +152,7 @@ def test_added_source_with_the_events_of_a_saved_one_is_not_fetched_by_a_scan(te
     served_count = chain.get("served")["events_served"]
     assert 0 < added_count <= served_count
     assert served_count - proxy.cap_check_log_count < added_count + previous_count // 3
+    assert proxy.cap_check_log_count < previous_count
     assert_has_whole_chain(indexer, chain)
 
 
@@ -189,6 +191,7 @@ def test_added_children_that_need_several_address_lists_repeat_no_saved_events(t
 
     assert_has_whole_chain(indexer, chain)
     added_count = chain.get("truth")["event_count"] - previous_count
+    assert proxy.cap_check_log_count < previous_count
     excess_count = chain.get("served")["events_served"] - proxy.cap_check_log_count - added_count
     if excess_count >= previous_count // 3:
         raise RepeatedEventsError(f"{excess_count} excess events were fetched beside {previous_count} saved")
