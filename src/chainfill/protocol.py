@@ -227,6 +227,8 @@ class Heartbeat(Struct, frozen=True, tag=2):
     """How many tasks the worker can fetch at once."""
     error: str | None
     """Why the worker can't save segments."""
+    activity_seconds: dict[str, float] = {}
+    """Totals since the worker's start, by `Activity`."""
 
 
 class CommitRequest(Struct, frozen=True, tag=3):

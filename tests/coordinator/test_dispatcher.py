@@ -215,6 +215,18 @@ async def test_worker_whose_frame_waits_for_an_overloaded_leader_is_not_silent(l
     assert not leader.tasks[-1].done()
 
 
+async def test_worker_seconds_count_only_the_time_since_each_worker_connected(leader):
+    for earlier_seconds in (0, 100):
+        totals = [{"compute": earlier_seconds}, {"compute": earlier_seconds + 2, "store": 1}]
+        leader.connect_worker(*(Heartbeat(0, None, item) for item in totals))
+
+    async with asyncio.timeout(30):
+        while leader._dispatcher.worker_seconds.get("store", 0) < 2:
+            await asyncio.sleep(0)
+
+    assert leader._dispatcher.worker_seconds == {"compute": 4, "store": 2}
+
+
 async def test_child_records_for_new_workers_are_spread_over_ticks(leader, monkeypatch):
     monkeypatch.setattr(task_assigner, "MAX_CHILD_RECORDS_PER_TICK", 1)
     record = build_record(

@@ -86,6 +86,8 @@ class Progress(Struct, frozen=True):
     """`TopicCounts.masks` by chain key. Each leader continues those of the previous one."""
     terms: dict[str, ChainTerm] = {}
     """By chain key."""
+    worker_seconds: dict[str, float] = {}
+    """The time of all workers that had tasks, by what they did or waited for."""
 
 
 _decoder = msgspec.msgpack.Decoder(Progress)

@@ -53,6 +53,7 @@ from chainfill.storage import (
     ObjectStore,
     ObjectStoreError,
 )
+from chainfill.worker.activity_clock import Activity, ActivityClock
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
 from chainfill.worker.tasks.calls import CallRunner
@@ -114,6 +115,7 @@ class Worker:
         self._capacity = MIN_CAPACITY
         self._fill_time = float("-inf")
         self._is_saturated = False
+        self._activity_clock = ActivityClock()
 
     async def run(self) -> None:
         self._group.create_task(self._link.run())
@@ -121,7 +123,9 @@ class Worker:
         while True:
             await asyncio.sleep(TICK_SECONDS)
             now, cpu_now = time.monotonic(), read_runnable_seconds()
-            self._adjust_capacity((cpu_now - cpu_time) / (now - wall_time))
+            cpu_share = (cpu_now - cpu_time) / (now - wall_time)
+            self._adjust_capacity(cpu_share)
+            self._activity_clock.add_interval(now - wall_time, cpu_share, self._get_wait_cause())
             wall_time, cpu_time = now, cpu_now
             self._sinks.flush_due({})
             self._link.send_heartbeats()
@@ -230,7 +234,7 @@ class Worker:
         """Take more tasks while provider latency leaves the CPU idle; fewer tasks give larger segments."""
         runners = [runner for runner, _ in self._runners.values() if runner.is_fetching]
         has_filled = self._sinks.has_filled()
-        lacks_memory = self._resources.transport.lacks_memory or self._resources.merge_budget.has_waiters
+        lacks_memory = self._lacks_memory()
         self._is_saturated = has_filled or lacks_memory or cpu_share >= IDLE_CPU_SHARE
         if has_filled:
             self._fill_time = time.monotonic()
@@ -249,8 +253,27 @@ class Worker:
         ):
             self._capacity = min(MAX_CAPACITY, self._capacity + 1 + self._capacity // 4)
 
+    def _lacks_memory(self) -> bool:
+        return self._resources.transport.lacks_memory or self._resources.merge_budget.has_waiters
+
+    def _get_wait_cause(self) -> Activity | None:
+        """Tasks can wait for different causes. This returns the one that holds up the most of them."""
+        runners = [runner for runner, _ in self._runners.values()]
+        if not runners:
+            return Activity.VERIFICATION if self._verifications else None
+        if self._sinks.is_any_chain_full():
+            return Activity.STORE
+        if self._lacks_memory():
+            return Activity.MEMORY
+        if self._link.is_waiting_for_permit:
+            return Activity.PERMIT
+        if any(runner.has_started and runner.is_fetching for runner in runners):
+            return Activity.PROVIDER
+        return Activity.CHILDREN if any(runner.needs_children for runner in runners) else Activity.STORE
+
     def build_heartbeat(self) -> Heartbeat:
-        return Heartbeat(0 if self._sinks.is_full else self._capacity, self._sinks.get_error())
+        capacity = 0 if self._sinks.is_full else self._capacity
+        return Heartbeat(capacity, self._sinks.get_error(), self._activity_clock.reported_seconds)
 
     def handle_message(self, message: LeaderMessage) -> None:
         match message:

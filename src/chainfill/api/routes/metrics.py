@@ -138,6 +138,9 @@ def _collect_cluster(cluster: models.ClusterStatus, progress: Progress | None) -
     )
     workers = (([node], count) for node, count in cluster.worker_counts.items())
     yield _create_metric("workers", "Workers connected to the leader.", ["node"], workers)
+    seconds = (([name], value) for name, value in (progress.worker_seconds if progress else {}).items())
+    description = "Time of the workers that have tasks, by what they do or wait for."
+    yield _create_metric("worker_seconds_total", description, ["activity"], seconds)
     replicas = (([item.role, item.address], item.healthy) for item in cluster.replicas)
     description = "1 if the store replica answers and holds every copy that it should."
     yield _create_metric("replica_healthy", description, ["role", "address"], replicas)

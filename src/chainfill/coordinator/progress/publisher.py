@@ -63,6 +63,7 @@ class ProgressPublisher:
             term=max(term.leadership.term for term in terms.values()),
             unix_time=time.time(),
             worker_counts=worker_counts,
+            worker_seconds=dict(self._dispatcher.worker_seconds),
             lost_worker_nodes=find_lost_worker_nodes(previous, worker_counts),
             chains=self._dispatcher.get_progress(),
             topic_counts=self._cache.merge_topic_counts(previous.topic_counts if previous else {}),

@@ -97,6 +97,8 @@ class Dispatcher:
     def __init__(self, permits: LocalPermitSource) -> None:
         self.leader_count = 1
         """The coordinators that lead an indexed chain, and so share the workers."""
+        self.worker_seconds: dict[str, float] = {}
+        """Of all workers while they were connected to this process, by activity."""
         self._permits = permits
         self._chains: dict[str, _ServedChain] = {}
         """By chain key."""
@@ -288,7 +290,9 @@ class Dispatcher:
         match message:
             case CancelPermit(request_id):
                 session.permits.cancel_request(request_id)
-            case Heartbeat(capacity, error):
+            case Heartbeat(capacity, error, activity_seconds):
+                for activity, seconds in session.advance_activities(activity_seconds).items():
+                    self.worker_seconds[activity] = self.worker_seconds.get(activity, 0) + seconds
                 if capacity > session.capacity:
                     for served in self._chains.values():
                         served.assigner.idle_sessions.add(session)

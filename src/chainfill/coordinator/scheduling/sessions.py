@@ -66,6 +66,13 @@ class WorkerSession:
         """Like `task_chains`, for the verification tasks."""
         self._known_worker_count = 0
         self._known: defaultdict[str, _KnownState] = defaultdict(_KnownState)
+        self._activity_seconds: dict[str, float] | None = None
+
+    def advance_activities(self, totals: dict[str, float]) -> dict[str, float]:
+        """Return the growth of `totals` since the last call. The first ones precede this session."""
+        previous = totals if self._activity_seconds is None else self._activity_seconds
+        self._activity_seconds = totals
+        return {activity: seconds - previous.get(activity, 0) for activity, seconds in totals.items()}
 
     def join_chain(self, join: JoinChain, state: ChainState) -> None:
         """Raise unless `state` has the entry from which the worker has brought its tasks and children."""

@@ -84,6 +84,11 @@ class TaskRunner:
         return self._fetcher is not None
 
     @property
+    def needs_children(self) -> bool:
+        is_fetch = not self.task.is_merge and self.task.inputs is None
+        return (is_fetch and not self.has_started) or any(spool.nbytes for spool in self._spools)
+
+    @property
     def is_fetching(self) -> bool:
         return self._next_block <= self.task.last_block and not self._is_stopped
 

@@ -67,7 +67,7 @@ class SinkPool:
 
     def has_filled(self) -> bool:
         """Tell whether pending uploads have stopped the fetching since the last call."""
-        has_filled, self._has_filled = self._has_filled, self._is_any_chain_full()
+        has_filled, self._has_filled = self._has_filled, self.is_any_chain_full()
         return has_filled
 
     def get_error(self) -> str | None:
@@ -119,11 +119,11 @@ class SinkPool:
     def _add_bytes(self, chain: str, upload_bytes: int, commit_bytes: int) -> None:
         self._upload_bytes += upload_bytes
         self._commit_bytes[chain] += commit_bytes
-        self._has_filled |= self._is_any_chain_full()
+        self._has_filled |= self.is_any_chain_full()
         self._change.set()
         self._change = asyncio.Event()
 
-    def _is_any_chain_full(self) -> bool:
+    def is_any_chain_full(self) -> bool:
         return self._upload_bytes + max(self._commit_bytes.values(), default=0) > UPLOAD_BYTES
 
     async def _upload_record(self, builder: RecordBuilder, target: SinkTarget) -> ManifestEntry:
