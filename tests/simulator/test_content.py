@@ -9,7 +9,7 @@ import pytest
 
 from chainfill.simulator.catalog import DECLARED_EVENTS_MASK
 from chainfill.simulator.chain import Chain, Selection
-from chainfill.simulator.columns import compute_columns
+from chainfill.simulator.columns import compute_columns, compute_hash, identify_hash, pack_word
 from chainfill.simulator.digest import Digest, digest_logs
 from chainfill.simulator.floor import compute_floor
 from chainfill.simulator.generator import BLOCK, CONTRACT, LOG_INDEX, TRANSACTION
@@ -206,3 +206,8 @@ def test_simulator_imports_nothing_from_the_indexer():
     code = "import sys, chainfill.simulator.cluster, chainfill.simulator.command; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert {name.split(".")[1] for name in modules if name.startswith("chainfill.")} == {"simulator"}
+
+
+def test_a_hash_identifies_a_block_above_28_bits():
+    for position in [(0, 699_999_999, 7), (3, 1 << 28, 0xFFFF), (3, (1 << 28) - 1, 0)]:
+        assert identify_hash(5, pack_word(compute_hash(5, *position))) == position

@@ -46,11 +46,18 @@ class Selection:
     """The logs to generate, by emitting contract and by event."""
 
     contract_mask: NDArray[np.bool_]
+    """The last element also applies to all later contracts."""
     event_mask: int = ALL_EVENTS_MASK
     creations_only: bool = False
     """No selected log lies in a block without a creation."""
     restarts_log_index: bool = False
     """Number the logs within each transaction, whatever the chain's `log_index_form`."""
+
+
+def build_contract_mask(contracts: NDArray[np.int64]) -> NDArray[np.bool_]:
+    mask = np.zeros(contracts.max(initial=-1) + 2, np.bool_)
+    mask[contracts] = True
+    return mask
 
 
 class Chain:
@@ -64,7 +71,8 @@ class Chain:
         self.seed = self.tables.seed
         self.schedule = build_schedule(self.seed, settings.chain)
         self.max_block_rows = 3 * self.tables.max_step_count
-        self.everything = Selection(np.ones(len(self.tables.kinds), np.bool_))
+        self.everything = Selection(np.ones(1, np.bool_))
+        self.matching = find_matching_contracts(self.tables, settings.chain)
         self.get_view = lru_cache(maxsize=8)(lambda ancestry: BranchView(self, ancestry))
 
     def find_existing_block(self, block: int, step: int = -1) -> int:
@@ -82,11 +90,20 @@ class Chain:
 
 
 @kernel
-def _label_rows(rows: Rows, first_matching_blocks: NDArray[np.int64]) -> NDArray[np.bool_]:
+def _label_rows(
+    rows: Rows,
+    creation_blocks: NDArray[np.int64],
+    matching: NDArray[np.bool_],
+    tail_matching: NDArray[np.bool_],
+) -> NDArray[np.bool_]:
+    """`tail_matching` replaces the end of `matching`."""
     labels = np.empty(len(rows), np.bool_)
+    tail_start = len(matching) - len(tail_matching)
     for index in range(len(rows)):
-        is_declared = rows[index, EVENT] < TRANSFER
-        labels[index] = is_declared & (rows[index, BLOCK] >= first_matching_blocks[rows[index, CONTRACT]])
+        contract = rows[index, CONTRACT]
+        is_matching = matching[contract] if contract < tail_start else tail_matching[contract - tail_start]
+        is_created = rows[index, BLOCK] >= creation_blocks[contract]
+        labels[index] = (rows[index, EVENT] < TRANSFER) & is_matching & is_created
     return labels
 
 
@@ -98,16 +115,23 @@ class BranchView:
         self.branch = ancestry[-1].branch
         self._ancestry = ancestry
         self._first_blocks = [segment.first_block for segment in ancestry] + [NEVER]
-        creation_blocks = chain.tables.creation_blocks
-        self._announced = np.ones(len(creation_blocks), np.bool_)
-        for segment, next_first_block in zip(ancestry, self._first_blocks[1:], strict=True):
-            if segment.creations != "keep":
-                bounds = (segment.first_block, min(segment.last_replaced_block + 1, next_first_block))
-                for child in range(*np.searchsorted(creation_blocks, bounds)):
-                    is_kept = derive_key(chain.seed + segment.branch, child) & 1
-                    self._announced[child] = segment.creations == "random" and is_kept
-        self.matching = find_matching_contracts(chain.tables, chain.settings, self._announced)
-        self._first_matching_blocks = np.where(self.matching, creation_blocks, NEVER)
+        tables = chain.tables
+        replaced = [
+            (segment, range(*FIRST_CHILD + tables.creation_blocks[FIRST_CHILD:].searchsorted(bounds)))
+            for segment, next_first_block in zip(ancestry, self._first_blocks[1:], strict=True)
+            if segment.creations != "keep"
+            for bounds in [(segment.first_block, min(segment.last_replaced_block + 1, next_first_block))]
+        ]
+        # A branch differs from the chain's tables, which all nodes share, only from its first replaced child.
+        self._tail_start = min((children.start for _, children in replaced), default=len(tables.kinds)) - 1
+        self._announced = np.ones(len(tables.kinds) - self._tail_start, np.bool_)
+        for segment, children in replaced:
+            for child in children:
+                is_kept = derive_key(chain.seed + segment.branch, child) & 1
+                self._announced[child - self._tail_start] = segment.creations == "random" and is_kept
+        parent_indexes = np.maximum(tables.parents[self._tail_start :] - self._tail_start, -1)
+        is_parent_announced = np.append(self._announced, True)[parent_indexes]
+        self._tail_matching = chain.matching[self._tail_start :] & self._announced & is_parent_announced
 
     def get_branch(self, block: int) -> int:
         """The branch on which `block` was produced."""
@@ -135,12 +159,16 @@ class BranchView:
         return self.format_block_hash(parent)
 
     def find_children(self, first_block: int, last_block: int) -> NDArray[np.int64]:
-        blocks = self._first_matching_blocks[FIRST_CHILD:]
-        return FIRST_CHILD + np.flatnonzero((blocks >= first_block) & (blocks <= last_block))
+        blocks = self.chain.tables.creation_blocks[FIRST_CHILD:]
+        start, stop = FIRST_CHILD + blocks.searchsorted([first_block, last_block + 1])
+        children = start + np.flatnonzero(self.chain.matching[start:stop])
+        tail_index = children.searchsorted(self._tail_start)
+        tail = children[tail_index:]
+        return np.concatenate([children[:tail_index], tail[self._tail_matching[tail - self._tail_start]]])
 
     def label_rows(self, rows: Rows) -> NDArray[np.bool_]:
         """Which of `rows` an indexer with the written config must store."""
-        return _label_rows(rows, self._first_matching_blocks)
+        return _label_rows(rows, self.chain.tables.creation_blocks, self.chain.matching, self._tail_matching)
 
     def generate_blocks(
         self, first_block: int, last_block: int, selection: Selection, limit: int

@@ -39,6 +39,7 @@ FIRST_ROUTER = 1 << 24
 ROUTER_COUNT = 63
 FIRST_WALLET = 1 << 25
 WALLET_COUNT = (1 << 22) - 1
+LOW_28_BITS = 0xFFFFFFF
 LOW_32_BITS = 0xFFFFFFFF
 
 CHUNK_ROWS = 64
@@ -63,8 +64,8 @@ class LogColumns(NamedTuple):
 @inline_kernel
 def compute_hash(seed: int, branch: int, block: int, transaction: int) -> Word:
     key = derive_key(derive_block_key(seed, branch, block), -1 - transaction)
-    identifier = (branch << 44) | (block << 16) | transaction
-    return key, derive_key(key, 1), derive_key(key, 2), derive_key(key, 3) ^ identifier
+    identifier = (branch << 44) | ((block & LOW_28_BITS) << 16) | transaction
+    return key, derive_key(key, 1), derive_key(key, 2) ^ (block >> 28), derive_key(key, 3) ^ identifier
 
 
 @inline_kernel
@@ -101,9 +102,10 @@ def pack_word(word: Word) -> bytes:
 
 def identify_hash(seed: int, value: bytes) -> tuple[int, int, int] | None:
     """The (branch, block, transaction) for which `compute_hash` gives `value`, if there is one."""
-    mask = derive_key(int.from_bytes(value[:8], signed=True), 3)
-    identifier = int.from_bytes(value[24:], signed=True) ^ mask
-    position = (identifier >> 44, (identifier >> 16) & 0xFFFFFFF, identifier & 0xFFFF)
+    key = int.from_bytes(value[:8], signed=True)
+    high_bits = (int.from_bytes(value[16:24], signed=True) ^ derive_key(key, 2)) & 0xFF
+    identifier = int.from_bytes(value[24:], signed=True) ^ derive_key(key, 3)
+    position = (identifier >> 44, high_bits << 28 | (identifier >> 16) & LOW_28_BITS, identifier & 0xFFFF)
     return position if pack_word(compute_hash(seed, *position)) == value else None
 
 

@@ -23,7 +23,7 @@ from chainfill.simulator.log_faults import apply_faults, find_faults
 from chainfill.simulator.profiles import convert_settings
 from chainfill.simulator.runtime import ChainRuntime
 from chainfill.simulator.settings import Action, Count, ProviderSettings, SimulatorError
-from chainfill.simulator.shared_state import COUNTER_INDEXES, METHODS, TOTALS
+from chainfill.simulator.shared_state import COUNTER_INDEXES, MAX_COUNTED_BLOCKS, METHODS, TOTALS
 from chainfill.simulator.swap_totals import list_swap_totals
 from chainfill.simulator.timeline import Reorg
 from chainfill.simulator.truth import Scope
@@ -256,6 +256,8 @@ class ChainControl:
     async def _describe_served(self, counts: NDArray[np.uint32]) -> Any:
         if self._query.source:
             raise SimulatorError("source is not supported here: served events are counted by block")
+        if self._runtime.chain.settings.block_count > MAX_COUNTED_BLOCKS:
+            raise SimulatorError(f"Served events are not counted above {MAX_COUNTED_BLOCKS:,} blocks")
         scope = self._get_scope()
         return {
             "events_served": int(counts[scope.first_block : scope.last_block + 1].sum()),

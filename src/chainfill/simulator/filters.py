@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import ALL_EVENTS_MASK, CREATION_EVENTS_MASK, EVENTS
-from chainfill.simulator.chain import BranchView, Chain, Selection
+from chainfill.simulator.chain import BranchView, Chain, Selection, build_contract_mask
 from chainfill.simulator.columns import compute_columns, identify_addresses
 from chainfill.simulator.dialects import RefusalError
 from chainfill.simulator.generator import BLOCK, FACTORY_COUNT, Rows
@@ -118,9 +118,8 @@ def build_filter(chain: Chain, parameters: FilterParameters) -> LogFilter:
     creations_only = not event_mask & ~CREATION_EVENTS_MASK
     if addresses := parameters.get_addresses():
         accounts = identify_accounts(chain, addresses)
-        contracts = accounts[(accounts >= 0) & (accounts < len(contract_mask))]
-        contract_mask = np.zeros_like(contract_mask)
-        contract_mask[contracts] = True
+        contracts = accounts[(accounts >= 0) & (accounts < len(chain.tables.kinds))]
+        contract_mask = build_contract_mask(contracts)
         creations_only |= bool((contracts < FACTORY_COUNT).all())
     transforms = (partial(_match_arguments, chain, positions[1:]),) if positions[1:] else ()
     return LogFilter(Selection(contract_mask, event_mask, creations_only), transforms)

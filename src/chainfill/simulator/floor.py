@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import DECLARED_EVENTS_MASK
 from chainfill.simulator.chain import Selection
-from chainfill.simulator.layout import NEVER
+from chainfill.simulator.layout import NEVER, get_declared_factories
 from chainfill.simulator.settings import ProviderSettings
 from chainfill.simulator.truth import Scope, count_by_block
 
@@ -87,11 +87,13 @@ def compute_floor(scope: Scope, provider: ProviderSettings) -> Floor:
             count_by_block(scope.keep_events(rows), scope.first_block - 1, event_totals)
 
     scope.map_parts(count_part)
+    factories = list(get_declared_factories(view.chain.settings).values())
+    contracts = np.concatenate([factories, view.find_children(0, scope.last_block)])
     packer = _Packer(
         provider,
         np.cumsum(topic_totals, out=topic_totals),
         np.cumsum(event_totals, out=event_totals),
-        view.chain.tables.creation_blocks[view.matching] - scope.first_block,
+        view.chain.tables.creation_blocks[contracts] - scope.first_block,
     )
     totals = []
     for pack in (packer.pack_cheaper, packer.pack_topics, packer.pack_addresses):

@@ -55,7 +55,7 @@ class Tables(NamedTuple):
     """By window, the further operations of particular contracts. Empty if the chain has none."""
     replay_pool: int
     kinds: NDArray[np.uint8]
-    parents: NDArray[np.int64]
+    parents: NDArray[np.int32]
     creation_blocks: NDArray[np.int64]
     """By contract; 0 for those that are not children. The last child is never created."""
 
@@ -125,6 +125,9 @@ def generate_rows(
     Returns the new row count and the first block that was not generated. A block's steps are its
     operations and creations. Drawing, selecting and numbering them are separate loops without
     unpredictable branches, and indexes are unsigned, which spares the check for negative ones.
+
+    The last element of `contract_mask` also applies to all later contracts. `announced` ends with the last
+    contract, and its first element also applies to all earlier ones.
     """
     kinds, parents, creation_blocks = tables.kinds, tables.parents, tables.creation_blocks
     noise_threshold, decoy_threshold = tables.noise_threshold, tables.decoy_threshold
@@ -137,6 +140,7 @@ def generate_rows(
         steps[3],
         steps[4],
     )
+    last_masked, first_announced = len(contract_mask) - 1, len(kinds) - len(announced)
     extras = tables.window_extras
     burst_count = replay_count = background_count = 0
     window = _find_last(tables.window_starts, first_block)
@@ -192,7 +196,7 @@ def generate_rows(
         for step in range(step_count):
             is_creation = (step >= first_creation) & (step < creation_stop)
             selected_steps[np.uint64(selected_count)] = step
-            selected_count += contract_mask[np.uint64(contracts[step])] | is_creation
+            selected_count += contract_mask[np.uint64(min(contracts[step], last_masked))] | is_creation
         if selected_count == 0:
             continue
 
@@ -203,7 +207,8 @@ def generate_rows(
             log_count = OPERATION_SIZES[kinds[contract], np.uint64((random >> 55) & 15)]
             if first_creation <= step < creation_stop:
                 starts_transaction = 1
-                log_count = (3 - (contracts[step] & 1)) * announced[contract]
+                is_announced = announced[np.uint64(max(contracts[step] - first_announced, 0))]
+                log_count = (3 - (contracts[step] & 1)) * is_announced
             starts_transaction &= step > 0
             # The occasional gap is a transaction without logs.
             transaction += starts_transaction << ((random >> 8) & 3 == 0)
@@ -221,7 +226,9 @@ def generate_rows(
             is_creation = first_creation <= step < creation_stop
             # Every second child emits a log before its creation log.
             first_log = child & 1 if is_creation else 0
-            log_stop = 3 * announced[child] if is_creation else OPERATION_SIZES[kind, action]
+            log_stop = OPERATION_SIZES[kind, action]
+            if is_creation:
+                log_stop = 3 * announced[np.uint64(max(child - first_announced, 0))]
             for position in range(first_log, log_stop):
                 emitter = parents[child] if is_creation and position == 1 else child
                 event = (
@@ -229,7 +236,7 @@ def generate_rows(
                     if is_creation
                     else OPERATION_EVENTS[kind, action, position]
                 )
-                if not (contract_mask[np.uint64(emitter)] and (event_mask >> event) & 1):
+                if not (contract_mask[np.uint64(min(emitter, last_masked))] and (event_mask >> event) & 1):
                     continue
                 if row_count == len(rows):
                     return block_start, block

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import FACTORY_RULES, OPERATION_SIZES, TRANSFER, Kind
 from chainfill.simulator.density import (
+    ZERO_FUNCTION,
     StepFunction,
     draw_blocks,
     draw_bursts,
@@ -27,6 +28,7 @@ from chainfill.simulator.generator import (
     Tables,
     generate_rows,
 )
+from chainfill.simulator.primitives import kernel
 from chainfill.simulator.sampling import sample_keys
 from chainfill.simulator.settings import ChainSettings, SimulatorError
 
@@ -53,14 +55,12 @@ def get_declared_factories(settings: ChainSettings) -> dict[Kind, int]:
     return {kind: FACTORY_KINDS.index(kind) for kind in kinds}
 
 
-def find_matching_contracts(
-    tables: Tables, settings: ChainSettings, announced: NDArray[np.bool_]
-) -> NDArray[np.bool_]:
-    """The declared factories, and the contracts that descend from them by announcements."""
-    matching = np.zeros(len(announced), np.bool_)
+def find_matching_contracts(tables: Tables, settings: ChainSettings) -> NDArray[np.bool_]:
+    """The declared factories and their descendants, on a branch that announces every child."""
+    matching = np.zeros(len(tables.kinds), np.bool_)
     matching[list(get_declared_factories(settings).values())] = True
     for _generation in range(2):
-        matching[FIRST_CHILD:] = announced[FIRST_CHILD:] & matching[tables.parents[FIRST_CHILD:]]
+        matching[FIRST_CHILD:] = matching[tables.parents[FIRST_CHILD:]]
     return matching
 
 
@@ -108,7 +108,7 @@ def _draw_pool_kinds(random: np.random.Generator, settings: ChainSettings, count
 
 def _draw_contracts(
     random: np.random.Generator, settings: ChainSettings, child_blocks: NDArray[np.int64]
-) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
+) -> tuple[NDArray[np.uint8], NDArray[np.int32]]:
     """The kind and the parent of each contract. Moves some of `child_blocks` to the parent's block."""
     kinds = np.full(FIRST_CHILD + len(child_blocks), Kind.Token, np.uint8)
     kinds[: 2 * len(FACTORY_KINDS)] = FACTORY_KINDS * 2
@@ -126,7 +126,7 @@ def _draw_contracts(
         early_pools = early_pools[child_blocks[early_pools] != settings.pinned_creation_block]
         kinds[FIRST_CHILD + early_pools] = Kind.LendingPool
         child_blocks[early_pools] = child_blocks[early_pools - 1]
-    parents = np.zeros(len(kinds), np.int64)
+    parents = np.zeros(len(kinds), np.int32)
     for kind, (parent_kind, _, _) in FACTORY_RULES.items():
         parents[kinds == kind] = FACTORY_KINDS.index(parent_kind)
     if is_nested:
@@ -144,16 +144,28 @@ def _add_decoy_children(
 ) -> Tables:
     """Insert pools that decoy factories announce. They have no effect on `child_count`."""
     history_count = int(np.searchsorted(tables.creation_blocks[FIRST_CHILD:], live_start))
-    candidates = np.arange(FIRST_CHILD + 16, FIRST_CHILD + history_count)
-    originals = candidates[random.random(len(candidates)) < 0.03 * (settings.decoy_share > 0)]
+    is_original = random.random(max(history_count - 16, 0)) < 0.03 * (settings.decoy_share > 0)
+    originals = FIRST_CHILD + 16 + np.flatnonzero(is_original)
     kinds = tables.kinds[originals]
-    factories = [FACTORY_KINDS.index(FACTORY_RULES[Kind(kind)][0]) for kind in kinds.tolist()]
-    parents = tables.parents + np.searchsorted(originals, tables.parents, side="right")
+    factory_by_kind = np.zeros(len(Kind), np.int32)
+    for kind, (parent_kind, _, _) in FACTORY_RULES.items():
+        factory_by_kind[kind] = FACTORY_KINDS.index(parent_kind)
+    parents = tables.parents + np.searchsorted(originals, tables.parents, side="right").astype(np.int32)
     return tables._replace(
         kinds=np.insert(tables.kinds, originals, kinds),
-        parents=np.insert(parents, originals, np.array(factories, np.int64) + len(FACTORY_KINDS)),
+        parents=np.insert(parents, originals, factory_by_kind[kinds] + len(FACTORY_KINDS)),
         creation_blocks=np.insert(tables.creation_blocks, originals, tables.creation_blocks[originals]),
     )
+
+
+@kernel
+def _find_longest_run(values: NDArray[np.int64]) -> int:
+    """The largest number of consecutive equal `values`."""
+    longest = length = 1
+    for index in range(1, len(values)):
+        length = length * (values[index] == values[index - 1]) + 1
+        longest = max(longest, length)
+    return longest
 
 
 def _set_windows(
@@ -163,7 +175,7 @@ def _set_windows(
     rates: NDArray[np.float64],
     max_extra_count: float = 0,
 ) -> Tables:
-    creation_count = np.unique_counts(tables.creation_blocks[FIRST_CHILD:]).counts.max()
+    creation_count = _find_longest_run(tables.creation_blocks[FIRST_CHILD:])
     max_step_count = int((minimums + 2 * rates).max() + 2 + creation_count + max_extra_count)
     if max_step_count > MAX_OPERATIONS_PER_BLOCK:
         raise SimulatorError(
@@ -182,8 +194,8 @@ def _measure_events_per_operation(tables: Tables, settings: ChainSettings, block
     """Sample `blocks` without their creations, at a fixed number of operations each."""
     operation_count = 1000
     sample_tables = _set_windows(tables, np.array([0]), np.array([operation_count]), np.array([0]))
-    everything = np.ones(len(tables.kinds), np.bool_)
-    matching = find_matching_contracts(tables, settings, everything)
+    everything = np.ones(1, np.bool_)
+    matching = find_matching_contracts(tables, settings)
     rows = np.empty((2 * operation_count, COLUMN_COUNT), np.int64)
     generate = partial(generate_rows, sample_tables, 0, ~everything)
     event_count = 0
@@ -212,8 +224,10 @@ def _draw_burst_pools(
     random: np.random.Generator, tables: Tables, settings: ChainSettings, bursts: StepFunction
 ) -> StepFunction:
     """For each burst, any declared pool that exists at its start, or else the first child."""
+    if not len(bursts.values):
+        return ZERO_FUNCTION
     is_pool = np.isin(tables.kinds, [kind for kind, _ in POOL_KINDS.values()])
-    pools = np.flatnonzero(is_pool & find_matching_contracts(tables, settings, np.ones_like(is_pool)))
+    pools = np.flatnonzero(is_pool & find_matching_contracts(tables, settings))
     pool_counts = np.searchsorted(tables.creation_blocks[pools], bursts.boundaries[:-1], side="right")
     indexes = (random.random(len(pool_counts)) * pool_counts).astype(np.int64)
     return StepFunction(bursts.boundaries, np.append(pools, FIRST_CHILD)[indexes])

@@ -62,6 +62,10 @@ CHAIN_PROFILES: dict[str, Overrides] = {
     | _define_provider(latency_ms=10, tail_latency_ms=200, tail_share=0.01),
     "full": _define_chain(40_000_000, 2_020_000_000, 180_000, live_events_per_block=50, reorg_interval=60)
     | _define_provider(**LATENCY),
+    "tenfold": _define_chain(
+        700_000_000, 20_200_000_000, 30_000_000, live_events_per_block=50, reorg_interval=60, slot_ms=250
+    )
+    | _define_provider(**LATENCY),
     "six-chains": _define_chain(400_000, 2_000_000, 3_000, reorg_interval=60),
     "f1": _define_chain(40_000_000, 500_000, 2_000, pinned_creation_block=31_200_000)
     | _define_stall(31_200_000, 10, "discovery"),

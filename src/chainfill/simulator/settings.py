@@ -6,8 +6,7 @@ from msgspec import Meta, Struct
 
 from chainfill.simulator.dialects import DEFAULT_ERRORS, ErrorTemplate
 
-MAX_BLOCK_COUNT = 200_000_000
-"""Block and transaction hashes embed the block number in 28 bits."""
+MAX_BLOCK_COUNT = 1_000_000_000
 
 Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=0, le=2**40)]
@@ -51,7 +50,7 @@ class ChainSettings(Struct, frozen=True, forbid_unknown_fields=True):
     unlinked_share: Share = 0
     event_count: Count = 200_000
     """Approximate number of matching logs at or below `block_count`."""
-    child_count: Annotated[int, Meta(ge=0, le=4_000_000)] = 300
+    child_count: Annotated[int, Meta(ge=0, le=32_000_000)] = 300
     density_ratio: Annotated[float, Meta(ge=1, le=1e9)] = 1000
     epoch_count: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
     """Runs of random length, each of which multiplies the density by its own log-normal level."""

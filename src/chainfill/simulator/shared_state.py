@@ -17,6 +17,8 @@ from chainfill.simulator.settings import Action, ProviderSettings, SimulatedChai
 MAX_DOCUMENT_BYTES = 32 << 20
 COUNTED_LIVE_BLOCKS = 4_000_000
 """Served events are counted up to this many blocks above the initial head."""
+MAX_COUNTED_BLOCKS = 200_000_000
+"""A longer chain does not count its served events, which takes 4 bytes for each block."""
 
 METHODS = (
     "eth_blockNumber",
@@ -93,9 +95,9 @@ class SharedChainState:
         self.limiters = limiters
         self.counters = allocate_shared_array((node_count, len(limiters), len(COUNTER_INDEXES)), np.int64)
         """By node and endpoint. Each node writes its own row, so no lock is needed."""
-        self.served_counts = allocate_shared_array(
-            (settings.chain.block_count + COUNTED_LIVE_BLOCKS,), np.uint32
-        )
+        block_count = settings.chain.block_count
+        counted_blocks = block_count + COUNTED_LIVE_BLOCKS if block_count <= MAX_COUNTED_BLOCKS else 1
+        self.served_counts = allocate_shared_array((counted_blocks,), np.uint32)
         self._lock = create_lock()
         self._header = allocate_shared_array((2,), np.int64).data
         """The document's version and size."""

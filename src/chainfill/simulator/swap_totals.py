@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import EVENTS, Kind
-from chainfill.simulator.chain import Selection
+from chainfill.simulator.chain import Selection, build_contract_mask
 from chainfill.simulator.columns import CHUNK_DATA_BYTES, CHUNK_ROWS, allocate_columns, fill_columns
 from chainfill.simulator.generator import CONTRACT, EVENT, Rows
 from chainfill.simulator.primitives import kernel
@@ -82,7 +82,7 @@ def _compute_totals(scope: Scope, pool: int | None) -> dict[int, dict[str, Any]]
             np.add(totals, part_totals, out=totals)
 
     chain, lock = scope.view.chain, Lock()
-    selection = chain.everything if pool is None else Selection(np.arange(len(chain.tables.kinds)) == pool)
+    selection = chain.everything if pool is None else Selection(build_contract_mask(np.array([pool])))
     group_count = len(chain.tables.kinds) if pool is None else _DAY_COUNT
     totals: Totals = np.zeros((group_count, _LIMB_COUNT + 1), np.uint64)
     scope.map_parts(add_part)
