@@ -41,7 +41,7 @@ from chainfill.protocol import (
     TaskStatus,
 )
 from chainfill.rpc.endpoints.findings import AdmissionReport, HistoryReport
-from chainfill.rpc.endpoints.permits import CallReport, PermitRequest, QueryShape
+from chainfill.rpc.endpoints.permits import ExchangeReport, PermitRequest, ProbeReport, QueryShape
 from chainfill.runtime.tls import ClusterTls
 from chainfill.storage import BlobStore, ObjectStore
 from chainfill.storage.record_builder import create_id, list_fingerprints
@@ -138,20 +138,13 @@ class SimulatedWorker:
         query = QueryShape(block_number, block_number + BLOCKS_PER_CALL, 0)
         request = PermitRequest("sim", block_number, last_block=query.last_block)
         while (permit := await self.link.acquire(request)).probe_from_block is not None:
+            history, epoch = HistoryReport(admitted_through=0), permit.limits.admission.epoch
             self.link.report(
-                CallReport(
-                    "sim",
-                    0,
-                    permit.permit_id,
-                    is_probe=True,
-                    admission=AdmissionReport(
-                        history=HistoryReport(admitted_through=0), epoch=permit.limits.admission.epoch
-                    ),
-                )
+                ProbeReport("sim", 0, observations=(AdmissionReport(history=history, epoch=epoch),))
             )
         await asyncio.sleep(self.call_seconds * np.random.uniform(0.5, 1.5))
         self.link.report(
-            CallReport("sim", 0, permit.permit_id, call_count=1, latency=0.1, query=query, log_count=9500)
+            ExchangeReport("sim", 0, permit.permit_id, call_count=1, latency=0.1, query=query, log_count=9500)
         )
         self.link.send_later(
             TaskStatus(task.id, block_number, task.last_block, 1, 0, 1 / BLOCKS_PER_CALL, 1, b"")

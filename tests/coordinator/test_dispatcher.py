@@ -46,7 +46,14 @@ from chainfill.protocol import (
 from chainfill.rpc.endpoints import rate_limiter
 from chainfill.rpc.endpoints.findings import AdmissionReport, HistoryReport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
-from chainfill.rpc.endpoints.permits import CallReport, Outcome, PermitRequest
+from chainfill.rpc.endpoints.observations import Omission
+from chainfill.rpc.endpoints.permits import (
+    ExchangeReport,
+    ObservationReport,
+    Outcome,
+    PermitRequest,
+    ProbeReport,
+)
 from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import CONFIG, DEFINITION
 
@@ -89,9 +96,7 @@ class Leader:
         )
         self.permits = LocalPermitSource(chains)
         self.permits.report(
-            CallReport(
-                "test", 0, is_probe=True, admission=AdmissionReport(history=HistoryReport(admitted_through=0))
-            )
+            ProbeReport("test", 0, observations=(AdmissionReport(history=HistoryReport(admitted_through=0)),))
         )
         replica = Mock(state=self.state, log=AsyncMock())
         chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits, Mock())
@@ -153,7 +158,7 @@ async def test_unsaved_task_is_not_moved_while_the_leader_holds_its_record(leade
 async def test_unsaved_task_is_not_moved_while_its_header_waits_for_a_permit(leader):
     permit = await leader.permits.acquire(PermitRequest("test", 0))
     leader.permits.report(
-        CallReport("test", 0, permit.permit_id, Outcome.RATE_LIMITED, 1, refused_count=1, retry_after=300)
+        ExchangeReport("test", 0, permit.permit_id, Outcome.RATE_LIMITED, 1, refused_count=1, retry_after=300)
     )
     waiting = connect_fetching_worker(leader, 0b001, AcquirePermit(0, PermitRequest("test", 499)))
     fetching_on = connect_fetching_worker(leader, 0b010, AcquirePermit(0, PermitRequest("test", 500)))
@@ -190,7 +195,7 @@ async def test_omission_revokes_the_prefetched_permits_of_other_workers(leader):
     assert (await holder.wait_for_message(GrantPermit)).permit.prefetched_ids
     assert holder.list_messages(RevokePrefetchedPermits) == []
 
-    reporter = leader.connect_worker(ReportCall(CallReport("test", 0, omission_count=1)))
+    reporter = leader.connect_worker(ReportCall(ObservationReport("test", 0, (Omission(),))))
 
     assert await holder.wait_for_message(RevokePrefetchedPermits) == RevokePrefetchedPermits("test")
     assert reporter.list_messages(RevokePrefetchedPermits) == []
@@ -207,7 +212,7 @@ async def test_busy_worker_learns_that_the_cluster_has_grown(leader):
 async def test_worker_whose_frame_waits_for_an_overloaded_leader_is_not_silent(leader, monkeypatch):
     monkeypatch.setattr(dispatcher, "LEASE_GRACE_SECONDS", 0)
     monkeypatch.setattr(leader.permits, "report", lambda _, _node: time.sleep(0.002))
-    channels = [leader.connect_worker(ReportCall(CallReport("test", 0))) for _ in range(1000)]
+    channels = [leader.connect_worker(ReportCall(ExchangeReport("test", 0))) for _ in range(1000)]
     channels[-1].receive_time = time.monotonic()
 
     await channels[-1].wait_for_message(LeaderHeartbeat)

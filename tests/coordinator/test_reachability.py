@@ -10,13 +10,13 @@ from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.protocol import AcquirePermit, CancelTask, Heartbeat, LeaderHeartbeat, ReportCall, Task
 from chainfill.rpc.endpoints import reachability
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
-from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, CallReport, Outcome, PermitRequest
+from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, ExchangeReport, Outcome, PermitRequest
 from chainfill.rpc.endpoints.reachability import Reachability
 from tests.coordinator.model import DEFINITION
 from tests.coordinator.test_dispatcher import ScriptedChannel, leader  # noqa: F401
 
-SUCCESS = CallReport("test", 0, call_count=1)
-FAILURE = CallReport("test", 0, outcome=Outcome.UNAVAILABLE, call_count=1, failed_count=1)
+SUCCESS = ExchangeReport("test", 0, call_count=1)
+FAILURE = ExchangeReport("test", 0, outcome=Outcome.UNAVAILABLE, call_count=1, failed_count=1)
 REFUSAL = replace(FAILURE, outcome=Outcome.RATE_LIMITED, refused_count=1)
 
 

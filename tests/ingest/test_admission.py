@@ -21,7 +21,8 @@ from chainfill.rpc.endpoints.findings import (
     ReferenceLog,
     Workaround,
 )
-from chainfill.rpc.endpoints.permits import CallPurpose
+from chainfill.rpc.endpoints.observations import ObservedContradiction
+from chainfill.rpc.endpoints.permits import CallPurpose, ExchangeReport
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from tests.ingest.faulty_node import (
     FaultyNode,
@@ -179,7 +180,7 @@ async def test_each_endpoint_that_has_served_a_range_is_tested():
         logs = await fetch_logs(client, 0, 2_499)
     async with open_nodes(sound, faulty) as (client, permits):
         for index in 0, 1:
-            client.report(index, admission=AdmissionReport(history=HistoryReport(0, LAST_BLOCK)))
+            client.report(index, AdmissionReport(history=HistoryReport(0, LAST_BLOCK)))
             client.limits[index] = describe_endpoint(permits, index).limits
         faulty.omits = lambda log, query: len(get_range(query)) > 300 and get_block(log) % 2
         assert not await RangeAdmission(client, log_filter, 0).check_range(
@@ -192,9 +193,10 @@ async def test_contradicted_endpoint_yields_to_another_and_its_blocks_are_suspec
     faulty, sound = FaultyNode(7, 3, head_block=LAST_BLOCK), FaultyNode(7, 3, head_block=LAST_BLOCK)
     block = faulty.blocks[100]
     async with open_nodes(faulty, sound) as (client, permits), asyncio.timeout(60):
-        client.report(0, served_ranges=((0, 1_999),))
+        permits.report(ExchangeReport("test", 0, served_ranges=((0, 1_999),)))
         faulty.omits = lambda log, query: query is not None and get_block(log) == block
-        client.report(0, contradiction=Contradiction(block, "it omits a log", build_log(faulty, block)))
+        contradiction = Contradiction(block, "it omits a log", build_log(faulty, block))
+        client.report(0, ObservedContradiction(contradiction))
         state = permits.list_trust_states("test")[0]
         assert state.list_suspect_ranges() == [(0, 1_999)]
         while state.admission.current.contradiction or state.admission.current.admitted_from != 0:

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 
+from chainfill.rpc.endpoints.observations import HeadBlock, NonemptyResponses, Omission
 from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import (
     FaultyNode,
@@ -22,7 +23,7 @@ async def test_gap_among_pruned_headers_is_checked_by_a_log_that_a_lagging_backe
         node.edit_header = lambda header: (
             header if int(header["number"], 16) >= 5_000 else refuse("pruned history unavailable")
         )
-        client.report(head_block=8_000)
+        client.report(0, HeadBlock(8_000))
         assert list_batch_keys(await fetch_logs(client, 501, 3_000)) == node.list_keys(501, 3_000)
 
 
@@ -31,7 +32,7 @@ async def test_pruning_errors_of_some_backends_discard_no_other_confirmations():
     node.blocks, node.max_range = [8, *range(29_000, 30_000, 10)], 500
     async with open_nodes(node) as (client, _), asyncio.timeout(120):
         await fetch_logs(client, 0, 500)
-        client.report(omission_count=1, reference_log_count=1_000)
+        client.report(0, NonemptyResponses(1_000), Omission())
         node.corrupt = lambda logs, *_: (
             logs if node.random.random() < 0.5 else refuse("pruned history unavailable")
         )
@@ -48,7 +49,7 @@ async def test_empty_responses_do_not_hide_a_limit_whose_error_reads_like_a_rate
 
     node, is_empty = FaultyNode(10, head_block=5_000), itertools.cycle([True, False])
     async with open_nodes(node) as (client, permits), asyncio.timeout(25):
-        client.report(omission_count=1)
+        client.report(0, Omission())
         node.corrupt, call = refuse_or_empty, build_head_filter(DEFINITION.sources).build_range_call(1, 2_000)
         while permits.get_range_cap("test") is None:
             await client.select_endpoint(0, 0).call([call])

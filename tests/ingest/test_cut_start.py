@@ -9,6 +9,7 @@ import pytest
 from chainfill.ingest.sources.get_logs.log_buffer import LogBuffer
 from chainfill.ingest.sources.get_logs.range_proof import RangeProof
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
+from chainfill.rpc.endpoints.observations import Omission
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import UNFILTERED
 from tests.ingest.fake_backfill import HEAD_BLOCK, count_fetch_calls, fetch_keys
@@ -55,7 +56,7 @@ async def test_block_of_an_endpoint_that_omits_logs_is_compared_with_its_receipt
     provider = FakeProvider(list(range(200)) * 3, HEAD_BLOCK)
     async with open_client(provider) as (client, _):
         await fetch_keys(client, 100, 101)
-        client.report(omission_count=1)
+        client.report(0, Omission())
         provider.corrupt_block = lambda logs: logs[:2]
         provider.corrupt = lambda logs, first_block, _: logs[:2] + logs[3:] if first_block == 0 else logs
         async with asyncio.timeout(60):

@@ -3,6 +3,7 @@
 import asyncio
 
 from chainfill.ingest.sources.get_logs import filter_stream
+from chainfill.rpc.endpoints.observations import Truncation
 from tests.ingest.fake_backfill import HEAD_BLOCK, fetch_keys
 from tests.rpc.fake_provider import FakeProvider, open_client
 
@@ -24,6 +25,6 @@ async def test_block_over_a_hidden_cap_is_read_after_a_failed_read(monkeypatch):
         # Admission that meets the cap may choose a workaround, which reads the block by another route.
         await fetch_keys(client, 0, LARGE_BLOCK - 1)
         provider.corrupt = lambda logs, *_: logs[:HIDDEN_CAP]
-        client.report(truncation_count=HIDDEN_CAP)
+        client.report(0, Truncation(HIDDEN_CAP))
         assert await fetch_keys(client, 0, 99) == provider.list_keys(0, 99)
     assert read_blocks.count(LARGE_BLOCK) >= 2

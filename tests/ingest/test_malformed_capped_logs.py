@@ -6,7 +6,7 @@ from chainfill.ingest.admission.reader import WitnessReader
 from chainfill.ingest.admission.witnesses import Query
 from chainfill.ingest.sources.get_logs.batch import read_response
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
-from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits
+from chainfill.rpc.endpoints.permits import EndpointLimits, ExchangeReport
 from chainfill.rpc.log_filter import UNFILTERED
 from tests.ingest.faulty_node import OWN_ADDRESS, FaultyNode, open_nodes
 
@@ -26,7 +26,7 @@ async def test_response_with_a_round_count_that_includes_malformed_logs_is_suspe
         )
     limits = EndpointLimits(max_log_count=5_000)
     response, logs = read_response(
-        Mock(report=CallReport("test", 0), limits=limits),
+        Mock(report=ExchangeReport("test", 0), limits=limits),
         UNFILTERED,
         RangeQuery(BLOCKS[0], BLOCKS[-1]),
         result,

@@ -12,6 +12,7 @@ from chainfill.ingest.head import block_queries, block_reader
 from chainfill.ingest.head.receipt_pace import ReceiptPace
 from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.assurance import AssuranceLevel
+from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.runtime import offloading
@@ -169,7 +170,7 @@ async def test_chain_whose_roots_have_changed_goes_on_with_the_setting_that_its_
             await read_blocks(400)
         profile = provider.client.get_head_client(0).limits.profile
     async with open_chain(CHAIN, change_roots, receipts_root=False) as (provider, read_blocks):
-        provider.client.report(profile=profile)
+        provider.client.report(ObservedProfile(profile))
         read = await read_blocks(398, 3)
     assert (len(read.logs), read.level) == (4, AssuranceLevel.FETCHED)
 

@@ -28,7 +28,7 @@ async def check_first_block(node):
     async with open_nodes(node) as (client, permits):
         [state] = permits.list_trust_states("test")
         history = HistoryReport(0, LAST_BLOCK, log_density=100, median_log_density=100)
-        client.report(0, admission=AdmissionReport(history=history))
+        client.report(0, AdmissionReport(history=history))
         client.limits[0] = permits.describe_endpoints("test")[0].limits
         [result] = await client.select_endpoint(0, 0).call([SCAN.build_range_call(0, 0)])
         queries = [ServedQuery(0, Query(SCAN, range(LAST_BLOCK)), False)]

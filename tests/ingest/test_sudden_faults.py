@@ -6,7 +6,9 @@ import random
 
 import pytest
 
+from chainfill.rpc.endpoints.observations import NonemptyResponses, Omission
 from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS
+from chainfill.rpc.endpoints.permits import ExchangeReport
 from tests.ingest.fake_backfill import fetch_keys
 from tests.rpc.fake_provider import FakeProvider, RefusalError, format_hash, open_client
 
@@ -44,7 +46,7 @@ def start_fault(provider, fault, share):
 async def report_clean_answers(client, permits):
     await fetch_keys(client, 0, 1)
     for _ in range(1_000):
-        client.report(log_count=1)
+        client.report(0, NonemptyResponses())
     assert permits.describe_endpoints("test")[0].limits.required_confirmations == MIN_CONFIRMATIONS
 
 
@@ -140,7 +142,7 @@ async def test_refusal_of_a_later_query_of_a_batch_discards_its_confirmations(de
     async with open_client(provider) as (client, permits):
         await report_clean_answers(client, permits)
         provider.corrupt = refuse_or_omit
-        client.report(omission_count=1)
+        client.report(0, Omission())
         assert await fetch_keys(client, 1_000, 1_999) == provider.list_keys(1_000, 1_999)
 
 
@@ -219,7 +221,7 @@ async def test_padded_overlap_leaves_room_for_the_first_block_of_the_task():
     provider.max_range = MAX_RANGE
     async with open_client(provider) as (client, permits):
         await report_clean_answers(client, permits)
-        client.report(has_unrequested_logs=True)
+        permits.report(ExchangeReport("test", 0, has_unrequested_logs=True))
         assert await fetch_keys(client, FIRST_BLOCK, 1_999) == provider.list_keys(FIRST_BLOCK, 1_999)
 
 

@@ -53,7 +53,7 @@ async def fetch_before_discovery(node, child_sets, timeout):
     definition = msgspec.structs.replace(DEFINITION, sources=(SOURCE, CHILD_SOURCE))
     scope = InvalidLogScope(definition.sources, child_sets)
     async with open_nodes(node, definition=definition) as (client, _), asyncio.timeout(timeout):
-        client.report(0, admission=AdmissionReport(Finding(0, "", None, Workaround(max_topics=1))))
+        client.report(0, AdmissionReport(Finding(0, "", None, Workaround(max_topics=1))))
         matcher = Matcher(definition, child_sets)
         fetcher = RangeFetcher(client, matcher, 0b11, 0b10, 0, LAST_BLOCK, node.head_block, None)
         with scope.activate():

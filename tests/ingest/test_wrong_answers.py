@@ -9,7 +9,9 @@ import pytest
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.matching import Matcher
-from chainfill.rpc.endpoints.permits import Dimension, Outcome, ProbedLimit
+from chainfill.rpc.endpoints.observations import ProbedLimit
+from chainfill.rpc.endpoints.outcomes import Dimension
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.log_filter import LogFilter, build_head_filter, pack_addresses
 from tests.harness.head_reader import fetch_head_logs
 from tests.ingest.fake_backfill import (
@@ -202,7 +204,7 @@ async def test_empty_block_is_confirmed_once_for_each_part_of_a_split_filter():
     provider.receipts_refusal = "the method is not available"
     addresses = pack_addresses([index.to_bytes(20) for index in range(128)])
     async with open_client(provider) as (client, permits):
-        client.report(probed_limit=ProbedLimit(Dimension.ADDRESS_COUNT, 16, 0, Outcome.UNAVAILABLE))
+        client.report(0, ProbedLimit(Dimension.ADDRESS_COUNT, 16, 0, Outcome.UNAVAILABLE))
         header = msgspec.structs.replace(await client.get_header(5, 0), has_transactions=True)
         logs = await fetch_head_logs(client, [header], LogFilter(None, addresses), 0)
         answer_count = permits.describe_endpoints("test")[0].limits.required_confirmations

@@ -4,7 +4,14 @@ from msgspec.structs import replace
 
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint
-from chainfill.rpc.endpoints.permits import CallCount, CallPurpose, CallReport, PermitRequest
+from chainfill.rpc.endpoints.observations import ObservedProfile
+from chainfill.rpc.endpoints.permits import (
+    CallCount,
+    CallPurpose,
+    ExchangeReport,
+    ObservationReport,
+    PermitRequest,
+)
 from chainfill.rpc.endpoints.pool import EndpointPool
 
 PROFILE = ChainProfile("ethereum", has_exact_blooms=True)
@@ -18,8 +25,9 @@ def create_pool(chain_id=1):
 
 def test_every_permit_has_the_merged_profile():
     pool = create_pool()
-    pool.record_report(CallReport("main", 0, profile=PROFILE), 0.0)
-    pool.record_report(CallReport("main", 0, profile=ChainProfile(has_logs_outside_root=True)), 0.0)
+    pool.record_report(ObservationReport("main", 0, (ObservedProfile(PROFILE),)), 0.0)
+    observation = ObservedProfile(ChainProfile(has_logs_outside_root=True))
+    pool.record_report(ObservationReport("main", 0, (observation,)), 0.0)
     pool.enqueue(PermitRequest("main", 0, endpoint_index=1), 0.0)
     [permit], _ = pool.dispatch(0.0)
     assert permit.limits.profile == replace(PROFILE, has_logs_outside_root=True)
@@ -27,7 +35,7 @@ def test_every_permit_has_the_merged_profile():
 
 def test_saved_profile_belongs_to_one_chain_id():
     pool, same_chain, other_chain = create_pool(), create_pool(), create_pool(chain_id=2)
-    pool.record_report(CallReport("main", 0, profile=PROFILE), 0.0)
+    pool.record_report(ObservationReport("main", 0, (ObservedProfile(PROFILE),)), 0.0)
     for successor in same_chain, other_chain:
         successor.import_state(pool.export_state(), 0.0)
     assert (same_chain.get_profile("main"), other_chain.get_profile("main")) == (PROFILE, None)
@@ -37,7 +45,7 @@ def test_calls_are_counted_by_method_and_purpose():
     pool = create_pool()
     ticket = pool.enqueue(PermitRequest("main", 0, 2, 0, purpose=CallPurpose.PROOF), 0.0)
     pool.dispatch(0.0)
-    pool.record_report(CallReport("main", 0, ticket, call_count=2, method_counts={"eth_getLogs": 2}), 0.1)
+    pool.record_report(ExchangeReport("main", 0, ticket, call_count=2, method_counts={"eth_getLogs": 2}), 0.1)
     assert pool.describe_endpoints("main")[0].calls == [CallCount("eth_getLogs", CallPurpose.PROOF, 2, 2)]
 
 

@@ -18,7 +18,8 @@ from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.admission_state import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, Workaround
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
-from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, PermitRequest, QueryShape
+from chainfill.rpc.endpoints.observations import AddressRequired
+from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, PermitRequest, ProbeReport, QueryShape
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.log_filter import UNFILTERED
@@ -42,7 +43,7 @@ def start_successor(driver, **endpoint_fields):
 
 def test_findings_survive_a_failover_to_a_node_with_its_own_url():
     driver = Driver(build_chain())
-    driver.report(admission=OMISSION)
+    driver.observe(OMISSION)
     _, stats = start_successor(driver, label="proxy", stored_label="e0")
     assert stats.admission.current.workaround.drops_topics
 
@@ -52,7 +53,7 @@ def test_new_url_answers_for_the_blocks_of_the_old_one():
     driver.finish(driver.acquire(), served_ranges=((10, 20),))
     driver.pool.list_trust_states("test")[0].admission.add_unconfirmed_blocks((90, 95))
     successor, stats = start_successor(driver, label="other")
-    successor.report(admission=OMISSION)
+    successor.observe(OMISSION)
     assert stats.list_suspect_ranges() == [(10, 20), (90, 95)]
 
 
@@ -61,7 +62,7 @@ def test_blocks_that_were_served_under_the_last_leaders_permit_become_suspect():
     permit = driver.acquire()
     successor, stats = start_successor(driver)
     successor.finish(permit, served_ranges=((10, 20),))
-    successor.report(admission=OMISSION)
+    successor.observe(OMISSION)
     assert stats.list_suspect_ranges() == [(10, 20)]
 
 
@@ -81,9 +82,9 @@ def test_prefetched_permits_count_toward_the_next_sample():
 
 def test_pruned_endpoint_allows_no_topic_scans_beside_one_that_requires_addresses():
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(requires_address=True)
+    driver.observe(AddressRequired())
     assert driver.pool.allows_topic_scans("test")
-    driver.report(endpoint_index=1, is_probe=True, admission=build_pruning_report(500))
+    driver.finish_probe(build_pruning_report(500), endpoint_index=1)
     assert not driver.pool.allows_topic_scans("test")
 
 
@@ -198,7 +199,7 @@ async def test_admission_of_the_only_archive_waits_for_its_retry_after():
         permits.report = Mock(wraps=permits.report)
         assert list_batch_keys(await fetch_logs(client, 0, 500)) == archive.list_keys(0, 500)
         reports = [call.args[0] for call in permits.report.call_args_list]
-    assert [report.error for report in reports if report.is_probe and report.error] == []
+    assert [report.error for report in reports if isinstance(report, ProbeReport) and report.error] == []
 
 
 async def test_batch_over_the_configured_limit_is_split():

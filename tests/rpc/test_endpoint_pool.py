@@ -6,13 +6,15 @@ import pytest
 from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, HistoryReport, Workaround
 from chainfill.rpc.endpoints.limits import INFERRED_LIMIT_LIFETIME
+from chainfill.rpc.endpoints.observations import HeadBlock, ProbedLimit
+from chainfill.rpc.endpoints.outcomes import Dimension
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
-    CallReport,
-    Dimension,
+    ExchangeReport,
+    ObservationReport,
     Outcome,
     PermitRequest,
-    ProbedLimit,
+    ProbeReport,
     QueryShape,
 )
 from chainfill.rpc.endpoints.pool import PERMIT_LIFETIME, PROBE_TIMEOUT, EndpointPool
@@ -36,13 +38,13 @@ class Driver:
         self.now = 0.0
         for chain in chains:
             for index in range(len(chain.endpoints)):
-                self.report(
-                    chain=chain.definition.name,
+                name = chain.definition.name
+                self.finish_probe(
+                    AdmissionReport(history=HistoryReport(admitted_through=0)),
+                    chain=name,
                     endpoint_index=index,
-                    is_probe=True,
-                    admission=AdmissionReport(history=HistoryReport(admitted_through=0)),
-                    head_block=10**6,
                 )
+                self.observe(HeadBlock(10**6), chain=name, endpoint_index=index)
 
     def enqueue(self, priority=0, chain="test", **fields):
         return self.pool.enqueue(PermitRequest(chain, priority, **fields), self.now)
@@ -61,11 +63,21 @@ class Driver:
         return self.collect_permits()[0]
 
     def report(self, chain="test", endpoint_index=0, **fields):
-        self.pool.record_report(CallReport(chain, endpoint_index, **fields), self.now)
-        if (admission := fields.get("admission")) and admission.finding:
-            epoch = self.pool.describe_endpoints(chain)[endpoint_index].limits.admission.epoch
-            report = AdmissionReport(history=HistoryReport(admitted_through=0), epoch=epoch)
-            self.report(chain, endpoint_index, admission=report)
+        self.pool.record_report(ExchangeReport(chain, endpoint_index, **fields), self.now)
+
+    def observe(self, *observations, chain="test", endpoint_index=0):
+        self._record_observations(ObservationReport(chain, endpoint_index, observations))
+
+    def finish_probe(self, *observations, chain="test", endpoint_index=0):
+        self._record_observations(ProbeReport(chain, endpoint_index, observations=observations))
+
+    def _record_observations(self, report):
+        """After a finding, the endpoint passes the admission that the finding has made necessary."""
+        self.pool.record_report(report, self.now)
+        if any(isinstance(item, AdmissionReport) and item.finding for item in report.observations):
+            epoch = self.pool.describe_endpoints(report.chain)[report.endpoint_index].limits.admission.epoch
+            admission = AdmissionReport(history=HistoryReport(admitted_through=0), epoch=epoch)
+            self.observe(admission, chain=report.chain, endpoint_index=report.endpoint_index)
 
     def finish(self, permit, outcome=Outcome.SUCCESS, **fields):
         fields |= {"permit_id": permit.permit_id, "outcome": outcome, "call_count": 1}
@@ -141,7 +153,7 @@ def test_a_probed_limit_replaces_the_guesses_from_the_same_error_and_expires():
     limits = driver.acquire().limits
     assert (limits.max_range, limits.max_addresses) == (20, 20)
 
-    driver.report(probed_limit=ProbedLimit(Dimension.TOPIC_COUNT, 20, 7, Outcome.RANGE_TOO_WIDE))
+    driver.observe(ProbedLimit(Dimension.TOPIC_COUNT, 20, 7, Outcome.RANGE_TOO_WIDE))
     limits = driver.acquire().limits
     assert (limits.max_range, limits.max_addresses, limits.max_topics) == (
         None,
@@ -184,14 +196,14 @@ def test_served_query_beside_a_pruning_error_keeps_the_endpoint_healthy():
 
 def test_a_pruned_endpoint_serves_only_its_history():
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(is_probe=True, admission=build_pruning_report(500))
+    driver.finish_probe(build_pruning_report(500))
     assert {driver.acquire(499).endpoint_index for _ in range(6)} == {1}
     assert driver.acquire(500).endpoint_index == 0
 
 
 def test_stall_reason_names_range_endpoints_and_causes():
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(is_probe=True, admission=build_pruning_report(500))
+    driver.finish_probe(build_pruning_report(500))
     driver.finish(driver.acquire(), Outcome.QUOTA_EXCEEDED, error="Payment Required")
     assert driver.acquire(10, last_block=99).endpoint_index == 0  # Headers may outlast the logs.
     driver.enqueue(10, last_block=99, is_log_query=True)
@@ -211,7 +223,7 @@ def test_lost_reports_leak_nothing():
     assert driver.acquire().endpoint_index == 1
     driver.now += PERMIT_LIFETIME + 1
     for index in (0, 1):
-        driver.report(endpoint_index=index, head_block=1)
+        driver.observe(HeadBlock(1), endpoint_index=index)
     assert driver.acquire().endpoint_index == 0
 
 
@@ -261,7 +273,7 @@ def test_spares_are_granted_only_at_a_high_rate_with_no_known_limit():
 def test_endpoint_with_pruned_history_grants_no_spares():
     driver = Driver(build_chain())
     raise_rate(driver)
-    driver.report(is_probe=True, admission=build_pruning_report(5000))
+    driver.finish_probe(build_pruning_report(5000))
     assert driver.acquire(6000, prefetch_count=5).prefetched_ids == []
 
 
@@ -276,13 +288,14 @@ def test_next_leader_does_not_repeat_the_slow_start():
 def test_trailing_endpoint_is_probed_soon_when_the_other_one_fails():
     driver = Driver(build_chain(endpoint_count=2))
     head_block = 10**6 + 600
-    driver.report(endpoint_index=1, head_block=head_block)
+    driver.observe(HeadBlock(head_block), endpoint_index=1)
     driver.now = 1.0
     while (permit := driver.acquire(10**6, last_block=10**6 + 300)).endpoint_index == 1:
         driver.finish(permit, Outcome.UNAVAILABLE)
     assert permit.checks_head_only and driver.now < 2
 
-    driver.report(permit_id=permit.permit_id, is_probe=True, head_block=head_block)
+    driver.observe(HeadBlock(head_block))
+    driver.finish_probe()
     permit = driver.acquire(10**6, last_block=10**6 + 300)
     assert (permit.endpoint_index, permit.probe_from_block) == (0, None)
 
@@ -290,7 +303,8 @@ def test_trailing_endpoint_is_probed_soon_when_the_other_one_fails():
 def test_trailing_endpoint_serves_the_start_of_a_request_that_a_pruned_one_lacks():
     driver = Driver(build_chain(endpoint_count=2))
     admission = build_pruning_report(500)
-    driver.report(endpoint_index=1, is_probe=True, admission=admission, head_block=2 * 10**6)
+    driver.observe(HeadBlock(2 * 10**6), endpoint_index=1)
+    driver.finish_probe(admission, endpoint_index=1)
     permit = driver.acquire(0, last_block=2 * 10**6, is_log_query=True)
     assert permit.endpoint_index == 0 and 500 <= permit.limits.max_block < 10**6
     permit = driver.acquire(500, last_block=2 * 10**6, is_log_query=True)
@@ -301,14 +315,14 @@ def test_trailing_endpoint_serves_the_start_of_a_request_that_a_pruned_one_lacks
 def test_omission_makes_every_served_range_of_a_batch_suspect(outcome):
     driver = Driver(build_chain())
     driver.finish(driver.acquire(), outcome, query=QueryShape(0, 499), served_ranges=((0, 499), (500, 999)))
-    driver.report(admission=AdmissionReport(Finding(7, "it omits a log", workaround=Workaround(max_range=9))))
+    driver.observe(AdmissionReport(Finding(7, "it omits a log", workaround=Workaround(max_range=9))))
     assert driver.pool.list_trust_states("test")[0].admission.suspect_blocks == (0, 999)
 
 
 def test_stall_reason_names_an_endpoint_of_another_network_that_still_answers():
     """Its probes and polls succeed, and each probe makes the request arrive anew."""
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(is_probe=True, admission=build_pruning_report(500))
+    driver.finish_probe(build_pruning_report(500))
     driver.finish(driver.acquire(HEAD_PRIORITY, endpoint_index=1), Outcome.SUCCESS)
     driver.pool.set_endpoint_excluded("test", 1, "it does not have block 900")
     driver.pool.set_mismatch("test", 1, "it does not have block 900")

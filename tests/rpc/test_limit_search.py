@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from chainfill.rpc.endpoints.permits import Dimension
+from chainfill.rpc.endpoints.outcomes import Dimension
 from chainfill.rpc.limit_search import FailureStreak, RequestShape, search_boundary
 
 SHAPE = RequestShape(batch_size=30, block_count=50_000, address_count=5_600, topic_count=25)

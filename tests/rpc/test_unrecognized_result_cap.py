@@ -3,7 +3,7 @@
 import pytest
 
 from chainfill.model.config.model import Endpoint
-from chainfill.rpc.endpoints.permits import CallReport, Outcome, QueryShape
+from chainfill.rpc.endpoints.permits import ExchangeReport, Outcome, QueryShape
 from chainfill.rpc.endpoints.rate_limiter import RateLimiter
 from chainfill.rpc.endpoints.state import EndpointState
 
@@ -12,7 +12,7 @@ QUERY = QueryShape(1_000, 1_499, 1, 0)
 
 
 def record_batch(state, failed_count, query=None, has_log_call=True):
-    report = CallReport("test", 0, call_count=4, batch_size=4, query=query, has_log_call=has_log_call)
+    report = ExchangeReport("test", 0, call_count=4, batch_size=4, query=query, has_log_call=has_log_call)
     report.outcome = Outcome.UNKNOWN_ERROR if failed_count else Outcome.SUCCESS
     report.failed_count, report.error_signature = failed_count, SIGNATURE
     state.record_exchange(report, state.grant(4, False, False, 0.0), 0.0)

@@ -8,6 +8,7 @@ from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable
 from tests.harness.anvil import Anvil
 from tests.scenarios.chain import ZERO_HASH, Chain, format_block_hash
@@ -91,7 +92,7 @@ async def test_endpoint_without_receipts_is_not_asked_for_each_block():
 
 async def test_pruned_blocks_do_not_suspend_the_reads_of_newer_ones():
     async with open_network(CHAIN, [refuse_below(NUMBERS[0], Error("x"), Route.RECEIPTS)]) as network:
-        network.client.report(profile=await get_profile(network.client.select_endpoint(0, 0)))
+        network.client.report(0, ObservedProfile(await get_profile(network.client.select_endpoint(0, 0))))
         assert list_verdict_types(await read_blocks(network, range(1, 10))) == {Unavailable}
         check_proven(network, await read_blocks(network))
 

@@ -24,7 +24,13 @@ from chainfill.protocol import (
     LeaderHeartbeat,
     ReportCall,
 )
-from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Permit, PermitRequest
+from chainfill.rpc.endpoints.observations import Omission
+from chainfill.rpc.endpoints.permits import (
+    EndpointLimits,
+    ObservationReport,
+    Permit,
+    PermitRequest,
+)
 from chainfill.settings import SqliteLocation
 from chainfill.worker import coordinator_connection
 from chainfill.worker.coordinator_client import LeaderLink
@@ -114,7 +120,7 @@ async def test_open_request_follows_the_highest_term_once_its_join_is_accepted(c
     first.channel.send(GrantPermit(request.request_id, Permit(1, 1, 1, EndpointLimits())))
     first.channel.send(LeadChain("x-1", "x", 1, 1, ()))
     await first.offer_chain("y", 1)  # The worker has read the deposed leader's messages.
-    link.report(report := CallReport("x", 0, omission_count=1))
+    link.report(report := ObservationReport("x", 0, (Omission(),)))
     assert await second.receive_message() == ReportCall(report)
     second.channel.send(acceptance)
     await second.grant_permit("x", 2)
@@ -124,7 +130,7 @@ async def test_open_request_follows_the_highest_term_once_its_join_is_accepted(c
 
 async def test_omission_that_is_found_without_a_leader_reaches_the_next_one(cluster):
     link, first, _ = cluster
-    link.report(report := CallReport("x", 0, omission_count=1))
+    link.report(report := ObservationReport("x", 0, (Omission(),)))
     await first.offer_chain("x", 1)
     assert await first.receive_message() == ReportCall(report)
 

@@ -1,6 +1,14 @@
 import pytest
 
-from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Outcome, Permit, PermitRequest
+from chainfill.rpc.endpoints.observations import ChainIdCheck, Omission, Truncation
+from chainfill.rpc.endpoints.permits import (
+    EndpointLimits,
+    ExchangeReport,
+    ObservationReport,
+    Outcome,
+    Permit,
+    PermitRequest,
+)
 from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
 
 
@@ -54,9 +62,10 @@ def test_permits_serve_only_equivalent_requests(fields):
 
 
 def test_rejections_and_contradictions_outdate_the_permits_of_their_chain():
-    assert not lowers_limits(CallReport("a", 0, log_count=9000))
-    for fields in ({"outcome": Outcome.RATE_LIMITED}, {"omission_count": 1}, {"truncation_count": 1000}):
-        assert lowers_limits(CallReport("a", 0, **fields))
+    assert not lowers_limits(ExchangeReport("a", 0, log_count=9000))
+    assert lowers_limits(ExchangeReport("a", 0, outcome=Outcome.RATE_LIMITED))
+    for observation in (Omission(), Truncation(1000), ChainIdCheck("it serves chain id 2")):
+        assert lowers_limits(ObservationReport("a", 0, (observation,)))
     permits = build_permits(1)
     assert permits.release(0, "b") == []
     assert len(permits.release(0, "a")) == 1

@@ -25,6 +25,7 @@ from chainfill.model.matching import ChildSet, Matcher
 from chainfill.query.views.config import load_config
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
@@ -126,7 +127,7 @@ async def _adopt_profile(reference: ChainClient, configured: ChainConfig, transp
                 profile = await asyncio.wait_for(
                     get_profile(client.get_head_client(index)), PROBE_TIMEOUT_SECONDS
                 )
-                reference.get_head_client(0).report(profile=profile)
+                reference.get_head_client(0).report(ObservedProfile(profile))
 
 
 async def compare_ranges(

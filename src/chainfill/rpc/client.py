@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, Literal
+from typing import Literal
 
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
 from chainfill.rpc.anchored_calls import Anchor, read_header, send_anchored_calls
@@ -16,15 +16,16 @@ from chainfill.rpc.endpoint_client import (
     HeadListener,
 )
 from chainfill.rpc.endpoints.findings import AdmissionReport, Finding
+from chainfill.rpc.endpoints.observations import Observation, Stall
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
-    CallReport,
     EndpointLimits,
+    ObservationReport,
     Outcome,
     Permit,
     PermitRequest,
     PermitSource,
-    build_release_report,
+    ProbeReport,
 )
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
@@ -167,7 +168,7 @@ class ChainClient:
         headers = {} if headers is None else headers
         pending = list(numbers)
         avoided_endpoints = 0
-        with StallTracker(self.report) as stall:
+        with StallTracker(self.report_stall) as stall:
             while pending:
                 call_count = len(pending) + (self.get_anchor is not None)
                 request = self.build_request(pending[0], pending[-1], call_count, avoided_endpoints)
@@ -255,14 +256,17 @@ class ChainClient:
         endpoint = self.chain.endpoints[permit.endpoint_index]
         return RequestContext(self.chain.definition, endpoint, permit, self.transport, self._permits)
 
-    def report(self, endpoint_index: int = 0, **findings: Any) -> None:
-        self._permits.report(CallReport(self.chain.definition.name, endpoint_index, **findings))
+    def report(self, endpoint_index: int, *observations: Observation) -> None:
+        self._permits.report(ObservationReport(self.chain.definition.name, endpoint_index, observations))
+
+    def report_stall(self, stall: Stall) -> None:
+        self.report(0, stall)  # It is about the chain, so any endpoint index serves.
 
     async def _probe_endpoint(
         self, permit: Permit, start_block: int, admit_endpoint: AdmissionProbe | None
     ) -> None:
         client = self.select_endpoint(permit.endpoint_index, 0)
-        report = build_release_report(self.chain.definition.name, permit)
+        report = ProbeReport(self.chain.definition.name, permit.endpoint_index, Outcome.CANCELLED)
         try:
             head, finalized, *_ = await asyncio.gather(
                 client.get_tagged_header("latest"),
@@ -275,7 +279,7 @@ class ChainClient:
                 # A `finalized` tag may be stuck far below the blocks that the backfill fetches.
                 last_block = max(head.number - DEFAULT_FINALITY_DEPTH, finalized.number if finalized else 0)
                 blocks = range(min(start_block, max(last_block, 0)), last_block + 1)
-                report.admission = await admit_endpoint(client, blocks, permit.due_findings)
+                report.observations = (await admit_endpoint(client, blocks, permit.due_findings),)
             report.outcome = Outcome.SUCCESS
         except RpcError as error:
             report.outcome = Outcome.UNAVAILABLE

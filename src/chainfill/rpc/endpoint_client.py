@@ -9,16 +9,22 @@ from typing import Any, Literal
 
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.anchored_calls import read_header
+from chainfill.rpc.endpoints.observations import (
+    ChainIdCheck,
+    FinalizedBlock,
+    HeadBlock,
+    Observation,
+    ReportedHead,
+)
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallPurpose,
-    CallReport,
     EndpointLimits,
+    ObservationReport,
     Outcome,
     Permit,
     PermitRequest,
     PermitSource,
-    ReportedHead,
     build_release_report,
 )
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
@@ -120,8 +126,8 @@ class EndpointClient:
         self._endpoint_index = endpoint_index
         self._priority = priority
 
-    def report(self, **findings: Any) -> None:
-        self._permits.report(CallReport(self.definition.name, self._endpoint_index, **findings))
+    def report(self, *observations: Observation) -> None:
+        self._permits.report(ObservationReport(self.definition.name, self._endpoint_index, observations))
 
     def build_error(self, cause: str) -> RpcError:
         return RpcError(f"{self.endpoint.label}: {cause}")
@@ -189,7 +195,7 @@ class EndpointClient:
         if head.number >= self._get_recent_head_block():
             self._highest_head = head.number, start_time
         if self.head_listener is None:
-            self.report(shown_head=ReportedHead(head.number, head.hash, head.parent_hash, head.timestamp))
+            self.report(ReportedHead(head.number, head.hash, head.parent_hash, head.timestamp))
         else:
             self.head_listener(self._endpoint_index, head, start_time)
 
@@ -285,9 +291,9 @@ class EndpointClient:
         if chain_id != self.definition.chain_id:
             expected = f"chains.{self.definition.name}.chain_id is {self.definition.chain_id}"
             cause = f"it serves chain id {chain_id}, but {expected}"
-            self.report(outcome=Outcome.WRONG_CHAIN, error=cause)
+            self.report(ChainIdCheck(cause))
             raise ChainIdMismatchError(f"{self.endpoint.label}: {cause}")
-        self.report(has_right_chain_id=True)
+        self.report(ChainIdCheck())
 
     async def get_tagged_header(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
         """Return None if the endpoint has no such block, and for any failure of the optional `finalized`."""
@@ -306,7 +312,7 @@ class EndpointClient:
             raise UnsupportedTagError(f"{self.endpoint.label}: {result.failure.message}")
         header = None if is_absent(result) else self._parse_header(result, tag)
         if header is not None:
-            self.report(**{"head_block" if tag == "latest" else "finalized_block": header.number})
+            self.report(HeadBlock(header.number) if tag == "latest" else FinalizedBlock(header.number))
         return header
 
     async def get_headers_by_hash(self, hashes: Sequence[bytes]) -> list[BlockHeader | None]:

@@ -12,7 +12,9 @@ import msgspec
 
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoints.limits import INFERRED_LIMIT_LIFETIME
-from chainfill.rpc.endpoints.permits import Dimension, Outcome, ProbedLimit
+from chainfill.rpc.endpoints.observations import ProbedLimit
+from chainfill.rpc.endpoints.outcomes import Dimension
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.limit_search import SMALLEST_SHAPE, Boundary, FailureStreak, RequestShape, search_boundary
 

@@ -8,7 +8,7 @@ import random
 from collections.abc import Generator
 from typing import NamedTuple
 
-from chainfill.rpc.endpoints.permits import Dimension
+from chainfill.rpc.endpoints.outcomes import Dimension
 
 MIN_STREAK_LENGTH = 2
 MAX_STREAK_LENGTH = 8

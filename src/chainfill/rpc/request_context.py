@@ -12,15 +12,17 @@ from chainfill.model.config.endpoints import list_secrets
 from chainfill.model.config.model import ChainDefinition, Endpoint, Source
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
+from chainfill.rpc.endpoints.observations import ProbedLimit
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallPurpose,
-    CallReport,
+    ExchangeReport,
+    ObservationReport,
     Outcome,
     Permit,
     PermitRequest,
     PermitSource,
-    ProbedLimit,
+    build_exchange_report,
     build_release_report,
 )
 from chainfill.rpc.execution_errors import read_execution_error
@@ -52,7 +54,7 @@ class RequestContext:
         self.endpoint = endpoint
         self.permit = permit
         self.limits = permit.limits
-        self.report = build_release_report(chain.name, permit)
+        self.report = build_exchange_report(chain.name, permit)
         self.start_time = time.monotonic()
         self._sources = chain.sources
         self._transport = transport
@@ -250,7 +252,7 @@ class RequestContext:
         if permit.pause_seconds:
             await asyncio.sleep(MAX_OWN_RETRY_AFTER)
             return CallResult(failure=Failure(Outcome.RATE_LIMITED, "the endpoint is paused"))
-        report = build_release_report(chain, permit)
+        report = build_exchange_report(chain, permit)
         try:
             await self._reserve_calls((len(calls) - permit.call_count) * permit.is_count_binding)
             _count_calls(report, calls)
@@ -266,10 +268,10 @@ class RequestContext:
         return result
 
     def _report_limit(self, limit: ProbedLimit) -> None:
-        self._permits.report(CallReport(self.report.chain, self.permit.endpoint_index, probed_limit=limit))
+        self._permits.report(ObservationReport(self.report.chain, self.permit.endpoint_index, (limit,)))
 
 
-def _count_calls(report: CallReport, calls: Sequence[Call]) -> None:
+def _count_calls(report: ExchangeReport, calls: Sequence[Call]) -> None:
     report.call_count += len(calls)
     for call in calls:
         report.method_counts[call.method] = report.method_counts.get(call.method, 0) + 1

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Self
 
 from chainfill.model.config.model import Endpoint
+from chainfill.rpc.endpoints.observations import Stall
 from chainfill.rpc.endpoints.permits import STALL_SECONDS
 
 MIN_STALL_FAILURE_COUNT = 3
@@ -13,7 +14,7 @@ MIN_STALL_FAILURE_COUNT = 3
 class StallTracker:
     """A context manager that withdraws its stall reason when it exits."""
 
-    def __init__(self, report: Callable[..., None]) -> None:
+    def __init__(self, report: Callable[[Stall], None]) -> None:
         self.failure_count = 0
         self._report = report
         self._start_time = 0.0
@@ -37,10 +38,10 @@ class StallTracker:
                 self._reported_block = first_block
             reason = f"{endpoint.label} does not serve blocks {first_block}-{last_block}: {cause}"
             reason += "" if "rpc_urls" in cause else ". If this lasts, add another endpoint to rpc_urls"
-            self._report(stalled_block=self._reported_block, stall_reason=reason)
+            self._report(Stall(self._reported_block, reason))
 
     def reset(self) -> None:
         self.failure_count = 0
         if self._reported_block is not None:
-            self._report(stalled_block=self._reported_block)
+            self._report(Stall(self._reported_block))
             self._reported_block = None

@@ -3,9 +3,11 @@
 from collections import defaultdict, deque
 
 from chainfill.protocol import MIN_PREFETCH_LIFETIME_SECONDS
+from chainfill.rpc.endpoints.observations import ChainIdCheck
 from chainfill.rpc.endpoints.permits import (
     CallPurpose,
     CallReport,
+    ObservationReport,
     Outcome,
     Permit,
     PermitRequest,
@@ -59,7 +61,11 @@ class PrefetchedPermits:
 
 def lowers_limits(report: CallReport) -> bool:
     """Tell whether permits from before `report` may allow or trust more than later ones would."""
-    return report.outcome is not Outcome.SUCCESS or lowers_trust(report)
+    if isinstance(report, ObservationReport):
+        has_failed = any(isinstance(item, ChainIdCheck) and item.mismatch for item in report.observations)
+    else:
+        has_failed = report.outcome is not Outcome.SUCCESS
+    return has_failed or lowers_trust(report)
 
 
 def _get_key(request: PermitRequest) -> _Key:

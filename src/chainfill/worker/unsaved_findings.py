@@ -2,7 +2,10 @@
 
 from collections import deque
 
-from chainfill.rpc.endpoints.permits import CallReport
+from msgspec.structs import replace
+
+from chainfill.rpc.endpoints.observations import ReadBlocks, Truncation, UnconfirmedBlocks, is_fault_evidence
+from chainfill.rpc.endpoints.permits import CallReport, ExchangeReport, ObservationReport
 
 SAVE_SECONDS = 5.0
 """A leader that is heard this long after a report has saved it, or else would have lost its term."""
@@ -14,24 +17,7 @@ class UnsavedFindings:
         """With the time at which each was last sent."""
 
     def add_report(self, report: CallReport, now: float) -> None:
-        """Keep the part of `report` that decides which blocks are fetched again, and how."""
-        # Each leader probes the history anew.
-        admission = None if report.is_probe else report.admission
-        findings = CallReport(
-            report.chain,
-            report.endpoint_index,
-            served_ranges=report.served_ranges,
-            has_unrequested_logs=report.has_unrequested_logs,
-            omission_count=report.omission_count,
-            truncation_count=report.truncation_count,
-            is_block_truncation=report.is_block_truncation,
-            unconfirmed_blocks=report.unconfirmed_blocks,
-            has_mixed_numbering=report.has_mixed_numbering,
-            admission=admission if admission and admission.finding else None,
-            read_blocks=report.read_blocks,
-            contradiction=report.contradiction,
-        )
-        if findings != CallReport(report.chain, report.endpoint_index):
+        if (findings := _extract_findings(report)) is not None:
             self._reports.append((now, findings))
 
     def discard_saved(self, leader_time: float) -> None:
@@ -42,3 +28,23 @@ class UnsavedFindings:
     def repeat_reports(self, now: float) -> list[CallReport]:
         self._reports = deque((now, report) for _, report in self._reports)
         return [report for _, report in self._reports]
+
+
+def _extract_findings(report: CallReport) -> CallReport | None:
+    """Return the part of `report` that decides which blocks are fetched again, and how."""
+    match report:
+        case ExchangeReport() if report.served_ranges or report.has_unrequested_logs:
+            return ExchangeReport(
+                report.chain,
+                report.endpoint_index,
+                served_ranges=report.served_ranges,
+                has_unrequested_logs=report.has_unrequested_logs,
+            )
+        case ObservationReport():
+            observations = tuple(
+                replace(item, is_disruptive=False) if isinstance(item, Truncation) else item
+                for item in report.observations
+                if is_fault_evidence(item) or isinstance(item, ReadBlocks | UnconfirmedBlocks)
+            )
+            return replace(report, observations=observations) if observations else None
+    return None  # Also for a probe, since each leader probes the history anew.

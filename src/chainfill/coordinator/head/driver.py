@@ -38,7 +38,7 @@ from chainfill.model.config.model import MAX_BLOCK, ChainConfig, ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
-from chainfill.rpc.endpoints.permits import ReportedHead
+from chainfill.rpc.endpoints.observations import ReportedHead
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex

@@ -47,6 +47,7 @@ from chainfill.protocol import (
     list_endpoint_labels,
 )
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.permits import ExchangeReport
 from chainfill.rpc.endpoints.reachability import LEADER_PROCESS
 from chainfill.runtime.fault_isolation import FaultBoundary
 
@@ -307,7 +308,8 @@ class Dispatcher:
         match message:
             case ReportCall(report):
                 self._permits.report(report, session.node)
-                chain.scheduler.call_count += report.call_count
+                if isinstance(report, ExchangeReport):
+                    chain.scheduler.call_count += report.call_count
             case AcquirePermit():
                 session.permits.enqueue_request(message)
             case TaskStatus(task_id) if task_id in session.task_chains:

@@ -23,7 +23,7 @@ async def hold_claim(
     claim, delay = 1 + secrets.randbits(32), FIRST_POLL_SECONDS
     try:
         while True:
-            client.report(admission=AdmissionReport(claim=claim))
+            client.report(AdmissionReport(claim=claim))
             await client.refresh_limits()
             has_claim = client.limits.check_allowance.claim == claim
             if has_claim or client.has_skipped_calls or not is_needed(client.limits):
@@ -32,4 +32,4 @@ async def hold_claim(
             delay = min(2 * delay, MAX_POLL_SECONDS)
         yield
     finally:
-        client.report(admission=AdmissionReport(released_claim=claim))
+        client.report(AdmissionReport(released_claim=claim))

@@ -37,6 +37,7 @@ from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import PAUSE_MESSAGE, EndpointClient
 from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, HistoryReport, ReferenceLog
+from chainfill.rpc.endpoints.observations import AbandonedLog, HighestLog, LowestLog
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_log
@@ -140,13 +141,13 @@ class _HistoryProbe:
             return Finding(number, f"it has no header for block {number}", history_start=number + 1)
         history.admitted_through = self._blocks[-1]
         await self._read_windows()
-        if not has_lowest_log:
-            client.report(abandoned_reference_log=lowest)
+        if lowest is not None and not has_lowest_log:
+            client.report(AbandonedLog(lowest))
         if self._logs and not (
             has_lowest_log and lowest and lowest.block_number < self._logs.block_number[0]
         ):
             lowest = build_reference_log(self._logs, 0)
-            client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
+            client.report(LowestLog(lowest))
         readings = await self._read_samples()
         finding = await self._check_evidence(readings) or await self._check_queries(readings)
         if finding is None:
@@ -169,7 +170,8 @@ class _HistoryProbe:
             # Unless a reorg has removed it, the endpoint now omits that log.
             highest = highest if await self._is_abandoned(known) else known
         self.history.highest_reference_log = highest
-        reader.client.report(highest_reference_log=highest)
+        if highest is not None:
+            reader.client.report(HighestLog(highest))
 
     async def _is_abandoned(self, log: ReferenceLog) -> bool:
         headers = await self._reader.read_headers([log.block_number])

@@ -32,6 +32,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.findings import AdmissionReport, CheckAllowance, Finding, ReferenceLog
+from chainfill.rpc.endpoints.observations import Omission
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
@@ -128,7 +129,7 @@ class RangeAdmission:
                 )
                 if reader.is_outdated:
                     return False
-                client.report(admission=replace(report, epoch=reader.epoch, check_weight=test.check_weight))
+                client.report(replace(report, epoch=reader.epoch, check_weight=test.check_weight))
         if report.is_inconclusive and served.logs:
             self._retested_endpoints.add(endpoint_index)
         if report.finding is None and not (test.missing_logs or test.lacks_evidence):
@@ -183,7 +184,7 @@ async def examine_response(client: EndpointClient, query: Query, known: LogBatch
         if served is None or not (missing := reader.find_missing_logs(known, served)):
             return False
         if finding := await find_workaround(reader, query, known, missing):
-            client.report(admission=AdmissionReport.from_finding(finding))
+            client.report(AdmissionReport.from_finding(finding))
     return finding is not None
 
 
@@ -356,7 +357,7 @@ class _RangeTest:
         )
         self.missing_logs = reader.find_missing_logs(missing, LogBatch.empty())
         if finding is None and self.missing_logs and not reader.is_outdated:
-            reader.client.report(omission_count=1)
+            reader.client.report(Omission())
         return finding
 
     async def _check_evidence(self) -> AdmissionReport | None:

@@ -26,6 +26,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.findings import Admission, ReferenceLog, Workaround, get_lowest_limit
+from chainfill.rpc.endpoints.observations import AddressRequired, ObservedProfile
 from chainfill.rpc.endpoints.permits import CallPurpose, Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
@@ -87,7 +88,7 @@ class WitnessReader:
         self.headers: dict[int, BlockHeader] = {}
         self.lacks_blooms = False
         """Earlier readers have had no usable bloom in as many headers as a search begins with."""
-        self._stall = StallTracker(client.report if is_awaited else lambda **_: None)
+        self._stall = StallTracker(client.report if is_awaited else lambda _: None)
 
     def __enter__(self) -> Self:
         return self
@@ -185,7 +186,7 @@ class WitnessReader:
             if (failure := result.failure) is None:
                 return Window(blocks, result.logs)
             if failure.outcome is Outcome.ADDRESS_REQUIRED and sent_filter.addresses is None:
-                self.client.report(requires_address=True)
+                self.client.report(AddressRequired())
             if failure.outcome in (Outcome.ADDRESS_REQUIRED, Outcome.TIMEOUT) and sent_filter is UNFILTERED:
                 self._is_scan_failing = True
             elif failure.outcome is Outcome.RANGE_TOO_WIDE and (failure.stated_limit or width) < width:
@@ -360,7 +361,7 @@ class WitnessReader:
                     expected, await self.read_by_hash(header, route) or LogBatch.empty()
                 ):
                     if block.is_complete:
-                        self.client.report(profile=ChainProfile(has_logs_outside_root=True))
+                        self.client.report(ObservedProfile(ChainProfile(has_logs_outside_root=True)))
                     is_faulty = route is not log_filter
                     return Workaround(reads_blocks=True, drops_addresses=is_faulty, drops_topics=is_faulty)
             if not isinstance(block.verdict, Mismatch) and not find_missing_logs(expected, block.logs):
@@ -371,7 +372,7 @@ class WitnessReader:
         """Tell the pool if the proven receipts of their block lack `logs`."""
         [block] = await fetch_verified_blocks(self.client, [header])
         if isinstance(block.verdict, Proven) and find_missing_logs(logs, block.logs):
-            self.client.report(profile=ChainProfile(has_logs_outside_root=True))
+            self.client.report(ObservedProfile(ChainProfile(has_logs_outside_root=True)))
 
     def may_match(self, reading: Reading) -> bool:
         return may_have_events(reading.block.header, self.source_filter)

@@ -25,6 +25,7 @@ from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.findings import FilterShape, Finding, ReferenceLog, Workaround
+from chainfill.rpc.endpoints.observations import NonemptyResponses, Omission
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
@@ -103,7 +104,7 @@ async def check_shape(
                 repeat_count, not (responses or has_passed) and empty_count < QUICK_TRIAL_COUNT
             )
         else:
-            reader.client.report(reference_log_count=1)
+            reader.client.report(NonemptyResponses())
             has_passed = True
             foreign_count = (reader.source_filter.match(logs) & ~reader.log_filter.match(logs)).sum()
             is_large = len(logs) > MAX_REPEATED_LOG_COUNT or foreign_count > MAX_REPEATED_FOREIGN_LOG_COUNT
@@ -356,7 +357,8 @@ class _Search:
         if results[False] >= MIN_FAILURE_COUNT * (1 + noise) or (results[False] and self._has_inner_omission):
             return True
         is_persistent = not self._is_intermittent and noise < RATE_TRIAL_COUNT * 3 / 4
-        self._reader.client.report(omission_count=int(results[False] > 0 and not is_persistent))
+        if results[False] and not is_persistent:
+            self._reader.client.report(Omission())
         return is_persistent
 
     async def _is_served(self, query: Query, accepts_refusal: bool = False) -> bool:
@@ -516,7 +518,7 @@ class _Search:
         if self._has_inner_omission or not may_wait:
             return True
         if self._is_intermittent:
-            reader.client.report(omission_count=1)
+            reader.client.report(Omission())
             return False
         # Without a later log the index may only trail, and a minute's wait costs less than single blocks.
         return bool(self._has_later_log or await reader.find_later_log(self._block))

@@ -20,6 +20,7 @@ from chainfill.ingest.blocks.block_query import (
 from chainfill.ingest.blocks.other_log_hashes import check_branch_by_transactions, detect_other_log_hashes
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.observations import NonemptyResponses, Truncation
 from chainfill.rpc.errors import (
     BlockHashMismatchError,
     InvalidResponseError,
@@ -125,7 +126,8 @@ async def _fetch_untruncated(
             is_suspect = len(partial) >= suspect_count or may_lack_topics
             counts = len(partial), result.raw_log_count
             if not (is_suspect or any(is_possibly_truncated(count, client.limits) for count in counts)):
-                client.report(log_count=len(partial))
+                if partial:
+                    client.report(NonemptyResponses())
                 return partial
 
     read_narrower = functools.partial(_read_narrower, references=references)
@@ -148,11 +150,9 @@ async def _fetch_untruncated(
             receipts.append(received)
         is_truncated = len(logs) > len(partial)
         if len(partial):
-            client.report(
-                log_count=len(partial),
-                truncation_count=len(partial) if is_truncated else None,
-                is_block_truncation=True,
-            )
+            client.report(NonemptyResponses())
+            if is_truncated:
+                client.report(Truncation(len(partial), has_single_block=True))
         if is_truncated and read_logs is not read_narrower:
             references.append(received)
             return await renumber_receipt_logs(client, header, log_filter, logs)

@@ -15,6 +15,7 @@ from chainfill.ingest.blocks.stray_logs import list_unconfirmed_blocks
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.findings import ReferenceLog
+from chainfill.rpc.endpoints.observations import AddressRequired, NonemptyResponses, ReceiptsRefused
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import BlockHashMismatchError, PositionConflictError, RejectedLogsError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
@@ -209,7 +210,7 @@ async def fetch_block_receipts(client: EndpointClient, header: BlockHeader) -> C
         _has_outcome(result, Outcome.UNKNOWN_ERROR) and not client.limits.requires_address
     ):
         assert result.failure is not None
-        client.report(lacks_receipts=True, error_signature=result.failure.signature)
+        client.report(ReceiptsRefused(result.failure.signature))
     _check_endpoint_failure(client, result)
     if (logs := result.logs) is None:
         return CallResult()
@@ -283,7 +284,8 @@ async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBat
     if not client.limits.requires_address and (header.logs_bloom or not client.limits.supports_receipts):
         result = await request_block_logs(client, header, UNFILTERED)
         logs = validate_block_logs(client, result.logs or LogBatch.empty(), header, UNFILTERED)
-        client.report(log_count=len(logs))
+        if logs:
+            client.report(NonemptyResponses())
         if logs and not any(
             is_possibly_truncated(count, client.limits) for count in (len(logs), result.raw_log_count)
         ):
@@ -388,7 +390,7 @@ def _check_logs_result(client: EndpointClient, result: CallResult, header: Block
     if result.failure is None and result.logs is None:
         raise client.build_error(f"eth_getLogs returned no array for block {header.number}")
     if _has_outcome(result, Outcome.ADDRESS_REQUIRED):
-        client.report(requires_address=True)
+        client.report(AddressRequired())
 
 
 def has_omitted_logs(client: EndpointClient) -> bool:

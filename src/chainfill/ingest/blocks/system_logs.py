@@ -4,7 +4,8 @@ import contextlib
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import MAX_ATTEMPTS, EndpointClient, is_conclusive
-from chainfill.rpc.endpoints.permits import Contradiction
+from chainfill.rpc.endpoints.findings import Contradiction
+from chainfill.rpc.endpoints.observations import ObservedContradiction
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BLOOM_BYTES
 from chainfill.rpc.log_comparison import subtract_logs
@@ -33,5 +34,5 @@ async def check_system_logs(client: EndpointClient, number: int, log_filter: Log
             bloom = header.logs_bloom if header.has_transactions else bytes(BLOOM_BYTES)
             if bloom is not None and not build_reference_filter(log).may_match_bloom(bloom):
                 reason = f"eth_getLogs returns a system log of block {number} only for that block's hash"
-                client.report(contradiction=Contradiction(number, reason, log))
+                client.report(ObservedContradiction(Contradiction(number, reason, log)))
                 return

@@ -25,6 +25,7 @@ from chainfill.ingest.head.reads import BlockRead, HeadRequest
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.content import have_equal_rows
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import find_renumbered, match_any_hash, match_logs, merge_responses
@@ -164,7 +165,7 @@ class BlockQueries:
                 if is_kept[row] and not read.profile.has_logs_outside_root:
                     read.profile = structs.replace(read.profile, has_logs_outside_root=True)
                     self._client.has_system_logs = True
-                    self._client.report(profile=read.profile)
+                    self._client.report(ObservedProfile(read.profile))
         return queried if is_kept.all() else queried.take(is_kept)
 
     async def _renumber_added_logs(

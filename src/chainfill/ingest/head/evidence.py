@@ -16,6 +16,7 @@ from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import MAX_ATTEMPTS, EndpointClient
+from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses
@@ -138,7 +139,7 @@ class EvidenceReader:
         with contextlib.suppress(RpcError):
             if await detect_other_log_hashes(client):
                 if not profile.has_other_log_hashes:
-                    client.report(profile=ChainProfile(has_other_log_hashes=True))
+                    client.report(ObservedProfile(ChainProfile(has_other_log_hashes=True)))
                 if profile.receipt_encoding is None:  # Without a root, no other `Mismatch` is possible.
                     return Unavailable("the chain's logs never have their header's hash", has_receipts=True)
         return verdict

@@ -28,6 +28,7 @@ from chainfill.ingest.blocks.range_evidence import (
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.limits import is_round_count
+from chainfill.rpc.endpoints.observations import NonemptyResponses, Omission, Truncation
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
@@ -308,7 +309,8 @@ class CheckedQueries:
     def _record_log_count(self, log_count: int) -> None:
         self._peak_blocks = {count: block for count, block in self._peak_blocks.items() if count >= log_count}
         self._max_log_count = max(self._max_log_count, log_count)
-        self._client.report(log_count=log_count)
+        if log_count:
+            self._client.report(NonemptyResponses())
 
     async def _is_below_cap(self, headers: Sequence[BlockHeader], query: LogFilter, logs: LogBatch) -> bool:
         """Tell whether a range that starts earlier has more logs, and no others in these blocks."""
@@ -356,9 +358,9 @@ class CheckedQueries:
         """
         first_block = self._peak_blocks.pop(log_count, None)
         if first_block is not None and first_block != checked_block:
-            self._client.report(truncation_count=log_count)
+            self._client.report(Truncation(log_count))
             if log_count not in self._cut_counts:
-                self._client.report(omission_count=1, unconfirmed_blocks=(first_block, self._last_block))
+                self._client.report(Omission((first_block, self._last_block)))
         self._cut_counts.add(max(log_count, MIN_HIDDEN_CAP))
 
     async def _confirm_by_sentinel(

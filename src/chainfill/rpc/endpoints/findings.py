@@ -132,7 +132,7 @@ class HistoryReport(Struct, omit_defaults=True):
     """By transaction. They show whether two endpoints number logs differently."""
 
 
-class AdmissionReport(Struct, omit_defaults=True):
+class AdmissionReport(Struct, omit_defaults=True, tag=0):
     finding: Finding | None = None
     doubtful_blocks: tuple[int, int] | None = None
     """If the finding has no workaround, the first and the last block that it may have affected so far."""

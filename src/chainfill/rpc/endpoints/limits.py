@@ -9,14 +9,9 @@ from collections import Counter
 
 from msgspec import Struct
 
-from chainfill.rpc.endpoints.permits import (
-    CallReport,
-    Dimension,
-    EndpointLimits,
-    Outcome,
-    ProbedLimit,
-    QueryShape,
-)
+from chainfill.rpc.endpoints.observations import ProbedLimit
+from chainfill.rpc.endpoints.outcomes import Dimension
+from chainfill.rpc.endpoints.permits import EndpointLimits, ExchangeReport, Outcome, QueryShape
 
 DEFAULTS = EndpointLimits()
 MAX_RESULTS = 40_000
@@ -153,7 +148,7 @@ class EndpointCaps:
             self._set_field(field, limit.size, now)
             values.accepted_address_count = min(values.accepted_address_count, values.max_addresses)
 
-    def record_success(self, report: CallReport, may_omit_logs: bool = False) -> None:
+    def record_success(self, report: ExchangeReport, may_omit_logs: bool = False) -> None:
         """With `may_omit_logs`, a refused query may have passed only because its response was smaller."""
         values, query = self.values, report.query
         if report.batch_size > values.accepted_batch_size:
@@ -174,7 +169,7 @@ class EndpointCaps:
             self._result_signatures.add(values.range_signature)
             values.refused_range = values.stated_range = None
 
-    def record_failure(self, report: CallReport, now: float) -> None:
+    def record_failure(self, report: ExchangeReport, now: float) -> None:
         query, stated = report.query, report.stated_limit
         if report.failed_count < report.batch_size:
             self.values.accepted_batch_size = max(self.values.accepted_batch_size, report.batch_size)

@@ -8,14 +8,15 @@ import msgspec
 
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import ChainConfig, Endpoint
+from chainfill.rpc.endpoints.observations import ReportedHead
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
     CallReport,
     EndpointStatus,
+    ExchangeReport,
     Outcome,
     Permit,
     PermitRequest,
-    ReportedHead,
     build_release_report,
 )
 from chainfill.rpc.endpoints.pool import EndpointPool
@@ -33,7 +34,7 @@ class LocalPermitSource:
         self._pool = EndpointPool(chains)
         self.reachability = {name: Reachability() for name in chains}
         self.head_listeners: dict[str, Callable[[int, ReportedHead], None]] = {}
-        """By chain. Each gets the endpoint index and the `shown_head` of a report."""
+        """By chain. Each gets the endpoint index and a `ReportedHead`."""
         self._loop = asyncio.get_running_loop()
         self._callbacks: dict[int, Callable[[Permit], None]] = {}
         """By ticket."""
@@ -81,14 +82,16 @@ class LocalPermitSource:
         self._pool.cancel(chain, ticket)
 
     def report(self, report: CallReport, node: str = LEADER_PROCESS) -> None:
-        if (reachability := self.reachability.get(report.chain)) is not None:
+        if not isinstance(report, ExchangeReport):
+            for observation in report.observations:
+                if isinstance(observation, ReportedHead) and report.chain in self.head_listeners:
+                    self.head_listeners[report.chain](report.endpoint_index, observation)
+        elif (reachability := self.reachability.get(report.chain)) is not None:
             reachability.record_report(node, report, self._loop.time())
             if report.refused_count and reachability.has_own_limit(node):
                 report = msgspec.structs.replace(
                     report, outcome=Outcome.CANCELLED, failed_count=0, refused_count=0, latency=0.0
                 )
-        if report.shown_head is not None and report.chain in self.head_listeners:
-            self.head_listeners[report.chain](report.endpoint_index, report.shown_head)
         self._pool.record_report(report, self._loop.time())
         self._request_dispatch()
 

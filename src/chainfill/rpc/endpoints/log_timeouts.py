@@ -5,7 +5,7 @@ The callers cannot: each waits for a long timeout, and then moves on to another 
 
 import math
 
-from chainfill.rpc.endpoints.permits import STALL_SECONDS, CallReport, Outcome
+from chainfill.rpc.endpoints.permits import STALL_SECONDS, ExchangeReport, Outcome
 
 MEMORY_SECONDS = 150.0
 """Longer than the timeout of a query."""
@@ -27,7 +27,7 @@ class LogTimeouts:
             del self._pending[next(iter(self._pending))]  # Its worker has died.
         self._pending[permit_id] = now, label
 
-    def record_report(self, report: CallReport, label: str, now: float) -> None:
+    def record_report(self, report: ExchangeReport, label: str, now: float) -> None:
         grant_time, _ = self._pending.pop(report.permit_id, (now, label))
         if not report.has_log_call:
             return

@@ -5,9 +5,22 @@ import math
 from msgspec import Struct, field
 
 from chainfill.rpc.endpoints.admission_state import AdmissionState
-from chainfill.rpc.endpoints.findings import ReferenceLog
+from chainfill.rpc.endpoints.findings import AdmissionReport, ReferenceLog
 from chainfill.rpc.endpoints.limits import is_round_count
-from chainfill.rpc.endpoints.permits import CallReport
+from chainfill.rpc.endpoints.observations import (
+    AbandonedLog,
+    FinalizedBlock,
+    HeadBlock,
+    HighestLog,
+    LowestLog,
+    NonemptyResponses,
+    Observation,
+    Omission,
+    ReadBlocks,
+    Truncation,
+    UnconfirmedBlocks,
+)
+from chainfill.rpc.endpoints.permits import ExchangeReport
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange, UnconfirmedRanges
 
 ACCEPTED_RISK = 1e-9
@@ -42,7 +55,7 @@ class EndpointOmissionStats:
         self.has_sent_unrequested_logs = False
         self.truncation_count: int | None = None
         self._block_truncation_count: int | None = None
-        """Of a later report with `is_block_truncation`."""
+        """Of a later `Truncation` with `has_single_block`."""
         self.lowest_log_block: int | None = None
         self.head_block: int | None = None
         """The highest head seen."""
@@ -128,63 +141,71 @@ class EndpointOmissionStats:
         answers = math.ceil(math.log(ACCEPTED_RISK) / math.log(share))
         return min(max(answers, MIN_CONFIRMATIONS_AFTER_OMISSION), MAX_ANSWERS)
 
-    def record_report(self, report: CallReport, now: float) -> None:
-        nonempty_count = (report.log_count > 0) + report.reference_log_count
-        self._nonempty_count += nonempty_count
-        self._recent_omission_share *= (1 - RECENT_WEIGHT) ** nonempty_count
-        if not self.omission_count:
-            self.unconfirmed_ranges.record_clean_answers(nonempty_count)
+    def record_responses(self, report: ExchangeReport, now: float) -> None:
+        if report.log_count:
+            self._record_nonempty_responses(1)
         self.has_sent_unrequested_logs |= report.has_unrequested_logs
         self._empty_count += report.is_empty
-        if (abandoned := report.abandoned_reference_log) is not None:
-            if self.lowest_reference_log == abandoned:
-                self.lowest_reference_log = self.lowest_log_block = None
-            if self.highest_reference_log == abandoned:
-                self.highest_reference_log = None
-        # A probe's report has no permit. It replaces even a lower log, which may have been pruned.
-        if report.lowest_reference_log is not None and not (
-            report.permit_id
-            and self.lowest_reference_log
-            and self.lowest_reference_log.block_number <= report.lowest_reference_log.block_number
-        ):
-            self.lowest_reference_log = report.lowest_reference_log
-        self.highest_reference_log = report.highest_reference_log or self.highest_reference_log
-        if (admission := report.admission) is not None:
-            if admission.finding is not None and admission.finding.workaround is not None:
-                # The earlier omissions are explained, and their blocks are fetched again.
-                self.omission_count, self._recent_omission_share, self._nonempty_count = 0, 0.0, 0
-            if admission.history is not None:
-                self.highest_reference_log = admission.history.highest_reference_log
-        if report.read_blocks is not None:
-            self.admission.record_query(report.read_blocks, is_outdated=False)
-        if report.unconfirmed_blocks is not None and report.omission_count:
-            self.admission.record_query(
-                report.unconfirmed_blocks, is_outdated=True
-            )  # The omission is in them.
-        elif report.unconfirmed_blocks is not None:
-            self.unconfirmed_ranges.add_range(report.unconfirmed_blocks)
-        if report.lowest_log_block is not None and (
-            self.lowest_log_block is None or report.lowest_log_block < self.lowest_log_block
-        ):
-            self.lowest_log_block = report.lowest_log_block
-        if report.omission_count:
-            if (self.omission_count + report.omission_count).bit_length() > self.omission_count.bit_length():
-                self.admission.restart_sampling()  # No proof shows whether it also has a persistent fault.
-            self.omission_count += report.omission_count
-            retained = (1 - RECENT_WEIGHT) ** report.omission_count
-            self._recent_omission_share = 1 - (1 - self._recent_omission_share) * retained
-        if report.truncation_count is not None and report.is_block_truncation:
-            self._block_truncation_count = report.truncation_count
-        elif report.truncation_count is not None:
-            self.truncation_count, self._block_truncation_count = report.truncation_count, None
-        if report.finalized_block is not None:
-            self.finalized_block = max(self.finalized_block or 0, report.finalized_block)
-        if report.head_block is not None:
-            self.head_block = max(self.head_block or 0, report.head_block)
-            self.head_time = now
-            self._record_lag(self.head_block - report.head_block, now)
+        if (log := report.lowest_reference_log) is not None:
+            if not self.lowest_reference_log or log.block_number < self.lowest_reference_log.block_number:
+                self.lowest_reference_log = log
+            self._record_log_block(log.block_number)
         if report.missing_block is not None and self.head_block is not None:
             self._record_lag(max(0, self.head_block - report.missing_block + 1), now)
+
+    def record_observation(self, observation: Observation, now: float) -> None:
+        match observation:
+            case NonemptyResponses(count):
+                self._record_nonempty_responses(count)
+            case HeadBlock(number):
+                self.head_block, self.head_time = max(self.head_block or 0, number), now
+                self._record_lag(self.head_block - number, now)
+            case FinalizedBlock(number):
+                self.finalized_block = max(self.finalized_block or 0, number)
+            case LowestLog(log):
+                self.lowest_reference_log = log
+                self._record_log_block(log.block_number)
+            case HighestLog(log):
+                self.highest_reference_log = log
+            case AbandonedLog(log):
+                if self.lowest_reference_log == log:
+                    self.lowest_reference_log = self.lowest_log_block = None
+                if self.highest_reference_log == log:
+                    self.highest_reference_log = None
+            case AdmissionReport(finding=finding, history=history):
+                if finding is not None and finding.workaround is not None:
+                    # The earlier omissions are explained, and their blocks are fetched again.
+                    self.omission_count, self._recent_omission_share, self._nonempty_count = 0, 0.0, 0
+                if history is not None:
+                    self.highest_reference_log = history.highest_reference_log
+            case ReadBlocks(first_block, last_block):
+                self.admission.record_query((first_block, last_block), is_outdated=False)
+            case UnconfirmedBlocks(first_block, last_block):
+                self.unconfirmed_ranges.add_range((first_block, last_block))
+            case Omission(blocks):
+                self._record_omission(blocks)
+            case Truncation(log_count, has_single_block=True):
+                self._block_truncation_count = log_count
+            case Truncation(log_count):
+                self.truncation_count, self._block_truncation_count = log_count, None
+
+    def _record_nonempty_responses(self, count: int) -> None:
+        self._nonempty_count += count
+        self._recent_omission_share *= (1 - RECENT_WEIGHT) ** count
+        if not self.omission_count:
+            self.unconfirmed_ranges.record_clean_answers(count)
+
+    def _record_log_block(self, block_number: int) -> None:
+        if self.lowest_log_block is None or block_number < self.lowest_log_block:
+            self.lowest_log_block = block_number
+
+    def _record_omission(self, blocks: BlockRange | None) -> None:
+        if blocks is not None:
+            self.admission.record_query(blocks, is_outdated=True)
+        if (self.omission_count + 1).bit_length() > self.omission_count.bit_length():
+            self.admission.restart_sampling()  # No proof shows whether it also has a persistent fault.
+        self.omission_count += 1
+        self._recent_omission_share = 1 - (1 - self._recent_omission_share) * (1 - RECENT_WEIGHT)
 
     def _record_lag(self, lag: int, now: float) -> None:
         if lag >= self._lag or now - self._lag_time > LAG_MEMORY_SECONDS:

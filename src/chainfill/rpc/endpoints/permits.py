@@ -1,6 +1,6 @@
 """The messages between a caller and the endpoint pool. Every provider request needs a permit."""
 
-from enum import IntEnum, StrEnum
+from enum import StrEnum
 from typing import Protocol
 
 from msgspec import Struct, field
@@ -8,48 +8,12 @@ from msgspec import Struct, field
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.method_weights import LOGS_METHOD
 from chainfill.rpc.endpoints.findings import Admission, AdmissionReport, CheckAllowance, Finding, ReferenceLog
-from chainfill.rpc.endpoints.findings import Contradiction as Contradiction
+from chainfill.rpc.endpoints.observations import AbandonedLog, Observation, is_fault_evidence
+from chainfill.rpc.endpoints.outcomes import Outcome as Outcome
 
 HEAD_PRIORITY = -1
 STALL_SECONDS = 5.0
 """A range that makes no progress for this long is named in the chain's stall reason."""
-
-
-class Outcome(IntEnum):
-    """The result of one HTTP request, or of one call in it."""
-
-    SUCCESS = 0
-    CANCELLED = 1
-    """The caller did not use the permit, or did not wait for the response."""
-    RATE_LIMITED = 2
-    QUOTA_EXCEEDED = 3
-    """Also a rejected API key: both last until someone acts."""
-    UNAVAILABLE = 4
-    """A connection error, a gateway error or a malformed response."""
-    TIMEOUT = 5
-    RANGE_TOO_WIDE = 6
-    TOO_MANY_RESULTS = 7
-    QUERY_TOO_SLOW = 8
-    TOO_MANY_ADDRESSES = 9
-    BATCH_TOO_LARGE = 10
-    ADDRESS_REQUIRED = 11
-    PRUNED = 12
-    UNKNOWN_BLOCK = 13
-    UNSUPPORTED_METHOD = 14
-    UNKNOWN_ERROR = 15
-    WRONG_CHAIN = 16
-    INVALID_LOG = 17
-
-
-class Dimension(IntEnum):
-    """A size of a request that an endpoint may limit, in the order in which `limit_search` reduces them."""
-
-    BATCH_SIZE = 0
-    BLOCK_COUNT = 1
-    ADDRESS_COUNT = 2
-    TOPIC_COUNT = 3
-    TOPIC_SCAN = 4
-    """1 for a filter without addresses, else 0."""
 
 
 class CallPurpose(StrEnum):
@@ -63,15 +27,6 @@ class CallPurpose(StrEnum):
     REPAIR = "repair"
     CALLS = "calls"
     TRANSACTIONS = "transactions"
-
-
-class ProbedLimit(Struct, frozen=True, array_like=True):
-    dimension: Dimension
-    size: int | None
-    """The largest accepted size. None withdraws the limit."""
-    error_signature: int
-    guessed_outcome: Outcome
-    """The class that the text of the error suggested."""
 
 
 class PermitRequest(Struct, omit_defaults=True):
@@ -196,15 +151,8 @@ class QueryShape(Struct, frozen=True, array_like=True):
         return self.last_block - self.first_block + 1
 
 
-class ReportedHead(Struct, frozen=True, array_like=True):
-    number: int
-    hash: bytes
-    parent_hash: bytes
-    timestamp: int
-
-
-class CallReport(Struct, omit_defaults=True):
-    """The outcome of a permit. With `permit_id` 0 it carries only findings about an earlier response."""
+class ExchangeReport(Struct, omit_defaults=True, tag=0):
+    """The calls that were made with a permit. With `permit_id` 0 it repeats what they have served."""
 
     chain: str
     endpoint_index: int
@@ -229,68 +177,54 @@ class CallReport(Struct, omit_defaults=True):
     query: QueryShape | None = None
     served_ranges: tuple[tuple[int, int], ...] = ()
     """The first and last block of each query whose response was used, even if another call failed."""
-    stalled_block: int | None = None
-    stall_reason: str | None = None
-    """Why the caller makes no progress at `stalled_block`. None when it does again."""
-
     log_count: int = 0
-    lowest_log_block: int | None = None
-    lowest_reference_log: ReferenceLog | None = None
-    abandoned_reference_log: ReferenceLog | None = None
-    """A known log whose block a reorg has replaced."""
-    reference_log_count: int = 0
-    """Known logs that the endpoint has returned again."""
+    """Of the largest response."""
     is_empty: bool = False
     has_unrequested_logs: bool = False
-    omission_count: int = 0
-    """Earlier answers of the endpoint that proved to lack logs."""
-    truncation_count: int | None = None
-    is_truncation_disruptive: bool = False
-    """The truncated response was no prefix, so queries must stay below `truncation_count`."""
-    is_block_truncation: bool = False
-    """The truncated response had logs of only one block, like that of a pruned backend that adds them."""
-    lacks_receipts: bool = False
-    probed_limit: ProbedLimit | None = None
-    requires_address: bool = False
-    has_right_chain_id: bool = False
-    head_block: int | None = None
-    shown_head: ReportedHead | None = None
-    """A response to `latest` that the head follower has not received itself."""
-    finalized_block: int | None = None
+    lowest_reference_log: ReferenceLog | None = None
     missing_block: int | None = None
     """A block below the head that a backend did not have."""
     needs_probe: bool = False
-    unconfirmed_blocks: tuple[int, int] | None = None
-    """The first and last block of a range to fetch again if the endpoint proves to omit logs."""
-    has_mixed_numbering: bool = False
 
-    is_probe: bool = False
-    highest_reference_log: ReferenceLog | None = None
-    admission: AdmissionReport | None = None
-    read_blocks: tuple[int, int] | None = None
-    """The first and the last block that were served without a range query."""
-    contradiction: Contradiction | None = None
-    profile: ChainProfile | None = None
+
+class ProbeReport(Struct, omit_defaults=True, tag=1):
+    """The end of the probe that a permit with `probe_from_block` has asked for."""
+
+    chain: str
+    endpoint_index: int
+    outcome: Outcome = Outcome.SUCCESS
+    error: str = ""
+    observations: tuple[AdmissionReport, ...] = ()
+
+
+class ObservationReport(Struct, tag=2):
+    """Needs no permit. The pool applies `observations` in order, and grants no permit between them."""
+
+    chain: str
+    endpoint_index: int
+    observations: tuple[Observation, ...]
+
+
+CallReport = ExchangeReport | ProbeReport | ObservationReport
 
 
 def lowers_trust(report: CallReport) -> bool:
     """Tell whether `report` shows that the endpoint's answers prove less than its permits may have said."""
-    return (
-        report.has_unrequested_logs
-        or report.omission_count > 0
-        or report.truncation_count is not None
-        or report.missing_block is not None
-        or report.has_mixed_numbering
-        or report.contradiction is not None
-        or report.abandoned_reference_log is not None
-        or (report.admission is not None and report.admission.finding is not None)
-    )
+    if isinstance(report, ExchangeReport):
+        return report.has_unrequested_logs or report.missing_block is not None
+    return any(is_fault_evidence(item) or isinstance(item, AbandonedLog) for item in report.observations)
+
+
+def build_exchange_report(chain: str, permit: Permit) -> ExchangeReport:
+    """Build the report about a permit with which no call has been made yet."""
+    return ExchangeReport(chain, permit.endpoint_index, permit.permit_id, Outcome.CANCELLED)
 
 
 def build_release_report(chain: str, permit: Permit) -> CallReport:
     """Build the report that returns a permit unused."""
-    is_probe = permit.probe_from_block is not None
-    return CallReport(chain, permit.endpoint_index, permit.permit_id, Outcome.CANCELLED, is_probe=is_probe)
+    if permit.probe_from_block is not None:
+        return ProbeReport(chain, permit.endpoint_index, Outcome.CANCELLED)
+    return build_exchange_report(chain, permit)
 
 
 class PermitSource(Protocol):

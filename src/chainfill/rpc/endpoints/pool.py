@@ -20,8 +20,10 @@ import msgspec
 from chainfill.model.chain_profile import ChainProfile, merge_profiles
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig, Endpoint
 from chainfill.rpc.endpoints.admission_state import PERMITS_PER_SAMPLE
+from chainfill.rpc.endpoints.findings import AdmissionReport
 from chainfill.rpc.endpoints.limits import CapValues
 from chainfill.rpc.endpoints.log_timeouts import LogTimeouts
+from chainfill.rpc.endpoints.observations import MixedNumbering, Observation, ObservedProfile, Stall
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
@@ -29,9 +31,11 @@ from chainfill.rpc.endpoints.permits import (
     CallPurpose,
     CallReport,
     EndpointStatus,
+    ExchangeReport,
     Outcome,
     Permit,
     PermitRequest,
+    ProbeReport,
     lowers_trust,
 )
 from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
@@ -108,6 +112,26 @@ class _Chain:
     def get_profile(self) -> ChainProfile | None:
         """A chain has no endpoints if its `rpc_urls` were lost with the secret."""
         return self.endpoints[0].profile if self.endpoints else None
+
+    def record_observation(self, state: EndpointState, observation: Observation, now: float) -> None:
+        state.record_observation(observation, now)
+        match observation:
+            case ObservedProfile(profile) if not (state.wrong_chain_reason or state.exclusion_reason):
+                self.merge_profile(profile)
+            case MixedNumbering():
+                self._record_mixed_numbering()
+            case AdmissionReport() if any(
+                state.trust.admission.has_other_numbering(other.trust.admission) for other in self.endpoints
+            ):
+                self._record_mixed_numbering()
+            case Stall(block_number, reason):
+                self.stalls.pop(block_number, None)
+                if reason is not None:
+                    self.stalls[block_number] = (reason, now)
+
+    def _record_mixed_numbering(self) -> None:
+        for state in self.endpoints:
+            state.trust.has_mixed_numbering = True
 
     def merge_profile(self, reported: ChainProfile) -> None:
         known = self.get_profile()
@@ -276,18 +300,24 @@ class EndpointPool:
             return
         state = chain.endpoints[report.endpoint_index]
         was_healthy, history_start = state.is_healthy, state.history_start
-        if report.profile is not None and not (state.wrong_chain_reason or state.exclusion_reason):
-            chain.merge_profile(report.profile)
-        state.record_findings(report, now)
-        chain.log_timeouts.record_report(report, state.endpoint.label, now)
-        is_mixed = report.admission is not None and any(
-            state.trust.admission.has_other_numbering(other.trust.admission) for other in chain.endpoints
-        )
-        for other in chain.endpoints if is_mixed or report.has_mixed_numbering else ():
-            other.trust.has_mixed_numbering = True
-        if report.is_probe:
+        if isinstance(report, ExchangeReport):
+            self._record_exchange(chain, state, report, now)
+        else:
+            for observation in report.observations:
+                chain.record_observation(state, observation, now)
+        if isinstance(report, ProbeReport):
             self._finish_probe(chain, state, report, now)
-        elif (lease := self._leases.get(report.permit_id)) is not None and lease.state is state:
+        if has_health_changed := state.is_healthy != was_healthy:
+            self._requeue_time = now
+        if has_health_changed or state.history_start > history_start or lowers_trust(report):
+            chain.limits_epoch += 1
+
+    def _record_exchange(
+        self, chain: _Chain, state: EndpointState, report: ExchangeReport, now: float
+    ) -> None:
+        state.record_responses(report, now)
+        chain.log_timeouts.record_report(report, state.endpoint.label, now)
+        if (lease := self._leases.get(report.permit_id)) is not None and lease.state is state:
             del self._leases[report.permit_id]
             state.in_flight_count -= 1
             for method, call_count in report.method_counts.items():
@@ -299,14 +329,6 @@ class EndpointPool:
             # Its permit is of an earlier term, and so may precede an omission that has just been found.
             for blocks in report.served_ranges:
                 state.trust.admission.record_query(blocks, state.trust.admission.extra_sample_count > 0)
-        if has_health_changed := state.is_healthy != was_healthy:
-            self._requeue_time = now
-        if has_health_changed or state.history_start > history_start or lowers_trust(report):
-            chain.limits_epoch += 1
-        if report.stalled_block is not None:
-            chain.stalls.pop(report.stalled_block, None)
-            if report.stall_reason is not None:
-                chain.stalls[report.stalled_block] = (report.stall_reason, now)
 
     def set_endpoint_excluded(self, chain_name: str, endpoint_index: int, reason: str | None) -> None:
         state = self._chains[chain_name].endpoints[endpoint_index]
@@ -735,7 +757,7 @@ class EndpointPool:
             else HEAD_PROBE_INTERVAL
         )
 
-    def _finish_probe(self, chain: _Chain, state: EndpointState, report: CallReport, now: float) -> None:
+    def _finish_probe(self, chain: _Chain, state: EndpointState, report: ProbeReport, now: float) -> None:
         state.probe_id = 0
         state.next_probe_time = now + (0 if report.outcome is Outcome.CANCELLED else state.get_backoff())
         if report.outcome is Outcome.SUCCESS:

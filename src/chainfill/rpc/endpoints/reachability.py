@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from chainfill.rpc.endpoints.permits import CallReport, Outcome
+from chainfill.rpc.endpoints.permits import ExchangeReport, Outcome
 from chainfill.rpc.endpoints.rate_limiter import MAX_RETRY_AFTER
 
 LEADER_PROCESS = ""
@@ -51,7 +51,7 @@ class Reachability:
         """By node."""
         self._cut_off_nodes: set[str] = set()
 
-    def record_report(self, node: str, report: CallReport, now: float) -> None:
+    def record_report(self, node: str, report: ExchangeReport, now: float) -> None:
         is_cancelled = report.outcome is Outcome.CANCELLED
         if not report.call_count or (is_cancelled and report.latency < SUSPICION_SECONDS):
             return
@@ -66,7 +66,7 @@ class Reachability:
             ):
                 self._cut_off_nodes.add(name)
 
-    def _record_refusal(self, node: str, report: CallReport, now: float) -> None:
+    def _record_refusal(self, node: str, report: ExchangeReport, now: float) -> None:
         for refusals in self._refusals.values():
             refusals.peer_times.pop(node, None)
         if report.refused_count < report.call_count:
@@ -78,7 +78,7 @@ class Reachability:
         refusals.last_time, refusals.resume_time = now, resume_time
         refusals.endpoint_indexes.add(report.endpoint_index)
 
-    def _record_outcome(self, node: str, report: CallReport, now: float) -> None:
+    def _record_outcome(self, node: str, report: ExchangeReport, now: float) -> None:
         if report.outcome is Outcome.CANCELLED or report.failed_count >= report.call_count:
             self._outages.setdefault(node, _Outage(now, now)).failure_time = now
         else:

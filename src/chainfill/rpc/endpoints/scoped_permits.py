@@ -4,13 +4,17 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from chainfill.rpc.endpoints.observations import Omission, ReadBlocks, Stall, UnconfirmedBlocks
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallPurpose,
     CallReport,
+    ExchangeReport,
+    ObservationReport,
     Permit,
     PermitRequest,
     PermitSource,
+    ProbeReport,
 )
 
 
@@ -35,8 +39,20 @@ class ScopedPermitSource:
         )
 
     def report(self, report: CallReport) -> None:
-        if self.is_background:
-            report = replace(
-                report, served_ranges=(), read_blocks=None, unconfirmed_blocks=None, stalled_block=None
+        self.source.report(_remove_blocks(report) if self.is_background else report)
+
+
+def _remove_blocks(report: CallReport) -> CallReport:
+    """Return `report` without what would have blocks fetched again or stall the chain."""
+    match report:
+        case ExchangeReport():
+            return replace(report, served_ranges=())
+        case ObservationReport():
+            observations = (
+                Omission() if isinstance(item, Omission) else item
+                for item in report.observations
+                if not isinstance(item, ReadBlocks | UnconfirmedBlocks | Stall)
             )
-        self.source.report(report)
+            return replace(report, observations=tuple(observations))
+        case ProbeReport():
+            return report

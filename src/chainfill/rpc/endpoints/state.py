@@ -7,15 +7,25 @@ from collections.abc import Iterable
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import MAX_BLOCK, Endpoint
 from chainfill.rpc.endpoints.check_budget import CheckBudget
-from chainfill.rpc.endpoints.findings import Admission, Finding, get_lowest_limit
+from chainfill.rpc.endpoints.findings import Admission, AdmissionReport, Finding, get_lowest_limit
 from chainfill.rpc.endpoints.limits import EndpointCaps
+from chainfill.rpc.endpoints.observations import (
+    AddressRequired,
+    ChainIdCheck,
+    Observation,
+    ObservedContradiction,
+    ProbedLimit,
+    ProbeNeeded,
+    ReceiptsRefused,
+    Truncation,
+)
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import (
     CallCount,
     CallPurpose,
-    CallReport,
     EndpointLimits,
     EndpointStatus,
+    ExchangeReport,
     Outcome,
     PermitRequest,
 )
@@ -154,7 +164,7 @@ class EndpointState:
         """Return what a call costs in the unit of `limiter`. A configured limit is one of requests."""
         return 1.0 if self.limiter.window.has_limit else self.endpoint.get_weight(method)
 
-    def get_mean_rate_weight(self, report: CallReport) -> float:
+    def get_mean_rate_weight(self, report: ExchangeReport) -> float:
         counts = report.method_counts
         weight = sum(self.get_rate_weight(method) * count for method, count in counts.items())
         return weight / sum(counts.values()) if counts else 1.0
@@ -243,42 +253,49 @@ class EndpointState:
             ],
         )
 
-    def record_findings(self, report: CallReport, now: float) -> None:
-        self.trust.record_report(report, now)
-        self.needs_history_probe |= report.needs_probe
-        if (contradiction := report.contradiction) is not None:
-            self.last_error = contradiction.reason
-            if self.trust.admission.record_contradiction(contradiction):
-                self._omission_time = now
-        if (admission := report.admission) is not None:
-            self._check_budget.record_report(admission, now)
-            if self.profile is not None and self.profile.has_logs_outside_root:
-                self.trust.admission.record_head_blocks(admission.finding, self.trust.head_block or 0)
-            if self.trust.admission.record_report(admission):
-                self._omission_time = now
-            if admission.finding is not None:
-                self.last_error = admission.finding.reason
-                self.renew_findings([admission.finding], now)
-            if admission.history is not None:
-                self.has_history_probe, self.needs_history_probe = True, False
-                self.admission_start_time = math.inf
-        if report.is_truncation_disruptive and not report.is_block_truncation:
-            self.caps.limit_results(report.truncation_count, now)
-        if report.requires_address:
-            self.caps.require_address(now)
-        if (limit := report.probed_limit) is not None:
-            is_known = self.caps.is_size_error(limit.error_signature)
-            if limit.guessed_outcome is Outcome.RATE_LIMITED and not is_known:
-                self.limiter.discard_estimate()
-            self.caps.apply_probed_limit(limit, now)
-        if report.lacks_receipts and not self.caps.is_transient(report.error_signature):
-            self.caps.disable_receipts(now)
-        if report.outcome is Outcome.WRONG_CHAIN:
-            self.wrong_chain_reason = report.error
-        elif report.has_right_chain_id:
-            self.wrong_chain_reason = None
+    def record_observation(self, observation: Observation, now: float) -> None:
+        self.trust.record_observation(observation, now)
+        match observation:
+            case ProbeNeeded():
+                self.needs_history_probe = True
+            case ObservedContradiction(contradiction):
+                self.last_error = contradiction.reason
+                if self.trust.admission.record_contradiction(contradiction):
+                    self._omission_time = now
+            case AdmissionReport():
+                self._record_admission(observation, now)
+            case Truncation(log_count, is_disruptive=True, has_single_block=False):
+                self.caps.limit_results(log_count, now)
+            case AddressRequired():
+                self.caps.require_address(now)
+            case ProbedLimit(error_signature=signature, guessed_outcome=outcome):
+                if outcome is Outcome.RATE_LIMITED and not self.caps.is_size_error(signature):
+                    self.limiter.discard_estimate()
+                self.caps.apply_probed_limit(observation, now)
+            case ReceiptsRefused(signature) if not self.caps.is_transient(signature):
+                self.caps.disable_receipts(now)
+            case ChainIdCheck(mismatch):
+                self.wrong_chain_reason = mismatch
 
-    def record_exchange(self, report: CallReport, grant: Grant, now: float) -> None:
+    def _record_admission(self, admission: AdmissionReport, now: float) -> None:
+        self._check_budget.record_report(admission, now)
+        if self.profile is not None and self.profile.has_logs_outside_root:
+            self.trust.admission.record_head_blocks(admission.finding, self.trust.head_block or 0)
+        if self.trust.admission.record_report(admission):
+            self._omission_time = now
+        if admission.finding is not None:
+            self.last_error = admission.finding.reason
+            self.renew_findings([admission.finding], now)
+        if admission.history is not None:
+            self.has_history_probe, self.needs_history_probe = True, False
+            self.admission_start_time = math.inf
+
+    def record_responses(self, report: ExchangeReport, now: float) -> None:
+        """Record what `report` shows even if its permit has expired."""
+        self.trust.record_responses(report, now)
+        self.needs_history_probe |= report.needs_probe
+
+    def record_exchange(self, report: ExchangeReport, grant: Grant, now: float) -> None:
         outcome = report.outcome
         self._call_count += report.call_count
         if report.query is not None:
@@ -333,7 +350,7 @@ class EndpointState:
             return None
         return max(MIN_EARLY_HEDGE_DELAY, EARLY_HEDGE_FACTOR * self._mean_query_latency)
 
-    def _record_success(self, report: CallReport, now: float) -> None:
+    def _record_success(self, report: ExchangeReport, now: float) -> None:
         if report.query is not None:
             self._query_count += 1
             self._mean_query_latency += (report.latency - self._mean_query_latency) * LATENCY_WEIGHT
@@ -353,7 +370,7 @@ class EndpointState:
         self._failure_count = 0
         self._has_failed_query = False
 
-    def _record_failure(self, report: CallReport, grant: Grant, now: float, is_unanswered: bool) -> None:
+    def _record_failure(self, report: ExchangeReport, grant: Grant, now: float, is_unanswered: bool) -> None:
         # A success during the request shows that the trouble lies with the range, not the endpoint.
         # Polls of the head succeed during any long wait, so there it has to be a success of `eth_getLogs`.
         is_hanging = is_unanswered and report.has_log_call and self.has_alternative

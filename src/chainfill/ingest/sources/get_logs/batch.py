@@ -93,8 +93,10 @@ def read_response(
     report.log_count, report.is_empty = max(report.log_count, len(logs)), not logs
     if logs:
         block, lowest = logs.block_number.item(0), limits.lowest_reference_log
-        if report.lowest_log_block is None and block < (lowest.block_number if lowest else last_block + 1):
-            report.lowest_log_block, report.lowest_reference_log = block, build_reference_log(logs, 0)
+        if report.lowest_reference_log is None and block < (
+            lowest.block_number if lowest else last_block + 1
+        ):
+            report.lowest_reference_log = build_reference_log(logs, 0)
     response = RangeResponse(
         query,
         logs.block_number,

@@ -7,6 +7,7 @@ from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget, choose_check_blocks
 from chainfill.ingest.sources.get_logs.gap_checks import Check
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.observations import AbandonedLog, ProbeNeeded
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.request_context import RequestContext
@@ -62,10 +63,9 @@ class CheckTargets:
                 [header] = await self._client.get_headers([target.block_number])
                 if header is not None and header.hash != target.block_hash:
                     # On some chains no log has the hash of its header.
-                    is_abandoned = not await is_log_of_block(self._client, target, header.hash)
-                    self._client.report(
-                        needs_probe=True, abandoned_reference_log=target if is_abandoned else None
-                    )
+                    if not await is_log_of_block(self._client, target, header.hash):
+                        self._client.report(AbandonedLog(target))
+                    self._client.report(ProbeNeeded())
                     return True
         if has_log_array or self._context.report.outcome is not Outcome.UNKNOWN_BLOCK:
             return False

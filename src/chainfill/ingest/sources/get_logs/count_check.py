@@ -13,6 +13,7 @@ from chainfill.model.config.model import Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.findings import Contradiction
+from chainfill.rpc.endpoints.observations import ObservedContradiction, Truncation
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.reference_logs import build_reference_log
@@ -84,7 +85,7 @@ class _Repetition:
         self._check = check
         self._excerpt = excerpt
         self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
-        self._stall = StallTracker(client.report)
+        self._stall = StallTracker(client.report_stall)
         self._is_confirmed = False
         self._failure_count = 0
         self._partial_counts: set[int] = set()
@@ -134,8 +135,8 @@ class _Repetition:
             log = build_reference_log(logs, int(logs.block_number.searchsorted(number)))
             self._client.report(
                 response.endpoint_index,
-                truncation_count=response.log_count,
-                contradiction=Contradiction(number, cause, log),
+                Truncation(response.log_count),
+                ObservedContradiction(Contradiction(number, cause, log)),
             )
             history.clear_excerpts()
             raise self._build_error(context, cause)
@@ -145,7 +146,7 @@ class _Repetition:
         if len(logs) != context.limits.truncation_count:
             history.record_incomplete_response(len(logs))
         if logs and len(logs) in self._partial_counts:
-            self._client.report(context.permit.endpoint_index, truncation_count=len(logs))
+            self._client.report(context.permit.endpoint_index, Truncation(len(logs)))
             raise self._build_error(context, f"it now cuts its responses at {len(logs)} logs")
         self._partial_counts.add(len(logs))
         return False

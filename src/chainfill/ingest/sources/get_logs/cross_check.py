@@ -18,6 +18,7 @@ from chainfill.ingest.recheck.block_readings import read_routes
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.observations import Omission
 from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS_AFTER_OMISSION
 from chainfill.rpc.endpoints.permits import CallPurpose, EndpointLimits
 from chainfill.rpc.errors import InvalidResponseError
@@ -140,7 +141,7 @@ class CrossCheck:
                 settled = await self._settle_block(number, served, other)
             if isinstance(settled, Undecided):
                 self._is_undecided = True
-                self._client.report(query.endpoint_index, omission_count=1)
+                self._client.report(query.endpoint_index, Omission())
                 raise UndecidedBlockError(f"block {number} differs on another endpoint: {settled.reason}")
             if settled is not None and not have_same_logs(settled.logs, served.logs):
                 corrections.append(Correction(query, number, settled.logs, shown.endpoint_index))

@@ -40,6 +40,14 @@ from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.findings import ReferenceLog, Workaround
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
+from chainfill.rpc.endpoints.observations import (
+    MixedNumbering,
+    NonemptyResponses,
+    Omission,
+    ReadBlocks,
+    Truncation,
+    UnconfirmedBlocks,
+)
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, PositionConflictError, RpcError
 from chainfill.rpc.failures import Failure
@@ -102,8 +110,8 @@ class FilterStream:
         # A split may move the task's end below a stream that is ahead of the others.
         self._bounds = bounds._replace(get_last_block=lambda: max(bounds.get_last_block(), self.next_block))
         self._is_scan_avoidable = is_scan_avoidable
-        self._stall = StallTracker(client.report)
-        self._lag_stall = StallTracker(client.report)
+        self._stall = StallTracker(client.report_stall)
+        self._lag_stall = StallTracker(client.report_stall)
         """A response is no progress for it."""
         self._lag_time: float | None = None
         """When the end of the task first lacked logs."""
@@ -185,7 +193,7 @@ class FilterStream:
         self._earlier_queries = queries or self._earlier_queries
         for index, limits in self._client.limits.items() if proof.has_weak_gap else ():
             if not limits.has_omitted_logs:
-                self._client.report(index, unconfirmed_blocks=(blocks[0], blocks[-1]))
+                self._client.report(index, UnconfirmedBlocks(blocks[0], blocks[-1]))
         proof.has_weak_gap &= blocks.stop < proof.next_block
         self._failed_endpoints, self._hedges.overdue_count, self._retries = 0, 0, RetryState()
         self._intact_blocks -= {number for number in self._intact_blocks if number < blocks.start}
@@ -207,7 +215,7 @@ class FilterStream:
         if self._cross_check.has_mixed_numbering:
             self._record_insertion(Insertion(0, is_renumbered=True), self._endpoint_index)
         for served, number, block_logs, endpoint_index in corrections:
-            self._client.report(served.endpoint_index, omission_count=1)
+            self._client.report(served.endpoint_index, Omission())
             self._client.hash_links.record_logs(block_logs, number)
             self._numbering.record_logs(endpoint_index, self._has_mixed_numbering)
         logs = apply_corrections(logs, corrections)
@@ -562,11 +570,8 @@ class FilterStream:
             self._record_failure(context, batch, context.report.error)
         if checks:
             passed_count = sum(check.has_passed and check.has_log_array for check in checks)
-            self._client.report(
-                context.permit.endpoint_index,
-                reference_log_count=passed_count,
-                omission_count=int(is_omission),
-            )
+            omissions = [Omission()] if is_omission else []
+            self._client.report(context.permit.endpoint_index, NonemptyResponses(passed_count), *omissions)
 
     async def _record_response(
         self, context: RequestContext, batch: Batch, query: RangeQuery, result: CallResult, is_fallback: bool
@@ -611,14 +616,9 @@ class FilterStream:
 
         for claim in refuted:
             is_truncation = claim.response.may_be_truncated
-            self._client.report(
-                claim.response.endpoint_index,
-                omission_count=int(not is_truncation),
-                truncation_count=claim.response.log_count if is_truncation else None,
-                is_truncation_disruptive=is_truncation
-                and not (claim.is_tail and claim.response.is_sequential),
-                is_block_truncation=claim.response.has_single_block,
-            )
+            is_prefix = claim.is_tail and claim.response.is_sequential
+            truncation = Truncation(claim.response.log_count, not is_prefix, claim.response.has_single_block)
+            self._client.report(claim.response.endpoint_index, truncation if is_truncation else Omission())
             if self._count_check is not None and not is_truncation:
                 history = self._count_check.ledger.histories[claim.response.endpoint_index]
                 history.record_incomplete_response(claim.response.log_count)
@@ -648,7 +648,7 @@ class FilterStream:
     def _record_insertion(self, insertion: Insertion, endpoint_index: int) -> None:
         if insertion.is_renumbered and not self._has_mixed_numbering:
             self._has_mixed_numbering = True
-            self._client.report(endpoint_index, has_mixed_numbering=True)
+            self._client.report(endpoint_index, MixedNumbering())
         if insertion.new_count:
             self._numbering.record_logs(endpoint_index, self._has_mixed_numbering)
 
@@ -719,7 +719,7 @@ class FilterStream:
         else:
             self._read_block_count = min(2 * self._read_block_count, CONCURRENT_BLOCK_COUNT)
             self._client.hash_links.record_headers(headers, numbers[0])
-            client.report(read_blocks=(numbers[0], numbers[-1]))
+            client.report(ReadBlocks(numbers[0], numbers[-1]))
             self._record_insertion(insertion._replace(is_renumbered=False), context.permit.endpoint_index)
 
     def _select_own_logs(self, logs: LogBatch) -> LogBatch:

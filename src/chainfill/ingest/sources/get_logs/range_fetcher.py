@@ -167,7 +167,7 @@ class RangeFetcher:
         return upper_half
 
     async def _fetch_ranges(self) -> AsyncGenerator[FetchedRange, None]:
-        with self._reservation, StallTracker(self._client.report) as stall:
+        with self._reservation, StallTracker(self._client.report_stall) as stall:
             while self._next_block <= self.last_block:
                 try:
                     async with aclosing(self._run_plan()) as ranges:

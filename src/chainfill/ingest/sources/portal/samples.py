@@ -11,6 +11,7 @@ from chainfill.ingest.sources.portal.messages import PortalContradiction, Portal
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.findings import Contradiction
+from chainfill.rpc.endpoints.observations import ObservedContradiction
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import find_renumbered, match_logs, subtract_logs
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
@@ -149,7 +150,7 @@ class SampleReader:
             if receipt_logs and not subtract_logs(logs, receipt_logs):
                 reason = f"eth_getLogs omits a log of block {number} that its receipts and the portal have"
                 reader.client.report(
-                    contradiction=Contradiction(number, reason, build_reference_log(unconfirmed, 0))
+                    ObservedContradiction(Contradiction(number, reason, build_reference_log(unconfirmed, 0)))
                 )
                 return
         raise ContradictionError(number, f"it has a log in block {number} that no endpoint has")

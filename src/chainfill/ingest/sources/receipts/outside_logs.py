@@ -9,6 +9,7 @@ import numpy as np
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.errors import PositionConflictError, RpcError
 from chainfill.rpc.headers import compute_checksums
 from chainfill.rpc.log_comparison import subtract_logs
@@ -53,7 +54,7 @@ class OutsideLogReader:
                 if added := subtract_logs(_select_outside_logs(blocks[number], served, profile), block.logs):
                     extended[number] = VerifiedBlock(block.header, block.verdict, _merge_logs(block, added))
         if extended and not profile.has_logs_outside_root:
-            self._client.report(profile=ChainProfile(has_logs_outside_root=True))
+            self._client.report(ObservedProfile(ChainProfile(has_logs_outside_root=True)))
         return QueriedLogs({number: block.logs for number, block in extended.items()}, responses)
 
     def _list_filters(self) -> list[LogFilter]:

@@ -16,6 +16,7 @@ from chainfill.model.chain_profile import ChainProfile, merge_profiles
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
@@ -402,7 +403,7 @@ class _Reader:
     def _record_profile(self, profile: ChainProfile) -> None:
         if profile != self._state.profile:
             self._state.profile = profile
-            self._client.report(profile=profile)
+            self._client.report(ObservedProfile(profile))
 
 
 def _list_contents(reads: Sequence[_BlockRead]) -> list[tuple[BlockHeader, Receipts]]:

@@ -112,7 +112,7 @@ class ReceiptsSource:
     async def _fetch_ranges(self) -> AsyncGenerator[FetchedRange, None]:
         reads: _Reads = deque()
         try:
-            with StallTracker(self._client.report) as stall:
+            with StallTracker(self._client.report_stall) as stall:
                 while self._next_block <= self.last_block:
                     while numbers := self._choose_window():
                         window, self._next_window_block = Window(numbers), numbers.stop

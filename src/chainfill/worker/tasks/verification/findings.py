@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from chainfill.metastore.coverage import BlockSet
 from chainfill.protocol import VerificationReport, VerificationTask, WrongBlock
-from chainfill.rpc.endpoints.permits import Contradiction
+from chainfill.rpc.endpoints.findings import Contradiction
 from chainfill.storage.record_builder import create_id
 from chainfill.verification.settlement import Reading, Undecided
 from chainfill.worker.tasks.verification.settler import BlockSettler, Outcome

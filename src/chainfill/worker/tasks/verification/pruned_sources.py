@@ -19,7 +19,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.protocol import VerificationTask
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.permits import Contradiction
+from chainfill.rpc.endpoints.findings import Contradiction
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import compute_logs_bloom
 from chainfill.storage import BlobStore

@@ -10,6 +10,7 @@ from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import CommitRequest, VerificationMethod, VerificationTask
 from chainfill.rpc.endpoint_client import PAUSE_MESSAGE, EndpointClient
+from chainfill.rpc.endpoints.observations import ObservedContradiction
 from chainfill.rpc.endpoints.permits import CallPurpose, PermitRequest, build_release_report
 from chainfill.rpc.endpoints.scoped_permits import ScopedPermitSource
 from chainfill.rpc.invalid_logs import InvalidLogScope
@@ -77,7 +78,7 @@ class VerificationRunner:
                 await asyncio.wait([comparison])
         await self._send_report()
         for index, contradiction in self._findings.contradictions.items():
-            self._clients[index].report(contradiction=contradiction)
+            self._clients[index].report(ObservedContradiction(contradiction))
         await self._repair_blocks()
         if not comparison.cancelled():
             comparison.result()

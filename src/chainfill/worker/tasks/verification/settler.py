@@ -22,8 +22,7 @@ from chainfill.metastore.coverage import BlockSet
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask, WrongBlock
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.findings import ReferenceLog
-from chainfill.rpc.endpoints.permits import Contradiction
+from chainfill.rpc.endpoints.findings import Contradiction, ReferenceLog
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
