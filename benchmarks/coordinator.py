@@ -43,7 +43,8 @@ from chainfill.protocol import (
 from chainfill.rpc.endpoints.findings import AdmissionReport, HistoryReport
 from chainfill.rpc.endpoints.permits import ExchangeReport, PermitRequest, ProbeReport, QueryShape
 from chainfill.runtime.tls import ClusterTls
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.record_builder import create_id, list_fingerprints
 from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.indexer import Indexer
@@ -184,7 +185,7 @@ class SimulatedWorker:
 async def run_workers(data_directory, names, call_seconds, call_counts):
     locations = read_store_locations(data_directory)
     tls_context = ClusterTls(next(data_directory.glob("**/runtime"))).create_client_context()
-    blobs = BlobStore(ObjectStore.open(locations.objects), data_directory / "benchmark-cache", 1 << 28)
+    blobs = BlobStore(open_object_store(locations.objects), data_directory / "benchmark-cache", 1 << 28)
     nodes = await blobs.objects.membership.read_nodes("")
     directories = {node.disk_id: data_directory / node.name / "storage" / "segments" for node in nodes}
     async with asyncio.TaskGroup() as group:

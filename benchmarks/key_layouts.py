@@ -18,7 +18,7 @@ import numpy as np
 from simulated_logs import SimulatedLogs
 
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.columns import ColumnBuffer
+from chainfill.model.logs.buffers import ColumnBuffer
 from chainfill.runtime.jit import kernel
 from chainfill.runtime.memory import copy_bytes, fill_bytes, get_address, load16, store16
 from chainfill.storage.format.decoder import MAX_INTEGER

@@ -33,7 +33,8 @@ from chainfill.query.positions import ScanRange
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.warm_up import warm_up
 from chainfill.settings import DirectoryLocation, ObjectStoreLocation
-from chainfill.storage import BlobStore, ObjectStore, SegmentWriter
+from chainfill.storage import BlobStore, SegmentWriter
+from chainfill.storage.object_store.factory import open_object_store
 
 SEGMENT_ROWS = 250_000
 BLOCKS_PER_TASK = 50_000
@@ -51,7 +52,7 @@ def open_source(seed: int) -> SimulatedLogs:
 
 async def write_blocks(location: ObjectStoreLocation, seed: int, first_block: int) -> list[ManifestEntry]:
     source = open_source(seed)
-    blobs = BlobStore(ObjectStore.open(location), Path(), 0)
+    blobs = BlobStore(open_object_store(location), Path(), 0)
     fingerprints = tuple(entry.fingerprint for entry in source.definition.sources)
     last_block = first_block + BLOCKS_PER_TASK - 1
     records: list[ManifestEntry] = []
@@ -237,7 +238,7 @@ async def measure_store(
     )
     cache_directory = arguments.directory / "cache"
     shutil.rmtree(cache_directory, ignore_errors=True)
-    scanner = Scanner(BlobStore(ObjectStore.open(location), cache_directory, CACHE_BYTES))
+    scanner = Scanner(BlobStore(open_object_store(location), cache_directory, CACHE_BYTES))
     sample = sample_logs(source, records, random)
     queries = define_queries(source, sample, last_block, random)
     await time_queries(

@@ -22,8 +22,8 @@ import uvloop
 from backfill import parse_cores
 
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.storage import ObjectStore
 from chainfill.storage.format.layout import compute_checksum
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
@@ -44,7 +44,7 @@ async def measure_store(location, processes, total_bytes, writer_count):
 
     contents = [os.urandom(size) for size in range(5_000_000, 25_000_001, 5_000_000)]
     indexes, written = iter(range(int(total_bytes / statistics.mean(map(len, contents))))), []
-    async with contextlib.aclosing(ObjectStore.open(location)) as objects:
+    async with contextlib.aclosing(open_object_store(location)) as objects:
         start_time, start_cpu = time.monotonic(), get_cpu_seconds()
         await asyncio.gather(*(write_objects() for _ in range(writer_count)))
         gigabytes = sum(blob.size for blob, _ in written) / 1e9
@@ -73,7 +73,7 @@ async def measure_whole_reads(location, reader_count):
         return 0
 
     async with contextlib.aclosing(
-        ObjectStore.open(dataclasses.replace(location, socket_nodes=()))
+        open_object_store(dataclasses.replace(location, socket_nodes=()))
     ) as objects:
         node = (await objects.membership.read_nodes(""))[0]
         keys = list((await objects.client.get_inventory(node, "benchmark")).keys)

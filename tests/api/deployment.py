@@ -14,7 +14,8 @@ from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.replica import ChainReplica
 from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.supervisor.config_publishing import StartingNode, publish_file
 from chainfill.supervisor.credentials import derive_config_key
 from tests.api.scripted_leader import ScriptedLeader, build_config
@@ -145,7 +146,7 @@ class Deployment:
     async def __aenter__(self):
         self.store = await open_metadata_store(self.metadata)
         self._stack.push_async_callback(self.store.close)
-        blobs = BlobStore(ObjectStore.open(self.objects), self.directory / "leader-cache", 1 << 26)
+        blobs = BlobStore(open_object_store(self.objects), self.directory / "leader-cache", 1 << 26)
         self.leader = ScriptedLeader(self.store, blobs, build_config())
         await self.leader.start()
         self._stack.push_async_callback(self.leader.stop)

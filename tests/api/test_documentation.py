@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from chainfill.cli.run import DEFAULT_DATA_DIRECTORY
+from chainfill.cli.path_options import DEFAULT_DATA_DIRECTORY
 from tests.harness.notebook import install_pandas
 
 DOCUMENT_PATHS = [Path(__file__).parents[2] / "docs" / name for name in ("sql.md", "api.md")]

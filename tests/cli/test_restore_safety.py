@@ -17,7 +17,7 @@ from chainfill.metastore.prune_requests import PruneRequest, list_prune_requests
 from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import DirectoryLocation, SqliteLocation
-from chainfill.storage import ObjectStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.supervisor.data_directory import get_embedded_locations
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
 from tests.coordinator.test_garbage_collection import Deployment
@@ -106,7 +106,7 @@ def test_missing_segment_directory_is_refused_only_if_the_backup_has_segments(or
 
 async def test_restore_pins_shared_objects_before_the_first_start(tmp_path):
     path, data_directory = tmp_path / "metadata.backup", tmp_path / "data"
-    objects = ObjectStore.open(DirectoryLocation(create_data_directory(tmp_path / "shared") / "objects"))
+    objects = open_object_store(DirectoryLocation(create_data_directory(tmp_path / "shared") / "objects"))
     data_directory.mkdir()
     (data_directory / "objects").symlink_to(tmp_path / "shared" / "objects")
     async with await open_metadata_store(SqliteLocation(tmp_path / "original.sqlite")) as store:
@@ -174,7 +174,7 @@ def test_backup_and_restore_replace_a_damaged_segment_in_their_target(original, 
 
 @pytest.mark.parametrize("format_version", [2, 3])
 async def test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_path, format_version):
-    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    objects = open_object_store(DirectoryLocation(tmp_path / "objects"))
     objects.is_exclusive = False
     backup, keys = None, []
     for name in ("production", "staging", "restored"):
@@ -198,7 +198,7 @@ async def test_inherited_prune_keeps_the_objects_of_the_originals_original(tmp_p
 
 
 async def test_inherited_prune_keeps_the_objects_that_a_copy_on_its_own_disk_had_adopted(tmp_path):
-    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    objects = open_object_store(DirectoryLocation(tmp_path / "objects"))
     backup, keys = None, []
     for name in ("production", "copy", "staging"):
         objects.is_exclusive = name == "copy"

@@ -12,7 +12,8 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import AddRecord, BlockId, RecordKind
 from chainfill.model.matching import Children
 from chainfill.settings import DirectoryLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.record_builder import RecordBuilder
 from chainfill.storage.record_comparison import LOST_CHILDREN_DESCRIPTION, compare_records
 from tests.harness.waiting import wait_until_async
@@ -23,7 +24,7 @@ STORED_ROWS = [(1, 10, 0), (1, 11, 1), (2, 12, 1), (8, 13, 1)]
 
 @pytest.fixture
 def blobs(tmp_path):
-    return BlobStore(ObjectStore.open(DirectoryLocation(tmp_path)), tmp_path / "cache", 0)
+    return BlobStore(open_object_store(DirectoryLocation(tmp_path)), tmp_path / "cache", 0)
 
 
 async def save_record(blobs, sources, rows, last_block=9):

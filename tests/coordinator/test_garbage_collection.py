@@ -17,7 +17,7 @@ from chainfill.metastore.manifest import AddRecord, ManifestEntry, ObjectBlob, R
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.replica import ChainReplica
 from chainfill.settings import DirectoryLocation, SqliteLocation
-from chainfill.storage import ObjectStore
+from chainfill.storage.object_store.factory import open_object_store
 
 
 class Deployment:
@@ -67,7 +67,7 @@ class Deployment:
 @pytest.fixture
 async def deployments(tmp_path):
     """Two metadata stores on one bucket."""
-    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    objects = open_object_store(DirectoryLocation(tmp_path / "objects"))
     objects.is_exclusive = False
     async with (
         create_metadata_store(SqliteLocation(tmp_path / "first.sqlite")) as first,
@@ -188,7 +188,7 @@ async def test_collection_progresses_across_terms_shorter_than_a_generation(lead
 
 @pytest.mark.parametrize("is_exclusive", [False, True])
 async def test_inherited_prune_deletes_the_objects_written_after_the_backup(tmp_path, is_exclusive):
-    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    objects = open_object_store(DirectoryLocation(tmp_path / "objects"))
     objects.is_exclusive = is_exclusive
     async with create_metadata_store(SqliteLocation(tmp_path / "original.sqlite")) as store:
         original = await Deployment(store, objects).start_term(sets_namespace=False)
@@ -207,7 +207,7 @@ async def test_inherited_prune_deletes_the_objects_written_after_the_backup(tmp_
 
 
 async def test_inherited_prune_works_after_two_restores_of_an_exclusive_store(tmp_path):
-    objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    objects = open_object_store(DirectoryLocation(tmp_path / "objects"))
     backup = None
     for name in ("first", "second", "third"):
         async with create_metadata_store(SqliteLocation(tmp_path / f"{name}.sqlite")) as store:

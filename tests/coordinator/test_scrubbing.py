@@ -10,12 +10,13 @@ from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.object_catalog import ObjectCatalog
 from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.settings import DirectoryLocation, SqliteLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 
 
 async def test_pass_resumes_in_the_next_term_at_a_bounded_rate_and_reports_damage(tmp_path, monkeypatch):
     monkeypatch.setattr(scrubbing, "FIRST_PASS_DELAY_SECONDS", 0)
-    blobs = BlobStore(ObjectStore.open(DirectoryLocation(tmp_path)), tmp_path / "cache", 0)
+    blobs = BlobStore(open_object_store(DirectoryLocation(tmp_path)), tmp_path / "cache", 0)
     catalog, keys = ObjectCatalog(), [f"chain/0/{index}.children" for index in range(6)]
     for key in keys:
         blob = await blobs.put_bytes(key, bytes(scrubbing.BYTES_PER_SECOND // 5))

@@ -22,8 +22,9 @@ from chainfill.model.logs import LogBatch
 from chainfill.query.event_counter import EventCounter
 from chainfill.query.scan.scanner import Scanner
 from chainfill.settings import DirectoryLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.object_store.local import DirectoryStore
 from tests.model.logs.builders import build_batch
 from tests.storage.builders import encode_segment
@@ -59,7 +60,7 @@ class StoredChain:
         self.directory = directory
         self.definition = definition
         location = DirectoryLocation(directory / "store")
-        self.objects = RemoteDirectoryStore(location.path) if is_remote else ObjectStore.open(location)
+        self.objects = RemoteDirectoryStore(location.path) if is_remote else open_object_store(location)
         self.blobs = BlobStore(self.objects, directory / "cache", cache_bytes)
         self.scanner = Scanner(self.blobs, node="node")
         self.state = ChainState()

@@ -4,7 +4,7 @@ import secrets
 import pytest
 
 from chainfill.settings import DirectoryLocation
-from chainfill.storage import ObjectStore
+from chainfill.storage.object_store.factory import open_object_store
 from tests.storage.garage import run_garage
 from tests.storage.storage_nodes import StorageCluster
 
@@ -27,7 +27,9 @@ async def objects(request, tmp_path, garage):
             await cluster.start_nodes("abc")
             yield cluster.objects
     else:
-        yield ObjectStore.open(garage if request.param == "garage" else DirectoryLocation(tmp_path / "store"))
+        yield open_object_store(
+            garage if request.param == "garage" else DirectoryLocation(tmp_path / "store")
+        )
 
 
 @pytest.fixture

@@ -21,8 +21,9 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.metastore.replica import ChainReplica
 from chainfill.settings import ProcessSettings, ReplicatedLocation
-from chainfill.storage import ObjectStore, ObjectStoreError
+from chainfill.storage import ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage_node.service import run_storage_node
 from chainfill.supervisor.certificates import write_certificates
 from chainfill.supervisor.plans import CommonOptions, plan_embedded
@@ -41,7 +42,7 @@ class StorageCluster:
         self.settings = ProcessSettings(
             "", "", plan.stores.metadata, self.location, 3, directory, directory, plan.tls
         )
-        self.objects = ObjectStore.open(self.location)
+        self.objects = open_object_store(self.location)
         self.store = self.objects.membership.store
         self.contents = {}
         self._tasks = {}

@@ -9,11 +9,12 @@ import pytest
 
 from chainfill.metastore.manifest import InlineBlob
 from chainfill.model.logs import LogBatch
-from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStore, blob_store
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, blob_store
 from chainfill.storage.blob_store import get_footer_part
 from chainfill.storage.cache import fills as cache_fills
 from chainfill.storage.cache.disk import measure_directory
 from chainfill.storage.format.layout import Footer, Part
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
 from tests.model.logs.builders import build_batch
 from tests.storage.builders import encode_segment, generate_sorted_logs, list_row_groups
@@ -31,7 +32,7 @@ def blobs(objects, tmp_path):
 
 @pytest.fixture
 def cached_blobs(garage, tmp_path):
-    return BlobStore(ObjectStore.open(garage), tmp_path / "cache", 1 << 30)
+    return BlobStore(open_object_store(garage), tmp_path / "cache", 1 << 30)
 
 
 async def read_all_logs(blobs, blob):
@@ -115,7 +116,7 @@ async def test_damaged_cache_file_is_read_again(cached_blobs, prefix, logs, dama
 
 
 async def test_cache_stays_within_its_capacity(garage, prefix, tmp_path):
-    blobs = BlobStore(ObjectStore.open(garage), tmp_path, 1_000_000)
+    blobs = BlobStore(open_object_store(garage), tmp_path, 1_000_000)
     for index in range(12):
         data = Random(index).randbytes(200_000)
         blob = await blobs.put_bytes(f"{prefix}/{index}", data)
@@ -126,7 +127,7 @@ async def test_cache_stays_within_its_capacity(garage, prefix, tmp_path):
 
 async def test_reads_work_when_the_cache_cannot_be_written(garage, prefix, tmp_path):
     (tmp_path / "file").touch()
-    blobs = BlobStore(ObjectStore.open(garage), tmp_path / "file", 1 << 30)
+    blobs = BlobStore(open_object_store(garage), tmp_path / "file", 1 << 30)
     assert await blobs.read_bytes(await blobs.put_bytes(prefix, b"value")) == b"value"
 
 
@@ -216,7 +217,7 @@ async def test_default_cache_leaves_as_much_free_as_it_uses(garage, prefix, tmp_
 
     disk_bytes = 4_000_000
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=disk_bytes - count_used_bytes()))
-    blobs = BlobStore(ObjectStore.open(garage), tmp_path, None)
+    blobs = BlobStore(open_object_store(garage), tmp_path, None)
     for index in range(15):
         await blobs.read_bytes(await blobs.put_bytes(f"{prefix}/{index}", Random(index).randbytes(200_000)))
     assert 1_500_000 < count_used_bytes() <= 2_000_000

@@ -17,8 +17,9 @@ from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.preconditions.placement import check_majority
 from chainfill.metastore.storage_nodes import set_draining
 from chainfill.runtime.errors import ChainfillError
-from chainfill.storage import MissingObjectError, ObjectStore, ObjectStoreError
+from chainfill.storage import MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.object_store.replicated import reader
 from tests.harness.files import count_segment_bytes
 from tests.harness.waiting import wait_until_async
@@ -102,7 +103,7 @@ async def test_read_discards_a_corrupt_local_copy_that_its_record_does_not_name(
     await cluster.run_until_stable()
     flip_bit(cluster.directory / "a" / blob.key)
     location = replace(cluster.location, local_node="a", local_directory=cluster.directory / "a")
-    async with contextlib.aclosing(ObjectStore.open(location)) as objects:
+    async with contextlib.aclosing(open_object_store(location)) as objects:
         assert await objects.read_whole_blob(blob) == cluster.contents[blob.key]
     assert await cluster.get_health() == ({"a"}, 1)
     assert await cluster.run_until_stable() == [set("abc")]

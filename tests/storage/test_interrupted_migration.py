@@ -13,8 +13,8 @@ from chainfill.metastore.manifest import AddRecord, ManifestEntry, ObjectBlob, R
 from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.metastore.storage_nodes import set_draining
 from chainfill.settings import DirectoryLocation
-from chainfill.storage import ObjectStore
 from chainfill.storage.format.layout import compute_checksum
+from chainfill.storage.object_store.factory import open_object_store
 from tests.storage.storage_nodes import StorageCluster
 
 KEY, CONTENT = "chain/0/old.parquet", b"content"
@@ -24,7 +24,7 @@ KEY, CONTENT = "chain/0/old.parquet", b"content"
 async def cluster(tmp_path):
     async with contextlib.aclosing(StorageCluster(tmp_path)) as cluster:
         garage = DirectoryLocation(tmp_path / "garage")
-        await ObjectStore.open(garage).put(KEY, CONTENT)
+        await open_object_store(garage).put(KEY, CONTENT)
         cluster.location = replace(cluster.location, garage=garage, has_garage_files=True)
         await cluster.start_node("a")
         await cluster.start_term()

@@ -10,8 +10,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from chainfill.storage import CorruptObjectError, MissingObjectError, ObjectStore, ObjectStoreError
+from chainfill.storage import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store import s3 as s3_store
+from chainfill.storage.object_store.factory import open_object_store
 
 
 async def test_put_then_get(objects, prefix):
@@ -67,25 +68,25 @@ async def test_failover_passes_dead_and_silent_gateways(
     monkeypatch.setattr(s3_store, "get_replica_timeout", lambda gateway_count: 0)
     monkeypatch.setattr(s3_store, "WRITE_TIMEOUT_MARGIN", 0.1)
     location = replace(garage, endpoints=(silent_endpoint, refusing_endpoint, *garage.endpoints))
-    objects = ObjectStore.open(location)
+    objects = open_object_store(location)
     for attempt in range(2):
         with pytest.raises(ObjectStoreError):
             await objects.put(f"{prefix}{attempt}", b"value")
     await objects.put(prefix, b"value")
-    assert await ObjectStore.open(location).get_range(prefix, 1, 3) == b"al"
+    assert await open_object_store(location).get_range(prefix, 1, 3) == b"al"
     # A key that two gateways were asked to write could be lost after its write was acknowledged.
     for attempt in range(2):
         with pytest.raises(MissingObjectError):
-            await ObjectStore.open(garage).get(f"{prefix}{attempt}")
+            await open_object_store(garage).get(f"{prefix}{attempt}")
 
 
 async def test_object_is_missing_only_if_two_gateways_agree(garage, prefix, refusing_endpoint):
     with pytest.raises(MissingObjectError):
-        await ObjectStore.open(replace(garage, endpoints=(refusing_endpoint, *garage.endpoints * 2))).get(
+        await open_object_store(replace(garage, endpoints=(refusing_endpoint, *garage.endpoints * 2))).get(
             prefix
         )
     with pytest.raises(ObjectStoreError) as raised:
-        await ObjectStore.open(replace(garage, endpoints=(refusing_endpoint,) * 2 + garage.endpoints)).get(
+        await open_object_store(replace(garage, endpoints=(refusing_endpoint,) * 2 + garage.endpoints)).get(
             prefix
         )
     assert not isinstance(raised.value, MissingObjectError)
@@ -95,7 +96,7 @@ async def test_object_is_missing_only_if_two_gateways_agree(garage, prefix, refu
 async def test_wrong_bucket_or_secret_is_not_a_missing_object(garage, prefix, fields):
     location = replace(garage, **fields)
     with pytest.raises(ObjectStoreError) as raised:
-        await ObjectStore.open(location).get(prefix)
+        await open_object_store(location).get(prefix)
     assert not isinstance(raised.value, MissingObjectError)
     assert location.secret_access_key not in str(raised.value)
 
@@ -103,16 +104,16 @@ async def test_wrong_bucket_or_secret_is_not_a_missing_object(garage, prefix, fi
 async def test_silent_store_times_out(garage, silent_endpoint, monkeypatch):
     monkeypatch.setattr(s3_store, "OPERATION_TIMEOUT", 0.2)
     with pytest.raises(ObjectStoreError, match="no S3 gateway answered"):
-        await ObjectStore.open(replace(garage, endpoints=(silent_endpoint,))).get_range("a", 0, 1)
+        await open_object_store(replace(garage, endpoints=(silent_endpoint,))).get_range("a", 0, 1)
 
 
 async def test_object_whose_blocks_are_damaged_is_corrupt(garage, garage_directory, prefix, monkeypatch):
     monkeypatch.setattr(s3_store, "INTERRUPTED_READ_DELAYS", (0, 0))
     data = prefix.encode() * 10_000
-    await ObjectStore.open(garage).put(prefix, data)
+    await open_object_store(garage).put(prefix, data)
     (path,) = (path for path in (garage_directory / "data").glob("*/*/*") if path.read_bytes() == data)
     path.write_bytes(b"x" + data[1:])
-    objects = ObjectStore.open(replace(garage, endpoints=garage.endpoints * 3))
+    objects = open_object_store(replace(garage, endpoints=garage.endpoints * 3))
     for read in (objects.get(prefix), objects.get_range(prefix, 5, 50)):
         with pytest.raises(CorruptObjectError) as raised:
             await read
@@ -121,8 +122,8 @@ async def test_object_whose_blocks_are_damaged_is_corrupt(garage, garage_directo
 
 async def test_next_request_reaches_the_gateways_that_were_not_tried(garage, prefix, refusing_endpoint):
     endpoints = (refusing_endpoint,) * s3_store.MAX_ATTEMPTS + garage.endpoints
-    objects = ObjectStore.open(replace(garage, endpoints=endpoints))
-    await ObjectStore.open(garage).put(prefix, b"value")
+    objects = open_object_store(replace(garage, endpoints=endpoints))
+    await open_object_store(garage).put(prefix, b"value")
     with pytest.raises(ObjectStoreError):
         await objects.get(prefix)
     assert await objects.get(prefix) == b"value"
@@ -139,7 +140,7 @@ async def test_read_is_repeated_after_the_gateways_timed_out_internally(garage, 
     monkeypatch.setattr(s3_store, "get_replica_timeout", lambda gateway_count: 0.05)
     async with RawTestServer(answer_request) as server:
         location = replace(garage, endpoints=(str(server.make_url("")),) * s3_store.MAX_ATTEMPTS)
-        assert await ObjectStore.open(location).get("key") == b"value"
+        assert await open_object_store(location).get("key") == b"value"
 
 
 @pytest.mark.parametrize("gateway_count", [1, 3])
@@ -160,7 +161,7 @@ async def test_cut_body_followed_by_an_outage_is_not_corruption(garage, gateway_
     request_times, data = [], Random(2).randbytes(100_000)
     headers = {"ETag": '"1"', "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
     async with RawTestServer(answer_request) as server:
-        objects = ObjectStore.open(replace(garage, endpoints=(str(server.make_url("")),) * gateway_count))
+        objects = open_object_store(replace(garage, endpoints=(str(server.make_url("")),) * gateway_count))
         (result,) = await asyncio.gather(objects.get("key"), return_exceptions=True)
     assert result == data if outage_seconds < 1 else type(result) is ObjectStoreError
 
@@ -176,6 +177,6 @@ async def test_deletion_needs_no_bulk_request(garage):
 
     stored_keys = {str(index) for index in range(150)}
     async with RawTestServer(answer_like_google_cloud_storage) as server:
-        objects = ObjectStore.open(replace(garage, endpoints=(str(server.make_url("")),)))
+        objects = open_object_store(replace(garage, endpoints=(str(server.make_url("")),)))
         await objects.delete(["absent", *(str(index) for index in range(149))])
     assert stored_keys == {"149"}

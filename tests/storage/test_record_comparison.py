@@ -8,7 +8,8 @@ import pytest
 
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.settings import DirectoryLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.record_builder import RecordBuilder
 from chainfill.storage.record_comparison import compare_records
 from tests.model.logs.builders import Log, build_batch
@@ -24,7 +25,7 @@ LOGS = [
 
 @pytest.fixture
 def blobs(tmp_path):
-    return BlobStore(ObjectStore.open(DirectoryLocation(tmp_path / "objects")), tmp_path / "cache", 1 << 20)
+    return BlobStore(open_object_store(DirectoryLocation(tmp_path / "objects")), tmp_path / "cache", 1 << 20)
 
 
 async def save_record(blobs, logs, sources=("even", "odd"), batch_size=3_000):

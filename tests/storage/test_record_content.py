@@ -7,7 +7,8 @@ import pytest
 
 from chainfill.metastore.manifest import RecordKind
 from chainfill.settings import DirectoryLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.record_builder import RecordBuilder
 from chainfill.storage.record_content import read_first_rows, read_last_rows
 from tests.model.logs.builders import Log, build_batch
@@ -16,7 +17,7 @@ from tests.model.logs.builders import Log, build_batch
 @pytest.mark.parametrize("last_block", [9, 30_000])
 async def test_first_and_last_rows_are_those_of_the_requested_blocks(tmp_path, last_block):
     generator = random.Random(1)
-    blobs = BlobStore(ObjectStore.open(DirectoryLocation(tmp_path / "objects")), tmp_path / "cache", 1 << 20)
+    blobs = BlobStore(open_object_store(DirectoryLocation(tmp_path / "objects")), tmp_path / "cache", 1 << 20)
     hashes = {number: generator.randbytes(32) for number in range(3, last_block, 3)}
     logs = [
         Log(

@@ -7,7 +7,7 @@ from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.storage_nodes import BUCKET_MARKER_KEY, read_replication_factor
 from chainfill.metastore.store import get_key_range
-from chainfill.storage.object_store.interface import ObjectStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.testbed.waiting import wait_until
 from tests.harness.waiting import wait_until_async
 from tests.storage.garage import run_garage
@@ -53,7 +53,7 @@ async def test_node_is_refused_with_another_bucket_of_the_same_name_but_not_with
         assert_refused(other_node, "The bucket segments is not the cluster's")
 
     node.kill()
-    source, target = map(ObjectStore.open, (bucket, other_bucket))
+    source, target = map(open_object_store, (bucket, other_bucket))
     for key in await source.list_keys(""):
         await target.put(key, await source.get(key))
     assert_indexes_chain(start_with_bucket(node, other_bucket), simulator.chain)

@@ -6,7 +6,8 @@ import gc
 from chainfill.ingest.log_source import FetchedRange
 from chainfill.protocol import ChainUpdate, Task
 from chainfill.settings import DirectoryLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.tasks.runner import TaskRunner, WorkerResources
 from chainfill.worker.tasks.sinks import SinkPool
@@ -30,7 +31,7 @@ class RecordingLink:
 def create_runner(testbed, driver, link, sinks):
     definition = driver.chain.definition
     blobs = BlobStore(
-        ObjectStore.open(DirectoryLocation(testbed.directory / "objects")),
+        open_object_store(DirectoryLocation(testbed.directory / "objects")),
         testbed.directory / "cache",
         1 << 20,
     )

@@ -36,7 +36,8 @@ from chainfill.query.warm_up import warm_up as warm_up_scans
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import ProcessSettings, SqliteLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 
 MAX_REQUEST_LINE_BYTES = 64 << 10
 """Room for 1,000 `address` parameters."""
@@ -129,7 +130,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
     async with contextlib.AsyncExitStack() as stack:
         store = await open_metadata_store(settings.metadata, must_exist=True)
         stack.push_async_callback(store.close)
-        objects = ObjectStore.open(settings.objects)
+        objects = open_object_store(settings.objects)
         stack.push_async_callback(objects.aclose)
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         context = Context(settings, config.api, store, blobs)

@@ -26,8 +26,9 @@ from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
 from chainfill.query.sql import messages
 from chainfill.query.sql.children_table import ChildrenTable
-from chainfill.query.sql.derived_tables import DerivedTable, PartitionStream, TableContext
+from chainfill.query.sql.derived_tables import DerivedTable, TableContext
 from chainfill.query.sql.direct_scans import MAX_DIRECT_SCANS, read_direct_scan
+from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.sql.sandbox.connection import SandboxConnection, connect_sandbox
 from chainfill.query.sql.scans import stream_scan
 

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from chainfill.api_requests import ApiRequestError
-from chainfill.cli.run import DEFAULT_DATA_DIRECTORY
+from chainfill.cli.path_options import DEFAULT_DATA_DIRECTORY
 
 DEFAULT_API_URL = "http://127.0.0.1:8080"
 

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, ConfigArgument, DataDirectoryOption
+from chainfill.cli.path_options import DEFAULT_DATA_DIRECTORY, ConfigArgument, DataDirectoryOption
 from chainfill.cli.store_access import run_on_store, wait_for_state
 from chainfill.runtime.errors import ChainfillError
 

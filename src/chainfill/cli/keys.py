@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
+from chainfill.cli.path_options import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from chainfill.cli.store_access import run_on_store
 from chainfill.runtime.errors import ChainfillError
 

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli.run import ConfigArgument
+from chainfill.cli.path_options import ConfigArgument
 
 
 def plan_backfill(

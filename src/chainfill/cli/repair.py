@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
+from chainfill.cli.path_options import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from chainfill.cli.store_access import open_replica, run_on_store, wait_for_state
 from chainfill.runtime.errors import ChainfillError
 

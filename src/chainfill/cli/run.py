@@ -8,12 +8,12 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from chainfill.cli.path_options import DEFAULT_DATA_DIRECTORY, ConfigArgument, DataDirectoryOption
 from chainfill.supervisor.topology import LOOPBACK_HOST, MAX_LOCAL_NODE_COUNT
 
 if TYPE_CHECKING:
     from chainfill.supervisor.plans import CommonOptions, Deployment
 
-DEFAULT_DATA_DIRECTORY = Path("chainfill-data")
 DEFAULT_PORT = 8080
 EXTERNAL_PANEL = "Existing stores"
 
@@ -23,8 +23,6 @@ class LogFormat(StrEnum):
     JSON = "json"
 
 
-ConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The TOML config file.")]
-DataDirectoryOption = Annotated[Path, typer.Option("--data-dir", help="Where a deployment keeps its data.")]
 WorkersOption = Annotated[
     int | None, typer.Option("--workers", min=0, help="Worker processes.", show_default="from the cores")
 ]

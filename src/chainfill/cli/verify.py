@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
-from chainfill.cli.run import ConfigArgument
+from chainfill.cli.path_options import ConfigArgument
 
 
 def verify_events(

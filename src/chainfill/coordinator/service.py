@@ -44,6 +44,7 @@ from chainfill.runtime.errors import get_first_error
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.object_store.factory import open_object_store
 
 logger = logging.getLogger(__name__)
 
@@ -244,7 +245,7 @@ async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
     async with (
         await open_metadata_store(settings.metadata, must_exist=True) as store,
         start_election_thread(settings.metadata) as thread,
-        contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
+        contextlib.aclosing(open_object_store(settings.objects)) as objects,
         RpcTransport() as transport,
     ):
         active = await ActiveConfig.open(store, settings, config)

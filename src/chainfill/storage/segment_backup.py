@@ -14,6 +14,7 @@ from chainfill.metastore.storage_nodes import StorageNode, register_storage_node
 from chainfill.settings import ObjectStoreLocation
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.object_store.interface import ObjectStore
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
 
@@ -51,7 +52,7 @@ async def _is_intact(objects: ObjectStore, blob: ObjectBlob) -> bool:
 async def pin_objects(backup: Backup, location: ObjectStoreLocation, deployment_id: str) -> dict[str, str]:
     """Keep an original on the same store from deleting the objects of `backup`. Return the namespaces."""
     namespaces = {}
-    async with contextlib.aclosing(ObjectStore.open(location)) as objects:
+    async with contextlib.aclosing(open_object_store(location)) as objects:
         for chain_key, blobs in ({} if objects.is_exclusive else await list_blobs(backup)).items():
             if blobs:
                 namespaces[chain_key] = create_namespace(chain_key, deployment_id)
@@ -65,7 +66,7 @@ async def register_absent_nodes(backup: Backup, location: ObjectStoreLocation) -
 
     Otherwise the object would count as lost. Any of them may hold it, since copies move after a backup.
     """
-    async with contextlib.aclosing(ObjectStore.open(location)) as objects:
+    async with contextlib.aclosing(open_object_store(location)) as objects:
         if not isinstance(objects, ReplicatedStore):
             return []
         names = backup.disk_ids.keys() - {node.name for node in await objects.membership.read_nodes("")}
@@ -83,8 +84,8 @@ async def copy_objects(
 ) -> tuple[int, list[ObjectStoreError]]:
     """Copy the objects that are not intact in the target. Return their number, and the source's errors."""
     async with (
-        contextlib.aclosing(ObjectStore.open(source_location)) as source,
-        contextlib.aclosing(ObjectStore.open(target_location)) as target,
+        contextlib.aclosing(open_object_store(source_location)) as source,
+        contextlib.aclosing(open_object_store(target_location)) as target,
     ):
         queue = iter((await _find_blobs(backup, target)).items())
         copied_count, errors = 0, list[ObjectStoreError]()

@@ -34,6 +34,7 @@ from chainfill.storage import BlobStore, MissingObjectError, ObjectStore
 from chainfill.storage.cache.readahead import Readahead
 from chainfill.storage.key_runs.layout import RunInfo
 from chainfill.storage.key_runs.search import KeyResult
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.reader import SegmentReader, is_segment
 from chainfill.storage_node.bucket_holders import maintain_registration
 
@@ -166,7 +167,7 @@ async def run_lookup_service(settings: ProcessSettings, config: Config | None = 
     """Serve until cancelled."""
     Heap()
     async with (
-        contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
+        contextlib.aclosing(open_object_store(settings.objects)) as objects,
         LookupService(settings, objects).serve(),
     ):
         if isinstance(settings.objects, S3Location):

@@ -23,6 +23,7 @@ from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import S3Location
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.object_store.interface import ObjectStore
 from chainfill.supervisor.topology import NodePlan, Role
 from chainfill.supervisor.waiting import Waiter
@@ -36,7 +37,7 @@ async def check_bucket(plan: NodePlan, location: S3Location) -> None:
     waiter, may_mark = Waiter(), bool(plan.roles & WRITER_ROLES)
     async with (
         create_metadata_store(plan.stores.metadata) as store,
-        contextlib.aclosing(ObjectStore.open(location)) as objects,
+        contextlib.aclosing(open_object_store(location)) as objects,
     ):
         while True:
             reason = "no coordinator or worker has found the cluster's segments in its bucket"

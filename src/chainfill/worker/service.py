@@ -50,9 +50,9 @@ from chainfill.storage import (
     BlobStore,
     CorruptObjectError,
     MissingObjectError,
-    ObjectStore,
     ObjectStoreError,
 )
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.worker.activity_clock import Activity, ActivityClock
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
@@ -384,7 +384,7 @@ async def run_worker(settings: ProcessSettings, config: Config) -> None:
     async with (
         await open_metadata_store(settings.metadata, must_exist=True) as store,
         RpcTransport() as transport,
-        contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
+        contextlib.aclosing(open_object_store(settings.objects)) as objects,
     ):
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         active = await ActiveConfig.open(store, settings, config)

@@ -6,14 +6,15 @@ from concurrent.futures import ThreadPoolExecutor
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.scan.scanner import Scanner
 from chainfill.settings import DirectoryLocation
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 
 
 class LocalReaders(ReaderClient):
     def __init__(self, directory):
         """`directory` is that of a `StoredChain`."""
         super().__init__(connect=None, reader_count=3)
-        objects = ObjectStore.open(DirectoryLocation(directory / "store"))
+        objects = open_object_store(DirectoryLocation(directory / "store"))
         self.scanner = Scanner(BlobStore(objects, directory / "cache", None))
         self._thread = ThreadPoolExecutor(1)
         self.task_count = 0

@@ -11,7 +11,8 @@ from chainfill.query.bulk.reader import TaskRunner
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.scan.scanner import Scanner
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage_node.lookup_service import LookupService
 from tests.query.stored_chain import StoredChain
 from tests.storage.storage_nodes import StorageCluster
@@ -84,7 +85,7 @@ class HolderCluster(StorageCluster):
             location = replace(self.location, local_node=name, local_directory=self.directory / name)
             cache_directory = self.directory / f"{name}-cache"
             settings = replace(self.settings, node=name, objects=location, cache_directory=cache_directory)
-            self.servers[name] = ScanServer(settings, ObjectStore.open(location))
+            self.servers[name] = ScanServer(settings, open_object_store(location))
             nodes.append(
                 msgspec.structs.replace(await self.get_node(name), **await self.servers[name].start())
             )

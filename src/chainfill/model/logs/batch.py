@@ -10,12 +10,7 @@ from typing import TYPE_CHECKING, Any, ClassVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from chainfill.model.logs.columns import (
-    COLUMN_NAMES,
-    COLUMN_TYPES,
-    DATA,
-    DATA_OFFSETS,
-    ROW_BYTES,
+from chainfill.model.logs.buffers import (
     ColumnArrays,
     ColumnBuffer,
     Columns,
@@ -26,6 +21,7 @@ from chainfill.model.logs.columns import (
     pack_row_range,
     pad_row_count,
 )
+from chainfill.model.logs.columns import COLUMN_NAMES, COLUMN_TYPES, DATA, DATA_OFFSETS, ROW_BYTES
 from chainfill.model.logs.serialization import (
     deserialize_columns,
     serialize_columns,

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.model.logs.columns import get_buffer_address
+from chainfill.model.logs.buffers import get_buffer_address
 from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
 from chainfill.runtime.memory import (
     get_address,

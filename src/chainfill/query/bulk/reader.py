@@ -17,6 +17,7 @@ from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fairness.accounts import Account, current_account
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.object_store.factory import open_object_store
 
 INDEX_REFRESH_SECONDS = 1.0
 TRANSFER_TIMEOUT_SECONDS = 30.0
@@ -72,7 +73,7 @@ class TaskRunner:
 async def _answer_requests(
     settings: ProcessSettings, channel: WorkerChannel, tls: ssl.SSLContext | None
 ) -> None:
-    runner = TaskRunner(settings, ObjectStore.open(settings.objects), tls)
+    runner = TaskRunner(settings, open_object_store(settings.objects), tls)
     while True:
         # The event loop keeps running between requests, for the downloads that fill the cache.
         await runner.answer_connection(await asyncio.to_thread(channel.receive_connection))

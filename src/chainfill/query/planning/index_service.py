@@ -23,8 +23,9 @@ from chainfill.query.key_runs.jobs import assign_shards
 from chainfill.query.planning.merged_index import MergedIndex, get_run_directory
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import DirectoryLocation, ProcessSettings
-from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage import BlobStore
 from chainfill.storage.key_runs.runs import ALL_SHARDS
+from chainfill.storage.object_store.factory import open_object_store
 
 NICENESS = 10
 """Below lookups, and above SQL queries and exports."""
@@ -82,7 +83,7 @@ async def run_index_service(settings: ProcessSettings, config: Config) -> None:
     os.nice(NICENESS)
     async with (
         await open_metadata_store(settings.metadata, must_exist=True) as store,
-        contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
+        contextlib.aclosing(open_object_store(settings.objects)) as objects,
         asyncio.TaskGroup() as tasks,
     ):
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)

@@ -28,9 +28,10 @@ from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.errors import MissingDerivedRowsError
 from chainfill.query.scan.scanner import Scanner
-from chainfill.query.sql.derived_tables import DerivedTable, PartitionStream, TableContext
+from chainfill.query.sql.derived_tables import DerivedTable, TableContext
 from chainfill.query.sql.identifiers import make_names_unique
 from chainfill.query.sql.messages import Scan, TableSchema
+from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.sql.tables import list_parameter_fields, make_fields_unique
 from chainfill.storage import BlobStore
 from chainfill.storage.derived_pages import DerivedReader

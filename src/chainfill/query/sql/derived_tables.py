@@ -4,23 +4,17 @@ An engine reads such a table whole, as one stream, and applies the query's predi
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.children import ChildLister
 from chainfill.query.sql.messages import Scan, TableSchema
+from chainfill.query.sql.partitions import PartitionStream
+from chainfill.query.views.chain_views import ChainViews
 from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex
-
-if TYPE_CHECKING:
-    from chainfill.query.views.chain_views import ChainViews
-
-PartitionStream = AsyncGenerator[Sequence[Buffer]]
-"""Each item has Arrow IPC messages of record batches."""
 
 
 class TableContext(NamedTuple):
@@ -32,7 +26,7 @@ class TableContext(NamedTuple):
     readers: ReaderClient
     child_lister: ChildLister
     child_index: ChildIndex
-    views: "ChainViews"
+    views: ChainViews
 
 
 @dataclass(frozen=True)

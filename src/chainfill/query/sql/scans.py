@@ -10,10 +10,10 @@ from chainfill.query.bulk.parallel_scan import ParallelScan
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.bulk.tasks import ScanTask
 from chainfill.query.filters import EventFilter, remove_addresses
-from chainfill.query.sql.derived_tables import PartitionStream
 from chainfill.query.sql.group_scan import GroupScan
 from chainfill.query.sql.lookups import narrow_by_record_times, plan_lookup
 from chainfill.query.sql.messages import Conditions, Scan
+from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.sql.shared_scan import SharedInput
 from chainfill.query.sql.table_encoder import TableEncoder
 from chainfill.query.sql.tables import Table, list_tables

@@ -15,8 +15,8 @@ from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql import messages
-from chainfill.query.sql.derived_tables import PartitionStream
 from chainfill.query.sql.direct_scans import read_direct_scan
+from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.sql.sandbox.connection import SandboxConnection, connect_sandbox
 from chainfill.query.sql.scans import stream_scan
 from chainfill.query.sql.tables import Table

@@ -11,8 +11,9 @@ from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.errors import UnavailableError
-from chainfill.query.sql.derived_tables import DerivedTable, PartitionStream, TableContext
+from chainfill.query.sql.derived_tables import DerivedTable, TableContext
 from chainfill.query.sql.messages import Scan, TableSchema, TextField
+from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.views.definitions import View, list_views
 from chainfill.query.views.keys import END_KEY, build_key_filter
 from chainfill.query.views.layer_output import read_schema

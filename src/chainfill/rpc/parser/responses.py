@@ -13,7 +13,8 @@ import msgspec
 import numpy as np
 
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.columns import ROW_BYTES, ColumnBuffer, pack_row_range
+from chainfill.model.logs.buffers import ColumnBuffer, pack_row_range
+from chainfill.model.logs.columns import ROW_BYTES
 from chainfill.model.logs.gather import concatenate_rows
 from chainfill.rpc.parser import json_syntax as json
 from chainfill.rpc.parser.irregular import InvalidLog, decode_json, insert_irregular_logs

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.columns import get_buffer_address
+from chainfill.model.logs.buffers import get_buffer_address
 from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.key_runs import layout
 from chainfill.storage.key_runs.entries import Entries, list_log_entries, list_page_entries, select_blocks

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Struct
 
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch, columns
-from chainfill.model.logs.columns import ColumnBuffer
+from chainfill.model.logs.buffers import ColumnBuffer
 from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
 from chainfill.runtime.memory import (
     WORD_SIZE,

@@ -4,7 +4,6 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.settings import DirectoryLocation, ObjectStoreLocation, ReplicatedLocation
 from chainfill.storage.errors import CorruptObjectError
 from chainfill.storage.format.layout import compute_checksum
 
@@ -23,21 +22,6 @@ class ObjectStore(ABC):
     def is_bucket(self) -> bool:
         """No node of the cluster has the objects, unless it caches them."""
         return not self.is_local
-
-    @staticmethod
-    def open(location: ObjectStoreLocation) -> "ObjectStore":
-        # Deferred: the implementations import this module, and only one of them needs obstore.
-        if isinstance(location, DirectoryLocation):
-            from chainfill.storage.object_store.local import DirectoryStore
-
-            return DirectoryStore(location.path)
-        if isinstance(location, ReplicatedLocation):
-            from chainfill.storage.object_store.replicated.store import ReplicatedStore
-
-            return ReplicatedStore(location)
-        from chainfill.storage.object_store.s3 import S3Store
-
-        return S3Store(location)
 
     @abstractmethod
     async def put(self, key: str, data: bytes) -> None:

@@ -84,7 +84,9 @@ class ReplicatedStore(ObjectStore):
         except ObjectStoreError as error:
             if self._location.garage is None or not await self._may_be_in_garage(blob):
                 raise
-            self._garage = self._garage or ObjectStore.open(self._location.garage)
+            from chainfill.storage.object_store.s3 import S3Store  # Deferred: only it needs obstore.
+
+            self._garage = self._garage or S3Store(self._location.garage)
             try:
                 return await self._garage.read_blob(blob, start, stop, is_intact)
             except (MissingObjectError, CorruptObjectError):
