@@ -12,8 +12,10 @@ ROOT = Path(__file__).parents[2]
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
 
 
-def test_each_store_format_has_a_version_of_its_own():
-    assert tuple(map(int, PROJECT["version"].split(".")[:2])) >= (0, FORMAT_VERSION)
+def test_newest_changelog_entry_names_the_version_and_its_store_format():
+    entry = (ROOT / "CHANGELOG.md").read_text().split("\n## ")[1]
+    assert entry.split()[0] == PROJECT["version"]
+    assert f"has stored format {FORMAT_VERSION}." in entry
 
 
 def test_benchmarks_import_no_development_package():
