@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from chainfill.query.sql import children_table
+from chainfill.query.derived_tables import children_table
 from chainfill.runtime.errors import ChainfillError
 from tests.api.scripted_leader import POOL_A, POOL_B
 from tests.api.test_sql import fetch_error, fetch_rows, list_swaps, post_query

@@ -7,8 +7,8 @@ from unittest.mock import Mock
 import pytest
 
 from chainfill.query.bulk.frames import receive_frame
+from chainfill.query.confined import workers
 from chainfill.query.sql import messages
-from chainfill.query.sql.sandbox import workers
 
 
 @pytest.mark.parametrize("sends_outcome", [False, True])

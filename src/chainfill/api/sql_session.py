@@ -15,6 +15,8 @@ from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import get_sql_limits
 from chainfill.query.bulk.sockets import Role
+from chainfill.query.derived_tables.children_table import ChildrenTable
+from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.errors import (
     IncompleteRangeError,
     InvalidRequestError,
@@ -25,8 +27,6 @@ from chainfill.query.errors import (
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
 from chainfill.query.sql import messages
-from chainfill.query.sql.children_table import ChildrenTable
-from chainfill.query.sql.derived_tables import DerivedTable, TableContext
 from chainfill.query.sql.direct_scans import MAX_DIRECT_SCANS, read_direct_scan
 from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.sql.sandbox.connection import SandboxConnection, connect_sandbox

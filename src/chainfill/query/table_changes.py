@@ -17,12 +17,12 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.changed_rows import narrow_change
 from chainfill.query.cursor_checks import list_data_changes
+from chainfill.query.derived_tables.call_table import list_call_tables
 from chainfill.query.export.call_copy import list_call_columns
 from chainfill.query.export.copy_encoder import list_copy_columns
 from chainfill.query.filters import build_event_filter
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.selection import Selection
-from chainfill.query.sql.call_table import list_call_tables
 from chainfill.query.sql.tables import EventTable, list_tables
 from chainfill.table_feed import ChangedBlocks, TableUpdate
 

@@ -7,6 +7,7 @@ import threading
 import landlock
 import msgspec
 
+from chainfill.query.confined.workers import _catch_failure
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql import messages
 from chainfill.query.sql.direct_scans import read_direct_scan
@@ -14,7 +15,6 @@ from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.fragments import run_fragment
 from chainfill.query.sql.engine.queries import run_query
-from chainfill.query.sql.sandbox.workers import _catch_failure
 from chainfill.query.sql.scans import stream_scan
 from chainfill.query.sql.tables import create_chain_table, list_tables
 from chainfill.query.sql.tasks import FragmentClient, SchemaTask

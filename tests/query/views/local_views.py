@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from chainfill.model.config import parse_config
+from chainfill.query.confined.workers import _catch_failure
 from chainfill.query.sql.engine.database import Database
-from chainfill.query.sql.sandbox.workers import _catch_failure
 from chainfill.query.views.definitions import list_views
 from chainfill.query.views.engine.layer_builder import answer_request, decode_request
 from chainfill.query.views.engine_client import EngineClient

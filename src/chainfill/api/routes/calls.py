@@ -20,6 +20,7 @@ from chainfill.api.responses import (
 from chainfill.metastore.manifest import DerivedPage
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.model.config.model import ChainDefinition
+from chainfill.query.derived_tables.call_table import CallTable, list_call_tables, read_stored_rows
 from chainfill.query.errors import QueryError, UnavailableError
 from chainfill.query.export.call_copy import encode_call_rows
 from chainfill.query.export.copy_encoder import COPY_SCHEMA
@@ -27,7 +28,6 @@ from chainfill.query.export.formats import ARROW_END_OF_STREAM, CONTENT_TYPES
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange
-from chainfill.query.sql.call_table import CallTable, list_call_tables, read_stored_rows
 from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
 
 logger = logging.getLogger(__name__)

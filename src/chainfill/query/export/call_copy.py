@@ -2,8 +2,8 @@
 
 import pyarrow as pa
 
+from chainfill.query.derived_tables.call_table import CallTable
 from chainfill.query.export.copy_encoder import COPY_SCHEMA, convert_columns, get_argument_type, write_rows
-from chainfill.query.sql.call_table import CallTable
 from chainfill.table_feed import TableColumn
 
 

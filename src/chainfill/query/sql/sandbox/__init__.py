@@ -1,1 +1,1 @@
-"""The confined processes that run SQL, and the connections to them."""
+"""The confinement of the processes that run SQL, their launcher and the connections to them."""

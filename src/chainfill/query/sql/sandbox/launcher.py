@@ -13,7 +13,7 @@ import msgspec
 from chainfill.query.sql.messages import Limits
 
 CLEANUP_INTERVAL_SECONDS = 2.0
-SANDBOX_MODULE = "chainfill.query.sql.sandbox"
+SANDBOX_MODULE = "chainfill.query.confined"
 _INHERITED_VARIABLES = (
     *("PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "PYTHONPYCACHEPREFIX", "PYTHONDONTWRITEBYTECODE"),
     *("HOME", "LD_LIBRARY_PATH", "MALLOC_MMAP_THRESHOLD_", "MALLOC_TRIM_THRESHOLD_", "MALLOC_ARENA_MAX"),

@@ -1,4 +1,4 @@
-"""SQL tables whose rows are not the logs of a scan.
+"""What each derived table provides.
 
 An engine reads such a table whole, as one stream, and applies the query's predicates and aggregates itself.
 """

@@ -14,10 +14,10 @@ from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.children import ChildFilter, ChildPage, build_child_filter
+from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.positions import ScanRange
 from chainfill.query.scan.scanner import Scanner
-from chainfill.query.sql.derived_tables import DerivedTable, TableContext
 from chainfill.query.sql.messages import Conditions, Scan, TableSchema
 from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.sql.tables import ChainTable, create_chain_table

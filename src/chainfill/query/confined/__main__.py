@@ -19,6 +19,6 @@ if __name__ == "__main__":
     for descriptor in (sys.stdin.fileno(), *options.listeners):
         poller.register(descriptor, select.POLLIN)
     if sys.stdin.fileno() not in dict(poller.poll()):
-        from chainfill.query.sql.sandbox.workers import run_sandbox
+        from chainfill.query.confined.workers import run_sandbox
 
         run_sandbox(options)

@@ -26,9 +26,9 @@ from chainfill.model.config.derived import CallDefinition
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.reader_client import ReaderClient
+from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.errors import MissingDerivedRowsError
 from chainfill.query.scan.scanner import Scanner
-from chainfill.query.sql.derived_tables import DerivedTable, TableContext
 from chainfill.query.sql.identifiers import make_names_unique
 from chainfill.query.sql.messages import Scan, TableSchema
 from chainfill.query.sql.partitions import PartitionStream
