@@ -1,6 +1,5 @@
 """What cursors, anchors and streams learn from the change feed."""
 
-import asyncio
 import base64
 import contextlib
 import json
@@ -10,6 +9,7 @@ import aiohttp
 import msgspec
 import pytest
 
+from chainfill.api.routes import changes
 from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.manifest import (
     ActivateDefinition,
@@ -43,6 +43,7 @@ from tests.api.scripted_leader import (
     build_config,
     get_block_hash,
 )
+from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import format_hex
 
 
@@ -244,13 +245,24 @@ async def test_export_is_aborted_by_a_repair_of_rows_that_it_has_sent(server, le
 
 
 @pytest.mark.parametrize("to_block", ["latest", "finalized"])
-async def test_change_feed_is_not_current_during_a_catch_up(deployment, leader, to_block):
+async def test_change_feed_is_not_current_during_a_catch_up(deployment, leader, monkeypatch, to_block):
+    is_report_fresh, results = changes._is_current, [False]
+
+    def record_result(reader):
+        results.append(is_report_fresh(reader))
+        return results[-1]
+
+    async def get_page_with_fresh_report():
+        """Without a head report of a known age, no page is current."""
+        page = await server.get("changes", to_block=to_block)
+        return results[-1] and page
+
+    monkeypatch.setattr(changes, "_is_current", record_result)
     server = await deployment.start_server()
     for blocks, is_current in [((0, 29), False), ((30, 100), True)]:
         await leader.save_blocks(*blocks)
         await server.wait_for_status(watermark=blocks[1], head_block=100)
-        await asyncio.sleep(0.5)  # The server then has a head report whose age it knows.
-        assert (await server.get("changes", to_block=to_block))["is_current"] is is_current
+        assert (await wait_until_async(get_page_with_fresh_report))["is_current"] is is_current
 
 
 async def test_feed_cursor_above_the_end_of_the_log_reloads_all_tables(server, leader):

@@ -12,6 +12,7 @@ from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.stored_config import apply_config
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.snapshots import ChainReader
 from tests.api.deployment import CONFIG_KEY, record_replica_logs
 from tests.api.scripted_leader import (
     FACTORY,
@@ -26,6 +27,7 @@ from tests.api.scripted_leader import (
     build_config,
     get_block_hash,
 )
+from tests.harness.waiting import signal_calls
 from tests.model.logs.builders import format_hex
 
 
@@ -129,7 +131,7 @@ async def test_bad_parameters_are_named(server):
     assert (await server.get_error("/v2", 404))["code"] == "not_found"
 
 
-async def test_range_past_a_gap_is_refused_until_the_gap_closes(deployment, leader):
+async def test_range_past_a_gap_is_refused_until_the_gap_closes(deployment, leader, monkeypatch):
     server = await deployment.start_server()
     assert (await server.get(""))["watermark"] is None
     assert (await server.get_error("events", 503, to_block="watermark", timeout=0))["watermark"] is None
@@ -147,8 +149,9 @@ async def test_range_past_a_gap_is_refused_until_the_gap_closes(deployment, lead
             assert "Retry-After" in response.headers
     assert await server.list_items("events", to_block="watermark") == leader.list_events(0, 29)
 
+    has_request = signal_calls(monkeypatch, ChainReader, "pin")
     waiting = asyncio.create_task(server.get("events", limit=1000, timeout=60))
-    await asyncio.sleep(0.1)
+    await has_request.wait()
     await leader.save_blocks(30, 59)
     page = await waiting
     assert (page["events"], page["to_block"]) == (leader.list_events(), 100)

@@ -1,7 +1,6 @@
 import asyncio
 import json
 import os
-import time
 from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
@@ -9,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from chainfill.api.auth import keys
+from chainfill.api.sql_session import SqlSession
 from chainfill.query.sql.engine.statement import find_references, parse_statement
 from chainfill.query.sql.sandbox.connection import MAX_NICENESS
 from tests.api.deployment import find_bulk_service, list_confined_processes
@@ -200,10 +200,7 @@ async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(serv
     assert len((await server.get("events", limit=5))["events"]) == 5
     assert not request.done()
     request.cancel()
-    deadline = time.monotonic() + 10
-    while process.is_running() and time.monotonic() < deadline:
-        await asyncio.sleep(0.05)
-    assert not process.is_running()
+    await wait_until_async(lambda: not process.is_running(), "the end of the engine", timeout=10)
 
 
 @pytest.mark.parametrize(
@@ -233,16 +230,26 @@ async def test_incomplete_range_is_refused(deployment, leader):
     assert (await fetch_rows(server, "DESCRIBE Pool_Swap"))[0][:2] == ["block_number", "BIGINT"]
 
 
-async def test_reorg_during_a_query_gives_the_new_branch(server, leader):
-    query = "SELECT sum(amount) FROM Pool_Swap"
-    old_sum = sum_amounts(leader)
+@pytest.mark.parametrize("step", ["_pin_chain", "_answer_calls"], ids=["before the scan", "after the result"])
+async def test_reorg_during_a_query_gives_the_new_branch(server, leader, monkeypatch, step):
+    query, old_sum = "SELECT sum(amount) FROM Pool_Swap", sum_amounts(leader)
     assert await fetch_rows(server, query) == [[old_sum]]
-    slow_query = f"{query} WHERE (SELECT sleep_ms(1500) IS NULL)"
-    request = asyncio.create_task(fetch_rows(server, slow_query))
-    await asyncio.sleep(0.3)
-    await leader.reorganize(102, length=9)
+    run_step = getattr(SqlSession, step)
+
+    async def run_step_and_reorganize(session, *arguments):
+        result = await run_step(session, *arguments)
+        monkeypatch.setattr(SqlSession, step, run_step)
+        await leader.reorganize(102, length=9)
+        await server.wait_for_status(state="live", watermark=111)
+        # `latest` trails the watermark until a report confirms the new branch, which a number waits for.
+        await server.get("events", from_block=111, to_block=111, timeout=60)
+        return result
+
+    monkeypatch.setattr(SqlSession, step, run_step_and_reorganize)
+    rows = await fetch_rows(server, query)
+
     assert sum_amounts(leader) != old_sum
-    assert await request == [[sum_amounts(leader)]]
+    assert rows == [[sum_amounts(leader)]]
 
 
 async def test_unconfirmed_head_is_refused_and_finalized_blocks_stay_readable(server, leader):

@@ -56,6 +56,7 @@ from chainfill.rpc.endpoints.permits import (
 )
 from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import CONFIG, DEFINITION
+from tests.harness.waiting import wait_until_async
 
 LAST_BLOCK = 999_999
 CHILD_SOURCES = 0b110
@@ -75,10 +76,8 @@ class ScriptedChannel:
         return [message for message in self.sent_messages if isinstance(message, message_type)]
 
     async def wait_for_message(self, message_type):
-        async with asyncio.timeout(30):
-            while not self.list_messages(message_type):
-                await asyncio.sleep(0.01)
-        return self.list_messages(message_type)[0]
+        messages = await wait_until_async(lambda: self.list_messages(message_type), message_type.__name__, 30)
+        return messages[0]
 
 
 class Leader:

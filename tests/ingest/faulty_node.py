@@ -2,20 +2,16 @@
 
 import asyncio
 import random
-from contextlib import AsyncExitStack, aclosing, asynccontextmanager, closing
+from contextlib import aclosing
 from functools import cache
 
 import msgspec
-from aiohttp.test_utils import RawTestServer
 from eth_hash.auto import keccak
 
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.abi import parse_signature
-from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
-from chainfill.rpc.client import ChainClient, RpcTransport
-from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from tests.rpc.fake_provider import (
     ADDRESS,
     DEFINITION,
@@ -130,20 +126,6 @@ def build_definition(address_count=1, topic_count=1, start_block=0):
         SOURCE, addresses=addresses, events=(*events, EVENT), start_block=start_block
     )
     return msgspec.structs.replace(DEFINITION, sources=(source,))
-
-
-@asynccontextmanager
-async def open_nodes(*nodes, definition=DEFINITION, rate=100_000):
-    async with AsyncExitStack() as stack:
-        servers = [await stack.enter_async_context(RawTestServer(node.handle_request)) for node in nodes]
-        endpoints = tuple(
-            Endpoint(str(server.make_url("/")), f"node{index}", max_requests_per_second=rate)
-            for index, server in enumerate(servers)
-        )
-        chain = ChainConfig(definition, endpoints)
-        transport = await stack.enter_async_context(RpcTransport())
-        permits = stack.enter_context(closing(LocalPermitSource({"test": chain})))
-        yield ChainClient(chain, transport, permits), permits
 
 
 async def fetch_logs(client, first_block, last_block):

@@ -30,11 +30,10 @@ from tests.ingest.faulty_node import (
     fetch_logs,
     get_block,
     get_range,
-    open_nodes,
     refuse,
     run_backfill,
 )
-from tests.rpc.fake_provider import ADDRESS, EVENT, list_batch_keys
+from tests.rpc.fake_provider import ADDRESS, EVENT, list_batch_keys, open_client
 from tests.rpc.test_endpoint_pool import Driver, build_chain
 
 LAST_BLOCK = 3_000
@@ -57,7 +56,7 @@ def describe_endpoint(permits, index=0):
 async def test_honest_endpoint_of_a_busy_chain_is_admitted_with_at_most_60_calls(max_range):
     node = FaultyNode(2, 0.5, head_block=LAST_BLOCK)
     node.max_range, node.receipts_refusal, node.has_transaction_receipts = max_range, "not allowed", False
-    async with open_nodes(node) as (client, permits):
+    async with open_client(node) as (client, permits):
         assert list_batch_keys(await run_backfill(client, permits, LAST_BLOCK)) == node.list_keys(
             0, LAST_BLOCK
         )
@@ -72,7 +71,7 @@ async def test_checks_of_an_honest_bursty_chain_cost_only_the_probe_and_its_gaps
     bursts = (range(start, start + 2_000) for start in range(0, last_block, 10_000))
     node.blocks = sorted(number for blocks in bursts for number in generator.sample(blocks, 250))
     size = (last_block + 1) // task_count
-    async with open_nodes(node, definition=build_definition(address_count=3)) as (client, permits):
+    async with open_client(node, definition=build_definition(address_count=3)) as (client, permits):
         parts = await asyncio.gather(
             *(fetch_logs(client, start, start + size - 1) for start in range(0, last_block, size))
         )
@@ -112,7 +111,7 @@ def test_claim_passes_to_another_task_once_it_is_released_or_old():
 
 async def test_next_leader_reads_no_saved_block_but_that_of_its_lowest_known_log():
     node, numbers = FaultyNode(7, 3, head_block=LAST_BLOCK), set()
-    async with open_nodes(node) as (client, permits):
+    async with open_client(node) as (client, permits):
         await fetch_logs(client, 0, 1_999)
         saved_state, lowest_log = (
             permits.export_state(),
@@ -121,7 +120,7 @@ async def test_next_leader_reads_no_saved_block_but_that_of_its_lowest_known_log
     node.omits = lambda log, _: get_block(log) < 1_500
     node.edit_header = lambda header: numbers.add(int(header["number"], 16)) or header
     node.corrupt = lambda logs, first_block, last_block: numbers.update((first_block, last_block)) or logs
-    async with open_nodes(node) as (client, permits):
+    async with open_client(node) as (client, permits):
         permits.import_state(saved_state)
         assert list_batch_keys(await fetch_logs(client, 2_000, LAST_BLOCK)) == node.list_keys(
             2_000, LAST_BLOCK
@@ -136,7 +135,7 @@ async def test_workaround_expires_only_once_its_fault_has_ended(monkeypatch):
     monkeypatch.setattr(endpoint_state, "FINDING_LIFETIME", 0.05)
     node = FaultyNode(7, 3, head_block=LAST_BLOCK)
     node.omits = lambda log, query: len(get_range(query)) > 200
-    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+    async with open_client(node) as (client, permits), asyncio.timeout(60):
         for _ in range(2):
             assert list_batch_keys(await run_backfill(client, permits, 999)) == node.list_keys(0, 999)
             assert 100 < describe_endpoint(permits).limits.admission.workaround.max_range <= 200
@@ -151,7 +150,7 @@ async def test_omissions_of_wide_queries_are_found_below_a_far_denser_head(seed)
     node = FaultyNode(15, 15, seed, head_block=LAST_BLOCK)
     node.other_blocks = sorted([*node.other_blocks, *200 * [*range(LAST_BLOCK - 63, LAST_BLOCK + 1)]])
     node.omits = lambda log, query: len(get_range(query)) > 256 and get_block(log) % 10 in (3, 5, 7)
-    async with open_nodes(node) as (client, permits):
+    async with open_client(node) as (client, permits):
         assert list_batch_keys(await run_backfill(client, permits, 1_999)) == node.list_keys(0, 1_999)
 
 
@@ -160,7 +159,7 @@ async def test_shape_whose_tests_are_refused_is_admitted_only_once_one_is_answer
     log_filter = LogFilter((EVENT.topic0,), pack_addresses({ADDRESS}))
     query = Query(log_filter, range(1_000, 1_500))
     served = ServedRange(query.blocks, LogBatch.empty(), [ServedQuery(0, query, True)], False)
-    async with open_nodes(node) as (client, permits):
+    async with open_client(node) as (client, permits):
         await fetch_logs(client, 0, 9)
         for is_refused in True, False:
             node.omits = lambda _, __, is_refused=is_refused: is_refused and refuse("internal error")
@@ -176,9 +175,9 @@ async def test_each_endpoint_that_has_served_a_range_is_tested():
         ServedQuery(0, Query(log_filter, range(2_000)), False),
         ServedQuery(1, Query(log_filter, range(2_000, 2_500)), False),
     ]
-    async with open_nodes(sound) as (client, _):
+    async with open_client(sound) as (client, _):
         logs = await fetch_logs(client, 0, 2_499)
-    async with open_nodes(sound, faulty) as (client, permits):
+    async with open_client(sound, faulty) as (client, permits):
         for index in 0, 1:
             client.report(index, AdmissionReport(history=HistoryReport(0, LAST_BLOCK)))
             client.limits[index] = describe_endpoint(permits, index).limits
@@ -192,7 +191,7 @@ async def test_each_endpoint_that_has_served_a_range_is_tested():
 async def test_contradicted_endpoint_yields_to_another_and_its_blocks_are_suspect():
     faulty, sound = FaultyNode(7, 3, head_block=LAST_BLOCK), FaultyNode(7, 3, head_block=LAST_BLOCK)
     block = faulty.blocks[100]
-    async with open_nodes(faulty, sound) as (client, permits), asyncio.timeout(60):
+    async with open_client(faulty, sound) as (client, permits), asyncio.timeout(60):
         permits.report(ExchangeReport("test", 0, served_ranges=((0, 1_999),)))
         faulty.omits = lambda log, query: query is not None and get_block(log) == block
         contradiction = Contradiction(block, "it omits a log", build_log(faulty, block))

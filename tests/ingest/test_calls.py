@@ -1,12 +1,9 @@
 """Which contract calls events need, how they are sent, and how their outputs are decoded."""
 
-from contextlib import AsyncExitStack, asynccontextmanager, closing
-
 import eth_abi
 import pyarrow as pa
 import pytest
 from aiohttp import web
-from aiohttp.test_utils import RawTestServer
 
 from chainfill.ingest.calls import executor
 from chainfill.ingest.calls.batch_sizer import (
@@ -22,13 +19,11 @@ from chainfill.model.abi import parse_signature
 from chainfill.model.abi.call_rows import CALL_SCHEMA, EMPTY_OUTPUT_ERROR, decode_arguments, decode_outputs
 from chainfill.model.abi.functions import parse_function
 from chainfill.model.config import ConfigError
-from chainfill.model.config.model import ChainConfig, Endpoint
-from chainfill.rpc.client import ChainClient, RpcTransport
-from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.execution_errors import ExecutionError
 from tests.model.logs.builders import Log, build_batch, format_hex
 from tests.query.stored_chain import encode_word, parse_definition
+from tests.rpc.fake_provider import FakeProvider, open_client, read_calls
 
 CREATED = "Created(address indexed token0, address token1, uint24 fee, address[] others)"
 FACTORY, FIRST, SECOND, THIRD = (bytes([value]) * 20 for value in range(1, 5))
@@ -196,26 +191,28 @@ def compute_hash(number, branch=0):
     return (number + 1 + (branch << 64)).to_bytes(32)
 
 
-class Node:
+class Node(FakeProvider):
     """Each output is the hash of the block whose state was read, unless `outputs` has one for the address."""
 
     def __init__(self, hash_support="supported", first_state_block=0, hides_missing_state=False, branch=0):
+        super().__init__([], HEAD_BLOCK)
         self.hash_support, self.branch = hash_support, branch
         self.first_state_block, self.hides_missing_state = first_state_block, hides_missing_state
         self.outputs, self.batch_sizes = {}, []
 
     async def handle_request(self, request):
-        body = await request.json()
-        calls = body if isinstance(body, list) else [body]
+        calls = await read_calls(request)
         if self.hash_support == "crash" and "blockHash" in str(calls):
             return web.Response(status=500)
         self.batch_sizes += filter(None, [sum(call["method"] == "eth_call" for call in calls)])
-        replies = [{"id": call["id"]} | self._reply(call["method"], *call["params"]) for call in calls]
-        return web.json_response(replies if isinstance(body, list) else replies[0])
+        return await super().handle_request(request)
 
-    def _reply(self, method, first=None, second=None):
+    def _reply(self, call):
+        return {"id": call["id"]} | self._get_outcome(call["method"], *call["params"])
+
+    def _get_outcome(self, method, first=None, second=None):
         if method == "eth_chainId":
-            return {"result": "0x1"}
+            return {"result": self._get_result(method)}
         if method == "eth_getBlockByNumber":
             number = int(first, 16) if first.startswith("0x") else HEAD_BLOCK
             hashes = {"hash": number, "parentHash": number - 1}
@@ -243,18 +240,6 @@ class Node:
         return number if self.hash_support == "supported" else HEAD_BLOCK
 
 
-@asynccontextmanager
-async def open_client(nodes, definition):
-    async with AsyncExitStack() as stack:
-        servers = [await stack.enter_async_context(RawTestServer(node.handle_request)) for node in nodes]
-        endpoints = (
-            Endpoint(str(item.make_url("/")), f"node{index}", 100_000) for index, item in enumerate(servers)
-        )
-        chain = ChainConfig(definition, tuple(endpoints))
-        permits = stack.enter_context(closing(LocalPermitSource({"test": chain})))
-        yield ChainClient(chain, await stack.enter_async_context(RpcTransport()), permits), permits
-
-
 def get_address(number):
     return (number + 1).to_bytes(20)
 
@@ -262,7 +247,7 @@ def get_address(number):
 async def execute_calls(nodes, numbers, options="", outputs=None):
     definition, outputs = parse_calls(options), [] if outputs is None else outputs
     requests = [CallRequest(number, compute_hash(number), get_address(number), FACTORY) for number in numbers]
-    async with open_client(nodes, definition) as (client, permits):
+    async with open_client(*nodes, definition=definition) as (client, permits):
         try:
             async for run in CallExecutor(definition.calls[0]).execute_calls(client, requests, 0):
                 outputs += run
@@ -297,7 +282,7 @@ async def test_node_on_another_branch_gives_no_result(hash_support, options):
 async def test_missing_state_is_no_result_but_another_endpoint_or_latest_gives_one(hides_missing_state):
     pruned, outputs = Node(first_state_block=900, hides_missing_state=hides_missing_state), []
 
-    with pytest.raises(RpcError, match=r'block 890 \(node0: .*missing.*archive endpoint.*at = "latest"'):
+    with pytest.raises(RpcError, match=r'block 890 \(provider0: .*missing.*archive endpoint.*at = "latest"'):
         await execute_calls([pruned], range(890, 910), outputs=outputs)
 
     assert not outputs

@@ -13,8 +13,8 @@ from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.log_filter import build_head_filter
 from tests.harness.head_reader import fetch_head_logs
-from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_index, open_nodes, refuse
-from tests.rpc.fake_provider import DEFINITION, list_batch_keys
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_index, refuse
+from tests.rpc.fake_provider import DEFINITION, list_batch_keys, open_client
 
 LAST_BLOCK = 4_000
 OVERSIZED_BLOCK = 3_100
@@ -22,7 +22,7 @@ PARTITION_COUNT = 7
 
 
 async def check_backfill(node):
-    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+    async with open_client(node) as (client, _), asyncio.timeout(60):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
 
 
@@ -129,7 +129,7 @@ async def test_two_caps_lose_no_inner_log_of_a_head_range(monkeypatch):
     node = FaultyNode(20, head_block=40)
     node.blocks = sorted([*list(range(20, 32)) * 100, 25])
     node.corrupt, rare_index = apply_cap, node.blocks.index(26) - 1
-    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+    async with open_client(node) as (client, _), asyncio.timeout(60):
         headers = await client.get_headers(range(20, 32), 0)
         logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == node.list_keys(20, 31)
@@ -148,7 +148,7 @@ async def test_range_queries_resume_after_slow_queries_at_a_constant_log_rate():
     node, read_blocks = FaultyNode(20, head_block=600), set()
     node.blocks, node.max_range = sorted([*range(1, 601)] * 50), 50
     node.corrupt, node.corrupt_block = refuse_wide_ranges, record_read
-    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+    async with open_client(node) as (client, _), asyncio.timeout(60):
         assert list_batch_keys(await fetch_logs(client, 0, 600)) == node.list_keys(0, 600)
     assert len(read_blocks) < 100
 
@@ -174,7 +174,7 @@ def create_node_with_round_block(round_block, other_blocks, max_range):
 )
 async def test_block_with_a_round_count_and_no_earlier_log_needs_no_receipts(round_block, max_range):
     node = create_node_with_round_block(round_block, range(20, 441, 20), max_range)
-    async with open_nodes(node) as (client, _), asyncio.timeout(20):
+    async with open_client(node) as (client, _), asyncio.timeout(20):
         assert list_batch_keys(await fetch_logs(client, 0, 400)) == node.list_keys(0, 400)
 
 
@@ -188,7 +188,7 @@ async def test_block_that_cannot_be_proven_whole_has_a_stall_reason(monkeypatch)
     monkeypatch.setattr("chainfill.rpc.stall_tracker.STALL_SECONDS", 0.5)
     monkeypatch.setattr(ChainClient, "report", record_report)
     node = create_node_with_round_block(110, range(20, 441, 20), 10)
-    async with open_nodes(node) as (client, _), asyncio.timeout(20), asyncio.TaskGroup() as tasks:
+    async with open_client(node) as (client, _), asyncio.timeout(20), asyncio.TaskGroup() as tasks:
         task = tasks.create_task(fetch_logs(client, 0, 400))
         await has_reason.wait()
         task.cancel()
@@ -199,7 +199,7 @@ async def test_head_range_loses_no_inner_log_while_receipts_are_suspended(result
     monkeypatch.setattr(ReceiptPace, "is_suspended", lambda *_: True)
     node = FaultyNode(0.1, head_block=40)
     node.corrupt = lambda logs, *_: drop_inner_logs(logs, result_cap)
-    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+    async with open_client(node) as (client, _), asyncio.timeout(60):
         headers = await client.get_headers(range(20, 32), 0)
         logs = await fetch_head_logs(client, headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == node.list_keys(20, 31)
@@ -222,7 +222,7 @@ async def test_constant_log_rate_costs_a_bounded_call_count_per_range(
         return logs
 
     node.corrupt = record_response
-    async with open_nodes(node) as (client, _), asyncio.timeout(120):
+    async with open_client(node) as (client, _), asyncio.timeout(120):
         await fetch_logs(client, 0, last_block)
     assert len(log_counts) < max_calls_per_range * range_count
 

@@ -6,8 +6,8 @@ import pytest
 
 from chainfill.ingest.admission import history
 from chainfill.ingest.admission.gap_search import search_gaps
-from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_range, open_nodes
-from tests.rpc.fake_provider import list_batch_keys
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, get_range
+from tests.rpc.fake_provider import list_batch_keys, open_client
 
 SHORT_LAST_BLOCK, LONG_LAST_BLOCK = 1_500, 20_000
 
@@ -35,7 +35,7 @@ def create_node(own_spacing, last_block, has_state_roots=False):
 
 
 async def check_fetch(node, last_block, **options):
-    async with open_nodes(node, **options) as (client, permits):
+    async with open_client(node, **options) as (client, permits):
         assert list_batch_keys(await fetch_logs(client, 0, last_block)) == node.list_keys(0, last_block)
         return permits.export_state()
 
@@ -81,7 +81,7 @@ async def test_next_leader_does_not_repeat_the_search(searches):
     node = create_node(10, SHORT_LAST_BLOCK)
     saved_state = await check_fetch(node, SHORT_LAST_BLOCK)
     assert searches.pop()[0] > 1_000
-    async with open_nodes(node) as (client, permits):
+    async with open_client(node) as (client, permits):
         permits.import_state(saved_state)
         await fetch_logs(client, 0, SHORT_LAST_BLOCK)
     assert not any(call_count for call_count, _ in searches)

@@ -6,12 +6,12 @@ import pytest
 
 from chainfill.rpc.endpoints.observations import Omission, Truncation
 from chainfill.rpc.endpoints.permits import ExchangeReport
-from tests.ingest.faulty_node import HEAD_BLOCK, FaultyNode, fetch_logs, open_nodes
-from tests.rpc.fake_provider import list_batch_keys
+from tests.ingest.faulty_node import HEAD_BLOCK, FaultyNode, fetch_logs
+from tests.rpc.fake_provider import list_batch_keys, open_client
 
 
 async def check_backfill(node, *observations):
-    async with open_nodes(node) as (client, permits), asyncio.timeout(60):
+    async with open_client(node) as (client, permits), asyncio.timeout(60):
         permits.report(ExchangeReport("test", 0, has_unrequested_logs=True))
         client.report(0, *observations)
         assert list_batch_keys(await fetch_logs(client, 0, HEAD_BLOCK)) == node.list_keys(0, HEAD_BLOCK)

@@ -8,7 +8,8 @@ from chainfill.ingest.sources.get_logs.batch import read_response
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.rpc.endpoints.permits import EndpointLimits, ExchangeReport
 from chainfill.rpc.log_filter import UNFILTERED
-from tests.ingest.faulty_node import OWN_ADDRESS, FaultyNode, open_nodes
+from tests.ingest.faulty_node import OWN_ADDRESS, FaultyNode
+from tests.rpc.fake_provider import open_client
 
 BLOCKS = range(1, 41)
 
@@ -20,7 +21,7 @@ def damage_other_logs(logs, *_):
 async def test_response_with_a_round_count_that_includes_malformed_logs_is_suspect():
     node = FaultyNode(0.4, 1, head_block=200)
     node.corrupt = lambda logs, *_: damage_other_logs(logs[:100])
-    async with open_nodes(node) as (client, _):
+    async with open_client(node) as (client, _):
         result = await WitnessReader(client.select_endpoint(0, 0), UNFILTERED).send_query(
             Query(UNFILTERED, BLOCKS)
         )
@@ -37,7 +38,7 @@ async def test_response_with_a_round_count_that_includes_malformed_logs_is_suspe
 
 async def test_malformed_log_excuses_no_omission_of_another_contract():
     node = FaultyNode(1, 0.2, head_block=200)
-    async with open_nodes(node) as (client, _):
+    async with open_client(node) as (client, _):
         reader, query = WitnessReader(client.select_endpoint(0, 0), UNFILTERED), Query(UNFILTERED, BLOCKS)
         witnesses = (await reader.send_query(query)).logs
         node.corrupt = lambda logs, *_: damage_other_logs(

@@ -16,10 +16,9 @@ from tests.ingest.faulty_node import (
     fetch_logs,
     get_block,
     get_index,
-    open_nodes,
     run_backfill,
 )
-from tests.rpc.fake_provider import ADDRESS, EVENT, format_hash, list_batch_keys
+from tests.rpc.fake_provider import ADDRESS, EVENT, format_hash, list_batch_keys, open_client
 
 AFFECTED_BLOCK = 505
 LAST_BLOCK = 1_000
@@ -38,7 +37,7 @@ async def test_block_with_a_log_without_topics_is_read_from_receipts(topics, is_
     node = FaultyNode(10, 10)
     affected_blocks = node.blocks[500::1_000]
     node.corrupt = node.corrupt_block = remove_topics
-    async with open_nodes(node) as (client, permits), asyncio.timeout(25):
+    async with open_client(node) as (client, permits), asyncio.timeout(25):
         assert list_batch_keys(await run_backfill(client, permits)) == node.list_keys(0, node.head_block)
 
 
@@ -56,7 +55,7 @@ async def test_log_without_topics_beside_an_intact_one_is_read_from_transaction_
     node.corrupt = node.corrupt_block = lambda logs, *_: [
         log | {"topics": None} if get_index(log) == damaged_index else log for log in logs
     ]
-    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+    async with open_client(node) as (client, _), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
 
 
@@ -82,7 +81,7 @@ async def test_stray_log_without_topics_needs_no_receipts(matching_log_count):
     )
     header = parse_header(node._format_header(AFFECTED_BLOCK, False), AFFECTED_BLOCK)
     log_filter = LogFilter((EVENT.topic0,), pack_addresses([ADDRESS]))
-    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+    async with open_client(node) as (client, _), asyncio.timeout(25):
         logs = await fetch_whole_block(client.select_endpoint(0, priority=0), header, log_filter)
     assert list_batch_keys(logs) == node.list_keys(AFFECTED_BLOCK, AFFECTED_BLOCK)
 
@@ -136,7 +135,7 @@ async def test_frequent_stray_logs_without_topics_cost_only_their_headers_and_re
     add_stray_logs(node, stray_blocks)
     if ignores_topics:
         ignore_topic_conditions(node)
-    async with open_nodes(node) as (client, permits), asyncio.timeout(25):
+    async with open_client(node) as (client, permits), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
     # Without block receipts, the header is read twice, and a receipt is requested for each transaction.
     check_call_count = len(stray_blocks) + len(node.blocks) * (1 if has_receipts else 3)
@@ -152,7 +151,7 @@ async def test_damaged_log_is_not_taken_for_a_stray_one(ignores_topics):
     ]
     if ignores_topics:
         ignore_topic_conditions(node)
-    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+    async with open_client(node) as (client, _), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
 
 
@@ -172,7 +171,7 @@ async def test_damaged_log_that_passes_every_topic_condition_is_read_from_receip
     node = create_node_without_block_receipts(1 + intact_log_count)
     damaged_log = node._list_logs(AFFECTED_BLOCK, AFFECTED_BLOCK)[0]
     list_intact_logs, node._list_logs, node.receipts_refusal = node._list_logs, list_logs, receipts_refusal
-    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+    async with open_client(node) as (client, _), asyncio.timeout(25):
         assert list_batch_keys(await fetch_logs(client, 0, LAST_BLOCK)) == node.list_keys(0, LAST_BLOCK)
 
 
@@ -184,6 +183,6 @@ async def test_stray_log_of_a_node_that_ignores_topics_needs_no_receipts():
     ignore_topic_conditions(node)
     header = parse_header(node._format_header(AFFECTED_BLOCK, False), AFFECTED_BLOCK)
     log_filter = LogFilter((EVENT.topic0,), pack_addresses([ADDRESS]))
-    async with open_nodes(node) as (client, _), asyncio.timeout(25):
+    async with open_client(node) as (client, _), asyncio.timeout(25):
         logs = await fetch_whole_block(client.select_endpoint(0, priority=0), header, log_filter)
     assert list_batch_keys(logs) == node.list_keys(AFFECTED_BLOCK, AFFECTED_BLOCK)

@@ -17,8 +17,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.runtime import offloading
 from tests.harness.head_reader import read_head_blocks
-from tests.ingest.faulty_node import open_nodes
-from tests.rpc.fake_provider import DEFINITION, list_batch_keys
+from tests.rpc.fake_provider import DEFINITION, list_batch_keys, open_client
 from tests.scenarios.chain import (
     OWN,
     TOPIC,
@@ -56,7 +55,7 @@ async def open_chain(chain, *faults, has_root=True, **chain_options):
     """Yield the provider, and a function that reads a range of blocks as one step."""
     provider = Provider(ChainData(chain, has_root, 1, time.time()), Timeline(chain.last_block), faults, 1)
     definition = msgspec.structs.replace(DEFINITION, chain_id=chain.chain_id, **chain_options)
-    async with open_nodes(provider, definition=definition) as (client, _):
+    async with open_client(provider, definition=definition) as (client, _):
 
         async def read_blocks(first_block, block_count=1, **options):
             headers = await client.get_headers(range(first_block, first_block + block_count), 0)

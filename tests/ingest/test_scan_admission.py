@@ -8,8 +8,8 @@ from chainfill.ingest.admission.ranges import RangeAdmission, ServedQuery, Serve
 from chainfill.ingest.admission.witnesses import Query
 from chainfill.rpc.endpoints.findings import AdmissionReport, HistoryReport
 from chainfill.rpc.log_filter import LogFilter
-from tests.ingest.faulty_node import FaultyNode, get_block, get_index, get_range, open_nodes
-from tests.rpc.fake_provider import EVENT
+from tests.ingest.faulty_node import FaultyNode, get_block, get_index, get_range
+from tests.rpc.fake_provider import EVENT, open_client
 
 LAST_BLOCK = 300
 SCAN = LogFilter((EVENT.topic0,), None)
@@ -25,7 +25,7 @@ def draw_share(number, seed):
 
 async def check_first_block(node):
     """Return the workaround after a scan of blocks 0 to 299, of which only block 0 is proven."""
-    async with open_nodes(node) as (client, permits):
+    async with open_client(node) as (client, permits):
         [state] = permits.list_trust_states("test")
         history = HistoryReport(0, LAST_BLOCK, log_density=100, median_log_density=100)
         client.report(0, AdmissionReport(history=history))

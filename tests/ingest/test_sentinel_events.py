@@ -12,7 +12,7 @@ from tests.ingest.fake_backfill import (
     corrupt,
     fetch_keys,
 )
-from tests.ingest.faulty_node import FaultyNode, get_block, get_range, open_nodes, run_backfill
+from tests.ingest.faulty_node import FaultyNode, get_block, get_range, run_backfill
 from tests.rpc.fake_provider import FakeProvider, RefusalError, list_batch_keys, open_client
 
 MAX_RANGE = 100
@@ -98,6 +98,6 @@ async def test_fault_of_queries_without_a_condition_loses_no_log(condition):
     node.omits = lambda log, query: (
         bool(get_range(query)) and condition not in query and get_block(log) in omitted_blocks
     )
-    async with open_nodes(node) as (client, permits):
+    async with open_client(node) as (client, permits):
         logs = await run_backfill(client, permits, node.head_block)
     assert list_batch_keys(logs) == node.list_keys(0, node.head_block)

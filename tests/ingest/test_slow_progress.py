@@ -6,7 +6,7 @@ import pytest
 
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.matching import Matcher
-from tests.ingest.faulty_node import FaultyNode, open_nodes
+from tests.ingest.faulty_node import FaultyNode
 from tests.ingest.test_sudden_faults import report_clean_answers
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, open_client
 
@@ -39,5 +39,5 @@ async def test_sparse_task_proves_a_range_between_faults_14_seconds_apart():
 async def test_skipped_number_is_recognized_on_a_chain_with_unlinked_parents():
     node, fields = FaultyNode(7, head_block=200), {"parentHash": "0x" + "ab" * 32}
     node.edit_header = lambda header: None if header["number"] == hex(150) else header | fields
-    async with open_nodes(node) as (client, _):
+    async with open_client(node) as (client, _):
         assert await client.get_header(150, 0) is not None

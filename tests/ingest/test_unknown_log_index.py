@@ -16,8 +16,8 @@ from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, Workaroun
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.log_filter import pack_addresses
-from tests.ingest.faulty_node import FaultyNode, open_nodes
-from tests.rpc.fake_provider import DEFINITION, EVENT, SOURCE, format_hash, list_batch_keys
+from tests.ingest.faulty_node import FaultyNode
+from tests.rpc.fake_provider import DEFINITION, EVENT, SOURCE, format_hash, list_batch_keys, open_client
 
 LAST_BLOCK, COLLISION_BLOCK = 200, 100
 EMITTER = b"\x77" * 20
@@ -52,7 +52,7 @@ class CollidingNode(FaultyNode):
 async def fetch_before_discovery(node, child_sets, timeout):
     definition = msgspec.structs.replace(DEFINITION, sources=(SOURCE, CHILD_SOURCE))
     scope = InvalidLogScope(definition.sources, child_sets)
-    async with open_nodes(node, definition=definition) as (client, _), asyncio.timeout(timeout):
+    async with open_client(node, definition=definition) as (client, _), asyncio.timeout(timeout):
         client.report(0, AdmissionReport(Finding(0, "", None, Workaround(max_topics=1))))
         matcher = Matcher(definition, child_sets)
         fetcher = RangeFetcher(client, matcher, 0b11, 0b10, 0, LAST_BLOCK, node.head_block, None)

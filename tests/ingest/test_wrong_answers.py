@@ -109,7 +109,7 @@ async def test_no_request_overlaps_the_pruned_history_below_the_start_block():
     provider.corrupt = lambda logs, first_block, _: logs if first_block >= 20_000 else []
     source = msgspec.structs.replace(DEFINITION.sources[0], start_block=20_000)
     definition = msgspec.structs.replace(DEFINITION, sources=(source,))
-    async with open_client(provider, definition) as (client, _):
+    async with open_client(provider, definition=definition) as (client, _):
         fetcher = RangeFetcher(client, Matcher(definition, {}), 1, 0, 40_000, 59_999, HEAD_BLOCK, None)
         assert [fetched async for fetched in fetcher]
         keys = await fetch_keys(client, 20_000, 39_999, definition, fetcher.hint)

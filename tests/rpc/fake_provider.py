@@ -2,7 +2,7 @@
 
 import random
 from bisect import bisect_left, bisect_right
-from contextlib import asynccontextmanager, closing
+from contextlib import AsyncExitStack, asynccontextmanager, closing
 
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -146,6 +146,12 @@ class FakeProvider:
         ]
 
 
+async def read_calls(request):
+    """Return the calls of a batch, or a single call as a list."""
+    body = await request.json()
+    return body if isinstance(body, list) else [body]
+
+
 def find_rows(blocks, first_block, last_block):
     return range(bisect_left(blocks, first_block), bisect_right(blocks, last_block))
 
@@ -159,9 +165,15 @@ def list_batch_keys(logs):
 
 
 @asynccontextmanager
-async def open_client(provider, definition=DEFINITION):
-    async with RawTestServer(provider.handle_request) as server, RpcTransport() as transport:
-        endpoint = Endpoint(str(server.make_url(f"/{API_KEY}")), "provider", max_requests_per_second=100_000)
-        chain = ChainConfig(definition, (endpoint,))
-        with closing(LocalPermitSource({"test": chain})) as permits:
-            yield ChainClient(chain, transport, permits), permits
+async def open_client(*providers, definition=DEFINITION, rate=100_000):
+    """Serve each of `providers` as an endpoint, and yield a client of them with its permit source."""
+    async with AsyncExitStack() as stack:
+        servers = [await stack.enter_async_context(RawTestServer(item.handle_request)) for item in providers]
+        endpoints = tuple(
+            Endpoint(str(server.make_url(f"/{API_KEY}")), f"provider{index}", max_requests_per_second=rate)
+            for index, server in enumerate(servers)
+        )
+        chain = ChainConfig(definition, endpoints)
+        transport = await stack.enter_async_context(RpcTransport())
+        permits = stack.enter_context(closing(LocalPermitSource({definition.name: chain})))
+        yield ChainClient(chain, transport, permits), permits

@@ -26,8 +26,8 @@ from chainfill.rpc.log_filter import UNFILTERED
 from chainfill.rpc.request_context import RequestContext
 from tests.harness.head_reader import fetch_head_logs
 from tests.harness.irregular_chain import IrregularChain
-from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block, open_nodes
-from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, get_block
+from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys, open_client
 from tests.rpc.test_endpoint_pool import Driver, build_chain, build_pruning_report, raise_rate
 
 OMISSION = AdmissionReport(Finding(5, "it omits logs", workaround=Workaround(drops_topics=True)))
@@ -118,7 +118,7 @@ async def test_long_retry_after_fails_the_calls_of_one_endpoint_and_leaves_the_b
 
     paused, healthy = (FaultyNode(10, first_block=500, head_block=2_000) for _ in range(2))
     paused.handle_request = refuse_request
-    async with open_nodes(paused, healthy) as (client, permits), asyncio.timeout(60):
+    async with open_client(paused, healthy) as (client, permits), asyncio.timeout(60):
         with pytest.raises(RpcError, match="Retry-After"):
             await client.get_header("latest", 0)
         assert not permits.describe_endpoints("test")[0].is_healthy
@@ -133,7 +133,7 @@ async def test_head_blocks_come_from_another_endpoint_while_log_queries_hang():
 
     hanging, healthy = (FaultyNode(1, head_block=100) for _ in range(2))
     hanging.handle_request, has_finished = delay_log_queries, asyncio.Event()
-    async with open_nodes(hanging, healthy) as (client, _):
+    async with open_client(hanging, healthy) as (client, _):
         try:
             logs = await fetch_head_logs(client, await client.get_headers(range(50, 60), 0), UNFILTERED, 0)
         finally:
@@ -195,7 +195,7 @@ async def test_admission_of_the_only_archive_waits_for_its_retry_after():
     archive, pruned = (FaultyNode(10, 10, head_block=2_000) for _ in range(2))
     pruned.omits, log_request_counts = lambda log, _: get_block(log) < 1_000, itertools.count()
     serve_request, archive.handle_request = archive.handle_request, refuse_one_admission_call
-    async with open_nodes(archive, pruned) as (client, permits), asyncio.timeout(60):
+    async with open_client(archive, pruned) as (client, permits), asyncio.timeout(60):
         permits.report = Mock(wraps=permits.report)
         assert list_batch_keys(await fetch_logs(client, 0, 500)) == archive.list_keys(0, 500)
         reports = [call.args[0] for call in permits.report.call_args_list]

@@ -30,7 +30,7 @@ async def call_provider(call, result, definition=DEFINITION):
         async def handle_request(self, _):
             return web.json_response({"id": "1", "result": result})
 
-    async with open_client(Provider(), definition) as (client, _):
+    async with open_client(Provider(), definition=definition) as (client, _):
         return (await client.select_endpoint(0, 0).call([call], lambda _: True))[0]
 
 

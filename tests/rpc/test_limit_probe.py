@@ -12,8 +12,9 @@ from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import build_head_filter
 from tests.harness.head_reader import fetch_head_logs
+from tests.harness.waiting import wait_until_async
 from tests.ingest.fake_backfill import HEAD_BLOCK, fetch_keys
-from tests.rpc.fake_provider import DEFINITION, SOURCE, FakeProvider, list_batch_keys, open_client
+from tests.rpc.fake_provider import DEFINITION, SOURCE, FakeProvider, list_batch_keys, open_client, read_calls
 
 WIDE_SOURCE = msgspec.structs.replace(
     SOURCE,
@@ -42,8 +43,7 @@ class LimitedProvider(FakeProvider):
         self.status, self.error = status, {"code": -32000, "message": message}
 
     async def handle_request(self, request):
-        body = await request.json()
-        calls = body if isinstance(body, list) else [body]
+        calls = await read_calls(request)
         queries = [call["params"][0] for call in calls if call["method"] == "eth_getLogs"]
         if any(self.is_refused(query, len(calls)) for query in queries):
             return web.json_response({"id": None, "error": self.error}, status=self.status)
@@ -88,7 +88,7 @@ async def fetch_head_keys(client, first_block, last_block):
 @pytest.mark.parametrize("field", LIMITS)
 async def test_a_backfill_learns_the_limit_and_no_other(field, status, message):
     provider = create_provider(field, status, message)
-    async with open_client(provider, WIDE_DEFINITION) as (client, permits):
+    async with open_client(provider, definition=WIDE_DEFINITION) as (client, permits):
         assert await fetch_keys(client, 0, 5_999, WIDE_DEFINITION) == provider.list_keys(0, 5_999)
         assert get_learned_limits(permits) == {field: pytest.approx(LIMITS[field], rel=0.2)}
     assert provider.call_count < 1_000
@@ -99,7 +99,7 @@ async def test_a_backfill_learns_the_limit_and_no_other(field, status, message):
 async def test_the_head_learns_the_limit_without_receipts(field, status, message):
     provider = create_provider(field, status, message)
     provider.receipts_refusal, provider.has_transaction_receipts = "method not found", False
-    async with open_client(provider, WIDE_DEFINITION) as (client, permits):
+    async with open_client(provider, definition=WIDE_DEFINITION) as (client, permits):
         for blocks in [(300, 300), (300, 302), (303, 305), (306, 340)]:
             assert await fetch_head_keys(client, *blocks) == provider.list_keys(*blocks)
         assert get_learned_limits(permits) == {field: LIMITS[field]}
@@ -134,7 +134,7 @@ async def test_a_block_whose_logs_always_fail_is_read_from_receipts(status, mess
 async def test_an_outage_leaves_the_limits_unchanged(status, message):
     refusals = iter([])
     provider = LimitedProvider(lambda *_: next(refusals, False), status, message)
-    async with open_client(provider, WIDE_DEFINITION) as (client, permits):
+    async with open_client(provider, definition=WIDE_DEFINITION) as (client, permits):
         await client.get_finalized_header(0)
         refusals = iter([True] * 6)
         assert await fetch_keys(client, 0, 5_999, WIDE_DEFINITION) == provider.list_keys(0, 5_999)
@@ -143,7 +143,7 @@ async def test_an_outage_leaves_the_limits_unchanged(status, message):
 
 async def test_no_retest_outlives_the_stop_of_its_probe():
     provider = create_provider("max_topics", *ERRORS[0])
-    async with open_client(provider, WIDE_DEFINITION) as (client, _):
+    async with open_client(provider, definition=WIDE_DEFINITION) as (client, _):
         await fetch_keys(client, 0, 999, WIDE_DEFINITION)
         names = "_retest_limit", "_run_search"
         tasks = [task for task in asyncio.all_tasks() if task.get_coro().__name__ in names]
@@ -153,13 +153,11 @@ async def test_no_retest_outlives_the_stop_of_its_probe():
 
 async def test_a_limit_is_withdrawn_once_the_endpoint_lifts_it():
     provider = create_provider("max_topics", *ERRORS[0])
-    async with open_client(provider, WIDE_DEFINITION) as (client, permits):
+    async with open_client(provider, definition=WIDE_DEFINITION) as (client, permits):
         await fetch_keys(client, 0, 999, WIDE_DEFINITION)
         assert get_learned_limits(permits)
         provider.is_refused = lambda *_: False
-        async with asyncio.timeout(60):
-            while get_learned_limits(permits):
-                await asyncio.sleep(0.05)
+        await wait_until_async(lambda: not get_learned_limits(permits), "the withdrawal of the limits")
 
 
 async def test_limit_of_one_address_that_is_worded_as_a_rate_limit_is_learned():

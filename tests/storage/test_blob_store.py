@@ -16,6 +16,7 @@ from chainfill.storage.cache.disk import measure_directory
 from chainfill.storage.format.layout import Footer, Part
 from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
+from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import build_batch
 from tests.storage.builders import encode_segment, generate_sorted_logs, list_row_groups
 
@@ -136,9 +137,8 @@ async def test_object_that_keeps_missing_is_cached_whole(cached_blobs, prefix, l
     blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
     for index in (0, 5):
         await read_row_groups(cached_blobs, blob, [index])
-    async with asyncio.timeout(30):
-        while cached_blobs.read_local_parts(blob, [Part(0, blob.size, blob.checksum)]) is None:
-            await asyncio.sleep(0.01)
+    parts = [Part(0, blob.size, blob.checksum)]
+    await wait_until_async(lambda: cached_blobs.read_local_parts(blob, parts) is not None, "the fill", 30)
 
 
 async def test_index_and_footer_take_one_request(cached_blobs, prefix, logs, monkeypatch):

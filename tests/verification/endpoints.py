@@ -1,14 +1,13 @@
 """Clients of the scenarios' provider, without a deployment around them."""
 
-from contextlib import AsyncExitStack, asynccontextmanager, closing
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
-from aiohttp.test_utils import RawTestServer
-
 from chainfill.model.abi import parse_signature
-from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint, Source
-from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.model.config.model import ChainDefinition, Source
+from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from tests.rpc.fake_provider import open_client
 from tests.scenarios.chain import EVENT, OWN, ChainData
 from tests.scenarios.provider import Provider, Timeline
 
@@ -36,16 +35,9 @@ async def open_network(chain, *fault_lists, has_root=True):
     """Each of `fault_lists` makes an endpoint. Without any, there is one honest endpoint."""
     data = ChainData(chain, has_root, 1, 1_700_000_000)
     providers = [Provider(data, Timeline(chain.last_block), faults, 1) for faults in fault_lists or [[]]]
-    async with AsyncExitStack() as stack:
-        servers = [await stack.enter_async_context(RawTestServer(item.handle_request)) for item in providers]
-        endpoints = tuple(
-            Endpoint(str(server.make_url("/")), f"provider{index}", max_requests_per_second=100_000)
-            for index, server in enumerate(servers)
-        )
-        config = ChainConfig(ChainDefinition("test", chain.chain_id, "version", (SOURCE,)), endpoints)
-        transport = await stack.enter_async_context(RpcTransport())
-        permits = stack.enter_context(closing(LocalPermitSource({"test": config})))
-        yield Network(data, providers, ChainClient(config, transport, permits), permits)
+    definition = ChainDefinition("test", chain.chain_id, "version", (SOURCE,))
+    async with open_client(*providers, definition=definition) as (client, permits):
+        yield Network(data, providers, client, permits)
 
 
 def list_rows(logs):
