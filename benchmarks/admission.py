@@ -8,15 +8,11 @@ and a sample of the answers of each measurement is compared with the ground trut
 """
 
 import argparse
-import contextlib
 import itertools
 import multiprocessing
 import os
 import random
-import resource
 import secrets
-import signal
-import sys
 import tempfile
 import time
 from collections import Counter
@@ -31,7 +27,7 @@ from open_loop import encode_request, send_requests
 from serving_lookups import KINDS, LookupGenerator, check_samples, collect_keys
 
 from chainfill.cli.store_access import run_on_store
-from chainfill.runtime.errors import ChainfillError
+from chainfill.testbed.benchmarks import open_benchmark
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 
@@ -169,15 +165,9 @@ def run_benchmark(options, stack):
 
 def main():
     options = parse_options()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    sys.stdout.reconfigure(line_buffering=True)
-    print(f"seed {options.seed}")
-    try:
-        with contextlib.ExitStack() as stack:
-            run_benchmark(options, stack)
-    except ChainfillError as error:
-        sys.exit(f"error: {error}")
+    with open_benchmark() as stack:
+        print(f"seed {options.seed}")
+        run_benchmark(options, stack)
 
 
 if __name__ == "__main__":

@@ -18,10 +18,8 @@ import multiprocessing
 import os
 import random
 import re
-import resource
 import secrets
 import signal
-import sys
 import tempfile
 import time
 from collections import Counter
@@ -35,8 +33,8 @@ import uvloop
 from open_loop import send_requests
 from serving_lookups import check_samples, collect_keys
 
-from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.benchmarks import open_benchmark
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
 from chainfill.testbed.simulator import Simulator, SimulatorClient
@@ -357,16 +355,9 @@ def run_benchmark(options, stack):
 
 def main():
     options = parse_options()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 65_536), hard_limit))
-    sys.stdout.reconfigure(line_buffering=True)
-    print(f"seed {options.seed}")
-    try:
-        with contextlib.ExitStack() as stack:
-            run_benchmark(options, stack)
-    except ChainfillError as error:
-        sys.exit(f"error: {error}")
+    with open_benchmark() as stack:
+        print(f"seed {options.seed}")
+        run_benchmark(options, stack)
 
 
 if __name__ == "__main__":

@@ -13,7 +13,6 @@ import math
 import os
 import pickle
 import random
-import resource
 import secrets
 import sys
 import time
@@ -25,6 +24,7 @@ from api_keys import DEVELOPERS, derive_token
 from serving_lookups import check_samples, collect_keys, generate_lookups, print_lookups
 
 from chainfill.runtime.errors import ChainfillError
+from chainfill.testbed.benchmarks import raise_file_limit
 from chainfill.testbed.simulator import SimulatorClient
 
 WORST_WINDOW_SECONDS = 10
@@ -60,7 +60,7 @@ def run_client(options):
 
 
 def send_lookups(options):
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    raise_file_limit()
     with ProcessPoolExecutor(options.processes) as executor:
         outputs = executor.map(run_client, [options] * options.processes)
         results, samples = (list(itertools.chain(*lists)) for lists in zip(*outputs, strict=True))

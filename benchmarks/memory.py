@@ -17,9 +17,7 @@ import json
 import os
 import random
 import secrets
-import signal
 import statistics
-import sys
 import tempfile
 import threading
 import time
@@ -31,6 +29,7 @@ import psutil
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.benchmarks import open_benchmark
 from chainfill.testbed.http import HttpError, open_response, request_json
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
@@ -174,13 +173,8 @@ def run_benchmark(options, stack):
 
 
 def main():
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    sys.stdout.reconfigure(line_buffering=True)
-    try:
-        with contextlib.ExitStack() as stack:
-            run_benchmark(parse_options(), stack)
-    except ChainfillError as error:
-        sys.exit(f"error: {error}")
+    with open_benchmark() as stack:
+        run_benchmark(parse_options(), stack)
 
 
 if __name__ == "__main__":

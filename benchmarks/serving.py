@@ -7,15 +7,11 @@ With --api-url and --simulator-url it measures a running deployment instead.
 """
 
 import argparse
-import contextlib
 import math
 import multiprocessing
 import random
 import re
-import resource
 import secrets
-import signal
-import sys
 import tempfile
 import time
 from collections import Counter
@@ -34,6 +30,7 @@ from sql_queries import measure_queries
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage.cache.disk import measure_directory
 from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.benchmarks import open_benchmark
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 from chainfill.testbed.waiting import wait_until
@@ -296,16 +293,9 @@ def run_benchmark(options, stack):
 
 def main():
     options = parse_options()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 65_536), hard_limit))
-    sys.stdout.reconfigure(line_buffering=True)
-    print(f"seed {options.seed}")
-    try:
-        with contextlib.ExitStack() as stack:
-            run_benchmark(options, stack)
-    except ChainfillError as error:
-        sys.exit(f"error: {error}")
+    with open_benchmark() as stack:
+        print(f"seed {options.seed}")
+        run_benchmark(options, stack)
 
 
 if __name__ == "__main__":

@@ -224,14 +224,6 @@ async def fetch_block_receipts(client: EndpointClient, header: BlockHeader) -> C
     return replace(result, logs=validate_receipt_logs(client, logs, header))
 
 
-def has_partial_receipts(header: BlockHeader, receipt_count: int, logs: LogBatch) -> bool:
-    """Return whether `receipt_count` receipts with `logs` cover some, but not all of the transactions."""
-    transaction_count = header.transaction_count or 0
-    return 0 < receipt_count < transaction_count and (
-        len(set(map(bytes, logs.transaction_hash))) < transaction_count
-    )
-
-
 def validate_receipt_logs(client: EndpointClient, logs: LogBatch, header: BlockHeader) -> LogBatch:
     """Logs that share a position in the receipts all exist, and any filter can number them alike."""
     try:
