@@ -3,7 +3,7 @@
 import pytest
 
 from tests.coordinator.model import DEFINITION, FINALITY_DEPTH
-from tests.coordinator.test_follower import Poller
+from tests.coordinator.poller import Poller
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
 

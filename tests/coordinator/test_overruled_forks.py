@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from chainfill.model.config.model import MAX_BLOCK
 from tests.coordinator.model import Block
-from tests.coordinator.test_follower import Poller, add_backends
+from tests.coordinator.poller import Poller, add_backends
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
 

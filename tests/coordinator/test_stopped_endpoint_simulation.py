@@ -6,7 +6,7 @@ import random
 import pytest
 
 from tests.coordinator.model import FINALITY_DEPTH
-from tests.coordinator.test_follower import Poller
+from tests.coordinator.poller import Poller
 
 pytestmark = pytest.mark.usefixtures("virtual_time")
 

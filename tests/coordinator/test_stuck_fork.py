@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.coordinator.test_follower import Poller
+from tests.coordinator.poller import Poller
 from tests.harness.balanced_chain import MAX_LAG_SECONDS
 
 pytestmark = pytest.mark.usefixtures("virtual_time")

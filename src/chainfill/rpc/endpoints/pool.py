@@ -12,18 +12,19 @@ import math
 import secrets
 import zlib
 from collections.abc import Mapping
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 
-from chainfill.model.chain_profile import ChainProfile, merge_profiles
+from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig, Endpoint
 from chainfill.rpc.endpoints.admission_state import PERMITS_PER_SAMPLE
-from chainfill.rpc.endpoints.findings import AdmissionReport
-from chainfill.rpc.endpoints.limits import CapValues
-from chainfill.rpc.endpoints.log_timeouts import LogTimeouts
-from chainfill.rpc.endpoints.observations import MixedNumbering, Observation, ObservedProfile, Stall
+from chainfill.rpc.endpoints.chain_endpoints import (
+    ChainEndpoints,
+    QueueKey,
+    SavedEndpoint,
+    create_chain_endpoints,
+)
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
@@ -65,140 +66,6 @@ class _Lease(NamedTuple):
     purpose: CallPurpose
 
 
-class _QueueKey(NamedTuple):
-    endpoint_mask: int
-    is_head: bool
-    is_pinned: bool
-    is_log_query: bool
-    is_background: bool
-
-
-class _SavedEndpoint(msgspec.Struct):
-    caps: CapValues
-    estimated_limit: float | None
-    trust: SavedOmissionStats = msgspec.field(default_factory=SavedOmissionStats)
-    rate: float = 0.0
-    mismatch: str | None = None
-    profiles: dict[int, ChainProfile] = {}
-    """By chain id."""
-
-    def restore_findings_and_rate(self, state: EndpointState) -> None:
-        state.trust.import_state(self.trust)
-        state.mismatch = self.mismatch
-        state.limiter.restore(self.estimated_limit, self.rate)
-
-
-@dataclass
-class _Chain:
-    config: ChainConfig
-    endpoints: list[EndpointState]
-    start_block: int
-    requests: dict[int, tuple[PermitRequest, float]] = field(default_factory=dict)
-    """By ticket, with the time of arrival."""
-    queues: dict[_QueueKey, list[tuple[int, int]]] = field(default_factory=dict)
-    """Heaps of (priority, ticket). Cancelled tickets are dropped when they surface."""
-    backfill_count: int = 0
-    limits_epoch: int = 0
-    grant_time: float = -math.inf
-    paced_time: float = -math.inf
-    """The end of the last backfill grant that the rate held back."""
-    stalls: dict[int, tuple[str, float]] = field(default_factory=dict)
-    """By first block: the reason and when it was reported."""
-    log_timeouts: LogTimeouts = field(default_factory=LogTimeouts)
-
-    def list_addresses(self) -> list[bytes]:
-        return [address for source in self.config.definition.sources for address in source.addresses]
-
-    def get_profile(self) -> ChainProfile | None:
-        """A chain has no endpoints if its `rpc_urls` were lost with the secret."""
-        return self.endpoints[0].profile if self.endpoints else None
-
-    def record_observation(self, state: EndpointState, observation: Observation, now: float) -> None:
-        state.record_observation(observation, now)
-        match observation:
-            case ObservedProfile(profile) if not (state.wrong_chain_reason or state.exclusion_reason):
-                self.merge_profile(profile)
-            case MixedNumbering():
-                self._record_mixed_numbering()
-            case AdmissionReport() if any(
-                state.trust.admission.has_other_numbering(other.trust.admission) for other in self.endpoints
-            ):
-                self._record_mixed_numbering()
-            case Stall(block_number, reason):
-                self.stalls.pop(block_number, None)
-                if reason is not None:
-                    self.stalls[block_number] = (reason, now)
-
-    def _record_mixed_numbering(self) -> None:
-        for state in self.endpoints:
-            state.trust.has_mixed_numbering = True
-
-    def merge_profile(self, reported: ChainProfile) -> None:
-        known = self.get_profile()
-        if (merged := merge_profiles(known, reported)) != known:
-            self.limits_epoch += 1
-            for state in self.endpoints:
-                state.profile = merged
-
-    def get_saved_key(self, state: EndpointState) -> str:
-        """It is the same on every node, whichever URL that has for the endpoint."""
-        return f"{self.config.definition.key} {state.endpoint.stored_label or state.endpoint.label}"
-
-    def import_state(self, saved_endpoints: Mapping[str, _SavedEndpoint], now: float) -> None:
-        """Only the same URL and headers get an endpoint's trust. A successor on its host gets its faults."""
-        keys, prefix = list(map(self.get_saved_key, self.endpoints)), f"{self.config.definition.key} "
-        removed_keys = [key for key in saved_endpoints if key.startswith(prefix) and key not in keys]
-        for key, entry in saved_endpoints.items():
-            if key.startswith(prefix) and (profile := entry.profiles.get(self.config.definition.chain_id)):
-                self.merge_profile(profile)
-        unclaimed_keys, new_states = list(removed_keys), []
-        for key, state in zip(keys, self.endpoints, strict=True):
-            if (saved := saved_endpoints.get(key)) is not None:
-                state.caps.restore(saved.caps, now)
-                saved.restore_findings_and_rate(state)
-                continue
-            host_key = key.partition("#")[0]
-            candidates = [other for other in removed_keys if other.partition("#")[0] == host_key]
-            predecessor = next((other for other in candidates if other in unclaimed_keys), None)
-            if predecessor is None:
-                new_states.append(state)
-            else:
-                unclaimed_keys.remove(predecessor)
-                copy.deepcopy(saved_endpoints[predecessor]).restore_findings_and_rate(state)
-                state.trust.admission.revoke_trust()
-            for other in candidates:
-                if other != predecessor:
-                    state.trust.inherit_blocks(saved_endpoints[other].trust)
-            # It may have served before, and another endpoint of its host has taken over its blocks since.
-            for other in saved_endpoints.keys() & keys:
-                blocks = saved_endpoints[other].trust.admission.served_blocks
-                if blocks is not None and other.partition("#")[0] == host_key:
-                    state.trust.admission.record_query(blocks, is_outdated=False)
-        for key, state in itertools.product(unclaimed_keys, new_states or self.endpoints):
-            state.trust.inherit_blocks(saved_endpoints[key].trust)
-
-    def get_best_head(self) -> int:
-        states = (
-            state for state in self.endpoints if not (state.wrong_chain_reason or state.exclusion_reason)
-        )
-        return max((state.trust.head_block or 0 for state in states), default=0)
-
-
-def _create_chain(name: str, config: ChainConfig, limiters: dict[str, RateLimiter]) -> _Chain:
-    """`limiters` is by account, and gains those that it lacks."""
-    states = []
-    for endpoint in config.endpoints:
-        account = f"account {endpoint.account}" if endpoint.account else f"{name} {endpoint.url}"
-        limiter = limiters.setdefault(account, RateLimiter(endpoint.max_requests_per_second))
-        limiter.limit_rate(endpoint.max_requests_per_second)
-        state = EndpointState(endpoint, limiter)
-        state.has_alternative = len(config.endpoints) > 1
-        states.append(state)
-    return _Chain(
-        config, states, min((source.start_block for source in config.definition.sources), default=0)
-    )
-
-
 def _has_chain_prefix(saved_key: str, prefix: str) -> bool:
     return saved_key.removeprefix(REMOVED_KEY_PREFIX).startswith(prefix)
 
@@ -217,8 +84,10 @@ def _describe_missing_history(state: EndpointState) -> str:
 class EndpointPool:
     def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
         limiters: dict[str, RateLimiter] = {}
-        self._chains = {name: _create_chain(name, config, limiters) for name, config in chains.items()}
-        self._removed_endpoints: dict[str, _SavedEndpoint] = {}
+        self._chains = {
+            name: create_chain_endpoints(name, config, limiters) for name, config in chains.items()
+        }
+        self._removed_endpoints: dict[str, SavedEndpoint] = {}
         """By saved key. The store still has the blocks that they have served."""
         self._leases: dict[int, _Lease] = {}
         """By ticket, in the order of their grants."""
@@ -229,8 +98,8 @@ class EndpointPool:
     def add_chain(self, config: ChainConfig, saved_state: bytes | None, now: float) -> None:
         """`saved_state` may have other chains too. An account keeps the limiter that its chains are using."""
         name, prefix = config.definition.name, f"{config.definition.key} "
-        chain = _create_chain(name, config, {})
-        decoded = msgspec.msgpack.decode(saved_state, type=dict[str, _SavedEndpoint]) if saved_state else {}
+        chain = create_chain_endpoints(name, config, {})
+        decoded = msgspec.msgpack.decode(saved_state, type=dict[str, SavedEndpoint]) if saved_state else {}
         saved = {key: item for key, item in decoded.items() if _has_chain_prefix(key, prefix)}
         chain.import_state(saved, now)
         for state in chain.endpoints:
@@ -277,7 +146,7 @@ class EndpointPool:
         permits += (permit for chain in chains for permit in self._refuse_paused_requests(chain, now))
         while True:
             next_time = self._requeue_time if chains else math.inf
-            best: tuple[tuple[bool, bool, float, int], _Chain, _QueueKey, int] | None = None
+            best: tuple[tuple[bool, bool, float, int], ChainEndpoints, QueueKey, int] | None = None
             for chain in chains:
                 for key, queue in chain.queues.items():
                     while queue and queue[0][1] not in chain.requests:
@@ -313,7 +182,7 @@ class EndpointPool:
             chain.limits_epoch += 1
 
     def _record_exchange(
-        self, chain: _Chain, state: EndpointState, report: ExchangeReport, now: float
+        self, chain: ChainEndpoints, state: EndpointState, report: ExchangeReport, now: float
     ) -> None:
         state.record_responses(report, now)
         chain.log_timeouts.record_report(report, state.endpoint.label, now)
@@ -454,7 +323,7 @@ class EndpointPool:
         prefix = "" if chain_name is None else f"{self._chains[chain_name].config.definition.key} "
         return msgspec.msgpack.encode(
             {
-                chain.get_saved_key(state): _SavedEndpoint(
+                chain.get_saved_key(state): SavedEndpoint(
                     state.caps.values,
                     state.limiter.estimated_limit,
                     state.trust.export_state(),
@@ -469,12 +338,12 @@ class EndpointPool:
         )
 
     def import_state(self, data: bytes, now: float) -> None:
-        saved_endpoints = msgspec.msgpack.decode(data, type=dict[str, _SavedEndpoint])
+        saved_endpoints = msgspec.msgpack.decode(data, type=dict[str, SavedEndpoint])
         for chain in self._chains.values():
             chain.import_state(saved_endpoints, now)
         self._import_removed_endpoints(saved_endpoints)
 
-    def _import_removed_endpoints(self, saved_endpoints: Mapping[str, _SavedEndpoint]) -> None:
+    def _import_removed_endpoints(self, saved_endpoints: Mapping[str, SavedEndpoint]) -> None:
         """Keep a removed endpoint's state until a new one of its chain and host takes over its blocks."""
         chains = self._chains.values()
         states = {chain.get_saved_key(state): state for chain in chains for state in chain.endpoints}
@@ -487,7 +356,7 @@ class EndpointPool:
             ]
             if not successors:
                 self._removed_endpoints[REMOVED_KEY_PREFIX + key] = saved
-            elif key != saved_key:  # `_Chain.import_state` has handled a direct replacement.
+            elif key != saved_key:  # `ChainEndpoints.import_state` has handled a direct replacement.
                 for state in successors:
                     state.trust.inherit_blocks(saved.trust)
 
@@ -495,17 +364,17 @@ class EndpointPool:
         endpoints = self._chains[chain_name].endpoints
         return [state for state in endpoints if state.is_healthy and not state.exclusion_reason] or endpoints
 
-    def _remove(self, chain: _Chain, ticket: int) -> PermitRequest:
+    def _remove(self, chain: ChainEndpoints, ticket: int) -> PermitRequest:
         request, _ = chain.requests.pop(ticket)
         chain.backfill_count -= request.priority != HEAD_PRIORITY and not request.is_background
         return request
 
-    def _push(self, chain: _Chain, ticket: int, request: PermitRequest, now: float) -> None:
+    def _push(self, chain: ChainEndpoints, ticket: int, request: PermitRequest, now: float) -> None:
         if request.endpoint_index is None:
             mask = self._select_endpoints(chain, request, now)
         else:
             mask = 1 << request.endpoint_index
-        key = _QueueKey(
+        key = QueueKey(
             mask,
             request.priority == HEAD_PRIORITY,
             request.endpoint_index is not None,
@@ -531,7 +400,7 @@ class EndpointPool:
         for ticket in list(expired):
             self._leases.pop(ticket).state.in_flight_count -= 1
 
-    def _select_endpoints(self, chain: _Chain, request: PermitRequest, now: float) -> int:
+    def _select_endpoints(self, chain: ChainEndpoints, request: PermitRequest, now: float) -> int:
         eligible = healthy = unsuitable = 0
         for index, state in enumerate(chain.endpoints):
             is_allowed = not request.allowed_endpoints or request.allowed_endpoints >> index & 1
@@ -552,7 +421,9 @@ class EndpointPool:
                 eligible &= ~avoided
         return eligible
 
-    def _get_ineligibility(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
+    def _get_ineligibility(
+        self, chain: ChainEndpoints, state: EndpointState, request: PermitRequest
+    ) -> str | None:
         if reason := state.exclusion_reason or state.wrong_chain_reason:
             return reason
         if request.is_log_query and request.priority < state.history_start:
@@ -563,7 +434,7 @@ class EndpointPool:
             )
         return None
 
-    def _get_safe_block(self, chain: _Chain, state: EndpointState) -> int:
+    def _get_safe_block(self, chain: ChainEndpoints, state: EndpointState) -> int:
         """Return the last block that the endpoint may serve. If it trails others, it may be on a fork."""
         head = state.trust.head_block
         if head is None or not state.has_alternative or head >= (best_head := chain.get_best_head()):
@@ -576,12 +447,14 @@ class EndpointPool:
             safe_block = min(safe_block, head - 4 * depth)
         return safe_block
 
-    def _get_unavailability(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
+    def _get_unavailability(
+        self, chain: ChainEndpoints, state: EndpointState, request: PermitRequest
+    ) -> str | None:
         return self._get_ineligibility(chain, state, request) or (
             None if state.is_healthy else state.last_error
         )
 
-    def _choose_endpoint(self, chain: _Chain, key: _QueueKey, now: float) -> tuple[float, int]:
+    def _choose_endpoint(self, chain: ChainEndpoints, key: QueueKey, now: float) -> tuple[float, int]:
         """Return the earliest time at which an endpoint is ready, and the least busy one at that time."""
         best, (request, _) = (math.inf, 0, 0), chain.requests[chain.queues[key][0][1]]
         for index, state in enumerate(chain.endpoints):
@@ -594,7 +467,7 @@ class EndpointPool:
                 best = min(best, (ready_time, state.in_flight_count, index))
         return best[0], best[2]
 
-    def _grant(self, chain: _Chain, key: _QueueKey, endpoint_index: int, now: float) -> Permit:
+    def _grant(self, chain: ChainEndpoints, key: QueueKey, endpoint_index: int, now: float) -> Permit:
         _, ticket = heapq.heappop(chain.queues[key])
         request = self._remove(chain, ticket)
         state = chain.endpoints[endpoint_index]
@@ -632,7 +505,9 @@ class EndpointPool:
             purpose=purpose,
         )
 
-    def _count_prefetched_permits(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
+    def _count_prefetched_permits(
+        self, chain: ChainEndpoints, state: EndpointState, request: PermitRequest
+    ) -> int:
         """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
         if not request.prefetch_count or state.limiter.has_limit or not state.is_healthy:
             return 0
@@ -645,11 +520,11 @@ class EndpointPool:
             return 0
         return min(request.prefetch_count, int(state.limiter.rate * PREFETCH_SECONDS), PERMITS_PER_SAMPLE)
 
-    def _serves_all_blocks(self, chain: _Chain, state: EndpointState) -> bool:
+    def _serves_all_blocks(self, chain: ChainEndpoints, state: EndpointState) -> bool:
         request = PermitRequest("", chain.start_block, last_block=chain.get_best_head(), is_log_query=True)
         return self._get_ineligibility(chain, state, request) is None
 
-    def _refuse_paused_requests(self, chain: _Chain, now: float) -> list[Permit]:
+    def _refuse_paused_requests(self, chain: ChainEndpoints, now: float) -> list[Permit]:
         """Answer the requests that name a paused endpoint, so that their callers can turn to another."""
         if not any(state.is_paused for state in chain.endpoints) or not any(
             state.is_healthy and not state.exclusion_reason for state in chain.endpoints
@@ -669,7 +544,7 @@ class EndpointPool:
                 permits.append(Permit(ticket, request.endpoint_index, 1, limits, pause_seconds=pause_seconds))
         return permits
 
-    def _must_admission_wait(self, chain: _Chain, state: EndpointState, pause_seconds: float) -> bool:
+    def _must_admission_wait(self, chain: ChainEndpoints, state: EndpointState, pause_seconds: float) -> bool:
         """An admission may need more calls than fit between two pauses, and would then never end."""
         has_replacement = any(
             other.is_healthy and other.is_admitted(MAX_BLOCK) and self._serves_all_blocks(chain, other)
@@ -677,7 +552,7 @@ class EndpointPool:
         )
         return pause_seconds <= MAX_ADMISSION_PAUSE_SECONDS or not has_replacement
 
-    def _start_probes(self, chain: _Chain, now: float) -> list[Permit]:
+    def _start_probes(self, chain: ChainEndpoints, now: float) -> list[Permit]:
         """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""
         permits = []
         queues = {key: queue for key, queue in chain.queues.items() if queue}
@@ -732,7 +607,7 @@ class EndpointPool:
         return permits
 
     @staticmethod
-    def _choose_probe_start(chain: _Chain, state: EndpointState, needed_block: int) -> int:
+    def _choose_probe_start(chain: ChainEndpoints, state: EndpointState, needed_block: int) -> int:
         """Tasks start in any order, so a second probe for a lower one covers all that may follow."""
         is_extension = needed_block < (state.admission.admitted_from or 0) and state.has_history_probe
         has_served = any(other.trust.admission.served_blocks for other in chain.endpoints)
@@ -743,7 +618,7 @@ class EndpointPool:
         )
 
     @staticmethod
-    def _get_head_probe_interval(chain: _Chain, state: EndpointState) -> float:
+    def _get_head_probe_interval(chain: ChainEndpoints, state: EndpointState) -> float:
         """While no healthy endpoint can serve a request, a trailing one that has caught up could."""
         healthy_mask = sum(other.is_healthy << index for index, other in enumerate(chain.endpoints))
         is_needed = any(
@@ -757,7 +632,9 @@ class EndpointPool:
             else HEAD_PROBE_INTERVAL
         )
 
-    def _finish_probe(self, chain: _Chain, state: EndpointState, report: ProbeReport, now: float) -> None:
+    def _finish_probe(
+        self, chain: ChainEndpoints, state: EndpointState, report: ProbeReport, now: float
+    ) -> None:
         state.probe_id = 0
         state.next_probe_time = now + (0 if report.outcome is Outcome.CANCELLED else state.get_backoff())
         if report.outcome is Outcome.SUCCESS:
