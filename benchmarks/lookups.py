@@ -29,8 +29,11 @@ from chainfill.metastore.manifest import AddRecord, BlockId, ManifestEntry, Reco
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import build_event_filter
+from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.positions import ScanRange
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.shard_index.builder import IndexBuilder, NodeIndexes
+from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS
 from chainfill.query.warm_up import warm_up
 from chainfill.settings import DirectoryLocation, ObjectStoreLocation
 from chainfill.storage import BlobStore, SegmentWriter
@@ -214,15 +217,16 @@ async def measure_scan(scanner: Scanner, snapshot: Snapshot, last_block: int) ->
 
 
 async def measure_merge(scanner: Scanner, snapshot: Snapshot) -> None:
-    index = scanner.get_index(snapshot)
     start, start_cpu = time.perf_counter(), time.process_time()
-    while await index.update(lambda: snapshot, max_unmerged_seconds=0):
+    node = NodeIndexes(LookupClient(scanner.reader, None), "node", ALL_INDEX_SHARDS)
+    builder = IndexBuilder(node, snapshot.definition.key, ALL_INDEX_SHARDS, lambda: snapshot)
+    while await builder.add_segments() or await builder.merge_runs(is_idle=True):
         pass
-    runs = {location.run for location in index.locations.values()}
+    scanner.refresh_indexes()
     print(
-        f"Merged index: {len(runs)} runs in {time.perf_counter() - start:.1f} s, per event "
+        f"Shard index: {len(builder.runs)} runs in {time.perf_counter() - start:.1f} s, per event "
         f"{(time.process_time() - start_cpu) / snapshot.saved_event_count * 1e9:.0f} ns of CPU "
-        f"and {sum(run.size for run in runs) / snapshot.saved_event_count:.1f} bytes"
+        f"and {sum(run.size for run in builder.runs.values()) / snapshot.saved_event_count:.1f} bytes"
     )
 
 

@@ -20,12 +20,16 @@ from chainfill.metastore.manifest import (
 from chainfill.model.config import parse_config
 from chainfill.model.logs import LogBatch
 from chainfill.query.event_counter import EventCounter
+from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.shard_index.builder import IndexBuilder, NodeIndexes
+from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.object_store.local import DirectoryStore
+from chainfill.storage.reader import SegmentReader
 from tests.model.logs.builders import build_batch
 from tests.storage.builders import encode_segment
 
@@ -38,6 +42,13 @@ def parse_definition(sources, chain_options=""):
 
 def encode_word(value):
     return value.rjust(32, b"\0") if isinstance(value, bytes) else value.to_bytes(32, signed=value < 0)
+
+
+async def build_shard_index(node, snapshot):
+    builder = IndexBuilder(node, snapshot.definition.key, node.shards, lambda: snapshot)
+    while await builder.add_segments() or await builder.merge_runs(is_idle=True):
+        pass
+    return builder
 
 
 class RemoteDirectoryStore(DirectoryStore):
@@ -116,10 +127,10 @@ class StoredChain:
         return record
 
     async def merge_indexes(self):
-        index = self.scanner.get_index(self.snapshot)
-        while await index.update(lambda: self.snapshot, max_unmerged_seconds=0):
-            pass
-        return index
+        node = NodeIndexes(LookupClient(SegmentReader(self.blobs), None), "node", ALL_INDEX_SHARDS)
+        builder = await build_shard_index(node, self.snapshot)
+        self.scanner.refresh_indexes()
+        return builder
 
     async def read_pages(self, event_filter, scan_range, limit):
         pages = []

@@ -316,6 +316,16 @@ async def assert_one_request_answers(cluster, chain, entries):
     assert [type(reply) for reply in replies if isinstance(reply, KeyReply | LookupReply)] == [KeyReply]
 
 
+async def test_holders_of_few_shards_cover_only_the_newest_rows(cluster, entries, monkeypatch):
+    monkeypatch.setattr(jobs, "MIN_SHARD_SHARE", 1)
+    monkeypatch.setattr(jobs, "WINDOW_ROWS", len(select_logs(entries, 400, LAST_BLOCK)))
+    chain = await add_segments(cluster.create_chain(DEFINITION, LAST_BLOCK), entries)
+    await build_on_holders(cluster, chain, "abcd")
+    for listing in cluster.scanner.key_lookups.listings.values():
+        assert min(run.sources[0].first_block for run in listing[DEFINITION.key]) == 390
+    await assert_lookups_match(chain, [entry.log for entry in entries], Random(9), 30)
+
+
 async def test_lookup_has_one_holder_also_after_a_node_is_lost(cluster, entries, monkeypatch):
     chain = await add_segments(cluster.create_chain(DEFINITION, LAST_BLOCK), entries)
     random, logs = Random(8), [entry.log for entry in entries]

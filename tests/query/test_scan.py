@@ -1,12 +1,12 @@
 """Scans of stored records, compared with a plain filter over the list of logs."""
 
 import asyncio
+import shutil
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
-from unittest.mock import create_autospec
 
 import msgspec
 import pytest
@@ -22,14 +22,17 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 from chainfill.query.errors import IncompleteRangeError, MissingTimestampsError
 from chainfill.query.filters import InvalidFilterError, build_event_filter
-from chainfill.query.planning import merged_index
-from chainfill.query.planning.index_runs import RunProber
+from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.planning import candidate_sources
 from chainfill.query.positions import ScanRange, get_block_end, get_block_start
 from chainfill.query.scan import scanner as scan
 from chainfill.query.scan import segment_reads
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.shard_index import builder
+from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
-from chainfill.storage.reader import SegmentReader
+from chainfill.storage.reader import SegmentReader, is_segment
+from chainfill.storage.shard_index.manifest import MANIFEST_NAME
 from tests.model.logs.builders import Log, build_batch, format_hex
 from tests.query.stored_chain import StoredChain, encode_word, parse_definition
 
@@ -217,7 +220,10 @@ async def test_scans_equal_a_filter_over_all_logs(
     tmp_path, entries, monkeypatch, layout, is_merged, is_remote, page_budget
 ):
     monkeypatch.setattr(scan, "PAGE_BUDGET", page_budget)
-    monkeypatch.setattr(merged_index, "NEW_RUN_SEGMENTS", 2)
+    monkeypatch.setattr(builder, "NEW_RUN_SEGMENTS", 2)
+    if page_budget < 0:
+        monkeypatch.setattr(candidate_sources, "MAX_SEARCH_GROUPS", 2)
+        monkeypatch.setattr(candidate_sources, "DENSE_GROUPS_PER_SEGMENT", 2)
     random = Random(f"{layout} {is_merged}")
     chain = StoredChain(
         tmp_path, DEFINITION, LAST_BLOCK, is_remote=is_remote, cache_bytes=1 << 30 if is_merged else 500_000
@@ -225,8 +231,8 @@ async def test_scans_equal_a_filter_over_all_logs(
     await store_layout(chain, random, entries, layout)
     if is_merged:
         index = await chain.merge_indexes()
-        assert len(index.locations) == len(merged_index.list_segments(chain.snapshot))
-        assert max(len(location.run.segments) for location in index.locations.values()) > 2
+        records = chain.snapshot.get_records(RecordKind.EVENTS)
+        assert len(index.segments) == sum(is_segment(record.logs) for record in records) > 2 * len(index.runs)
     await assert_random_queries_match(chain, random, entries, 70)
 
 
@@ -289,7 +295,7 @@ async def test_segments_are_merged_as_they_are_committed_out_of_order(tmp_path, 
     for step, starts in enumerate([(60, 300, 540), (120, 360, 480), (180, 420, 240), (0,)], 1):
         for start in starts:
             await chain.add_record(select_logs(entries, start, start + 59), start, start + 59)
-        assert len((await chain.merge_indexes()).locations) == min(3 * step, 10)
+        assert len((await chain.merge_indexes()).segments) == min(3 * step, 10)
     chain.objects.read_count = 0
     await assert_finds_transaction(chain, entries, b"\x99" * 32)
     assert chain.objects.read_count == 0
@@ -320,20 +326,6 @@ async def test_value_outside_the_type_of_one_event_hides_none_of_its_rows(
     assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == build_batch(expected)
 
 
-async def test_new_run_keeps_the_cached_probes_of_the_others(tmp_path, entries, monkeypatch):
-    monkeypatch.setattr("chainfill.query.planning.spans.MIN_CACHED_MATCHES", 1)
-    probe = create_autospec(RunProber.mark_row_groups, side_effect=RunProber.mark_row_groups)
-    monkeypatch.setattr(RunProber, "mark_row_groups", probe)
-    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
-    event_filter = build_event_filter(DEFINITION, addresses=[format_hex(STABLE)])
-    for run_count, start in enumerate(range(0, 180, 60), 1):
-        await chain.add_record(select_logs(entries, start, start + 59), start, start + 59)
-        await chain.merge_indexes()
-        logs = [log for log in select_logs(entries, 0, start + 59) if log.address == STABLE]
-        assert await chain.read_logs(event_filter, ScanRange(0, start + 59)) == build_batch(logs)
-        assert probe.call_count == run_count
-
-
 async def test_last_full_page_has_no_resume(chain, entries):
     pages = await chain.read_pages(build_event_filter(DEFINITION), ScanRange(300, 300), 2500)
     assert list(map(len, pages)) == [2500, 2500]
@@ -362,7 +354,7 @@ async def test_unindexed_filter_stops_at_the_budget(chain, monkeypatch):
     "damage",
     [
         lambda data: bytes(len(data) - 1000) + data[-1000:],
-        lambda data: bytes(byte ^ 1 for byte in data[:-530_000]) + data[-530_000:],
+        lambda data: bytes(byte ^ 1 for byte in data[:-1000]) + data[-1000:],
         lambda data: data[: len(data) // 2],
         lambda data: b"",
     ],
@@ -370,8 +362,7 @@ async def test_unindexed_filter_stops_at_the_budget(chain, monkeypatch):
 )
 @pytest.mark.parametrize("is_open", [False, True])
 async def test_damaged_run_hides_no_event_and_is_rebuilt(chain, entries, damage, is_open):
-    await chain.merge_indexes()
-    (path,) = chain.blobs.cache.index_directory.glob("*/*.run*")
+    (path,) = (await chain.merge_indexes()).directory.glob("*.run")
     path.write_bytes(damage(path.read_bytes()))
     if not is_open:
         chain.scanner = Scanner(chain.blobs)
@@ -379,12 +370,11 @@ async def test_damaged_run_hides_no_event_and_is_rebuilt(chain, entries, damage,
         await assert_finds_transaction(chain, entries, entry.log.transaction_hash)
     index = await chain.merge_indexes()
     assert not path.exists()
-    assert len(index.locations) == 10
+    assert len(index.segments) == 10
     await assert_finds_transaction(chain, entries, entries[0].log.transaction_hash)
 
 
-async def test_replaced_record_is_not_answered_from_its_run(chain, entries, monkeypatch):
-    monkeypatch.setattr(merged_index, "RETRY_SECONDS", 0)
+async def test_replaced_record_is_not_answered_from_its_run(chain, entries):
     await chain.merge_indexes()
     removed = select_logs(entries, 120, 179)
     await assert_finds_transaction(chain, entries, removed[0].transaction_hash)
@@ -411,18 +401,21 @@ async def test_run_entries_of_a_removed_segment_are_skipped(chain, entries):
     assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == expected
 
 
-async def test_processes_share_one_merged_index(chain):
+async def test_processes_share_one_index(chain, entries):
     scanners = [Scanner(BlobStore(chain.objects, chain.directory / "cache", 1 << 30)) for _ in range(3)]
-    tasks = [
-        asyncio.create_task(scanner.get_index(chain.snapshot).maintain_runs(lambda: chain.snapshot))
-        for scanner in scanners
-    ]
+    for chain.scanner in scanners:
+        await assert_finds_transaction(chain, entries, b"\x99" * 32)
+    node = builder.NodeIndexes(LookupClient(SegmentReader(chain.blobs), None), "node", ALL_INDEX_SHARDS)
+    task = asyncio.create_task(builder.maintain_index(node, DEFINITION.key, lambda: chain.snapshot))
     async with asyncio.timeout(120):
-        while any(len(scanner.get_index(chain.snapshot).locations) < 10 for scanner in scanners):
+        while not any(chain.blobs.cache.index_directory.glob(f"*/*/*/{MANIFEST_NAME}")):
             await asyncio.sleep(0.05)
-    for task in tasks:
-        task.cancel()
-    assert len(list(chain.blobs.cache.index_directory.glob("*/*.run*"))) == 1
+    task.cancel()
+    await chain.objects.delete([record.logs.key for record in chain.snapshot.get_records(RecordKind.EVENTS)])
+    shutil.rmtree(chain.directory / "cache" / "objects")
+    for chain.scanner in scanners:
+        chain.scanner.refresh_indexes()
+        await assert_finds_transaction(chain, entries, b"\x99" * 32)
 
 
 async def test_scan_needs_no_writable_cache(chain, entries, tmp_path):
@@ -461,8 +454,8 @@ async def test_scan_of_several_dictionaries_and_of_a_log_larger_than_its_buffers
 
 
 async def test_lookups_work_when_the_index_exceeds_the_cache(chain, entries):
-    chain.blobs.cache.capacity = 100_000
-    assert not (await chain.merge_indexes()).locations
+    chain.blobs = BlobStore(chain.objects, chain.directory / "cache", 100_000)
+    assert len((await chain.merge_indexes()).segments) < 10
     await assert_finds_transaction(chain, entries, entries[5000].log.transaction_hash)
 
 
@@ -474,7 +467,7 @@ async def test_unreadable_object_is_an_error(chain, error_type, options):
         await chain.objects.delete([blob.key])
     else:
         await chain.objects.put(blob.key, bytes(blob.size))
-    assert len((await chain.merge_indexes()).locations) == 9
+    assert len((await chain.merge_indexes()).segments) == 9
     with pytest.raises(error_type) as raised:
         await chain.read_logs(build_event_filter(DEFINITION, **options), ScanRange(0, LAST_BLOCK))
     assert raised.value.key == blob.key

@@ -66,8 +66,12 @@ def test_worker_and_api_machines_join_a_running_cluster(testbed):
     assert_indexes_chain(api_node, simulator.chain)
     assert (list_roles(api_node), list_roles(worker_node)) == (["api", "index"], ["worker", "worker"])
     assert [node.list_processes() for node in cluster.peers] == processes
-    cache_directory = Path(api_node.list_processes()[0]["data_directory"])
-    wait_until(lambda: any(cache_directory.glob("index/*/*.run*")), "a run of the merged index")
+    api_cache, storage_cache = (
+        next(Path(item["data_directory"]) for item in node.list_processes() if item["role"] == "index")
+        for node in (api_node, cluster.peers[1])
+    )
+    wait_until(lambda: any(storage_cache.glob("index/shards/*/*/*.run")), "a run of the shard index")
+    assert not any(api_cache.glob("index/shards/*"))
 
     cluster.peers[0].kill()
     simulator.chain.run_action("mine", blocks=5)

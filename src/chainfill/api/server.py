@@ -165,7 +165,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                     tasks.create_task(lease_holder.run())
                 tasks.create_task(context.holders.follow_nodes(store))
                 tasks.create_task(
-                    FaultBoundary("The merged index").run_with_restarts(context.scanner.follow_indexes)
+                    FaultBoundary("The indexes").run_with_restarts(context.scanner.follow_indexes)
                 )
                 tasks.create_task(context.filters.run())
                 tasks.create_task(context.arrival_clock.run())

@@ -1,6 +1,5 @@
 """Loads the kernels of the read path, which would otherwise delay the first query."""
 
-import io
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
@@ -13,7 +12,6 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.logs.columns import ROW_COLUMNS
 from chainfill.model.matching import ChildSet, Matcher
 from chainfill.query.filters import build_event_filter
-from chainfill.query.planning.index_runs import Run, RunLocation, RunProber, write_merged_run, write_run
 from chainfill.query.scan.row_filter import filter_logs
 from chainfill.storage.format.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSION
 from chainfill.storage.format.whole_segment import decode_segment
@@ -22,6 +20,9 @@ from chainfill.storage.index.segment_index import SegmentIndex, mark_row_groups
 from chainfill.storage.key_runs.entries import list_page_entries
 from chainfill.storage.key_runs.runs import MemoryRun
 from chainfill.storage.key_runs.search import KeyQuery, search_runs
+from chainfill.storage.shard_index.manifest import sum_digests
+from chainfill.storage.shard_index.runs import Run, write_merged_run, write_new_run
+from chainfill.storage.shard_index.search import IndexQuery, PartitionIndex, encode_pieces
 
 Steps = tuple[Callable[[], None], ...]
 """Functions that call different kernels, so that they can compile in parallel. The slowest come first."""
@@ -53,12 +54,15 @@ def _warm_up_indexes() -> None:
     index = SegmentIndex.encode([clause.keys])
     mark_row_groups(index.decode_postings(), 1, [clause])
     index.probe([clause])
-    with tempfile.NamedTemporaryFile() as file:
-        write_run(file.file, {0: index})
-        file.flush()
-        run = Run(Path(file.name))
-        RunProber([RunLocation(run, 0, 1)]).mark_row_groups(clause.keys, bytearray(1))
-        write_merged_run(io.BytesIO(), [run], [0])
+
+
+def _warm_up_shard_indexes() -> None:
+    keys, zeros = Clause.from_source_mask(1).keys, np.zeros(1, np.int64)
+    with tempfile.TemporaryDirectory() as name:
+        run = Run(Path(name), write_new_run(Path(name), [SegmentIndex.encode([keys])]))
+        write_merged_run(Path(name), [(run, np.zeros(1, np.int32))], 1)
+    query = IndexQuery(0, keys.tobytes(), encode_pieces(zeros, sum_digests(zeros), range(1), False), False, 1)
+    PartitionIndex(np.array([[0, 0, run.info.id, 0, 1]]), {run.info.id: run}).search(query)
 
 
 def _warm_up_key_runs() -> None:
@@ -91,6 +95,7 @@ WARM_UP_STEPS: Steps = (
     _warm_up_rendering,
     _warm_up_filters,
     _warm_up_key_runs,
+    _warm_up_shard_indexes,
     _warm_up_indexes,
     warm_up_merging,
     warm_up_matching,

@@ -110,17 +110,17 @@ class SegmentReader:
         segment = await self.open_segment(blob)
         keys = [clause.keys.tobytes() for clause in clauses]
         if self._last_probe is None or self._last_probe[:2] != (segment, keys):
-            self._last_probe = segment, keys, (await self._read_index(segment)).probe(clauses)
+            self._last_probe = segment, keys, (await self.read_index(segment)).probe(clauses)
         return self._last_probe[2]
 
     async def read_postings(self, blob: Blob) -> tuple[Postings, int]:
         """Return the postings of a small blob's index, and its number of row groups."""
         segment = await self.open_segment(blob)
         if segment.postings is None:
-            segment.postings = (await self._read_index(segment)).decode_postings()
+            segment.postings = (await self.read_index(segment)).decode_postings()
         return segment.postings, segment.footer.row_group_count
 
-    async def _read_index(self, segment: Segment) -> SegmentIndex:
+    async def read_index(self, segment: Segment) -> SegmentIndex:
         footer = segment.footer
         (data,) = await self.read_parts(segment, [footer.index])
         return SegmentIndex(data, footer.row_group_count, footer.key_count)

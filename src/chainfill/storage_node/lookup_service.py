@@ -9,9 +9,12 @@ from functools import partial
 
 import msgspec
 
+from chainfill.metastore.manifest import ObjectBlob
 from chainfill.model.config.model import Config
 from chainfill.query.holders.framing import FrameProtocol
 from chainfill.query.holders.lookup_messages import (
+    IndexReply,
+    IndexRequest,
     KeyReply,
     KeyRequest,
     ListingReply,
@@ -21,9 +24,12 @@ from chainfill.query.holders.lookup_messages import (
     LookupRequest,
     Reply,
     Request,
+    SliceReply,
+    SliceRequest,
 )
 from chainfill.query.key_runs.local_runs import LocalRuns
 from chainfill.query.scan.segment_reads import ReadResult, read_segments
+from chainfill.query.shard_index.local_indexes import LocalIndexes
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fairness.accounts import Account
 from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
@@ -36,6 +42,7 @@ from chainfill.storage.key_runs.layout import RunInfo
 from chainfill.storage.key_runs.search import KeyResult
 from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.reader import SegmentReader, is_segment
+from chainfill.storage.shard_index.runs import DamagedRunError
 from chainfill.storage_node.bucket_holders import maintain_registration
 
 logger = logging.getLogger(__name__)
@@ -89,6 +96,7 @@ class LookupService:
         self._scheduler = CpuScheduler()
         self._readahead = Readahead()
         self.key_runs = LocalRuns(self._reader.blobs, settings.node)
+        self.indexes = LocalIndexes(self._reader.blobs)
 
     @contextlib.asynccontextmanager
     async def serve(self) -> AsyncIterator[int]:
@@ -108,15 +116,22 @@ class LookupService:
             server.close()
             refresher.cancel()
             self.key_runs.close()
+            self.indexes.close()
             self._readahead.close()
             for transport in list(self.transports):
                 transport.abort()
 
     def answer_at_once(self, request: Request) -> Reply | None:
         """Return None if the request has to wait for its turn or for the disk."""
-        if not isinstance(request, KeyRequest) or not self._scheduler.has_time_left:
+        if not isinstance(request, KeyRequest | IndexRequest) or not self._scheduler.has_time_left:
             return None
         account = Account.from_ticket(request.ticket)
+        if isinstance(request, IndexRequest):
+            search_index = partial(self.indexes.search_cached_pages, request.chain_key, request.query)
+            with contextlib.suppress(DamagedRunError):
+                candidates = self._scheduler.run_step(account, search_index)
+                return IndexReply(request.request_id, account.cpu_seconds, candidates)
+            return None
         search = partial(self.key_runs.search_cached_pages, request.chain_key, request.extents, request.query)
         result = self._scheduler.run_step(account, search)
         return _create_key_reply(request, account, result) if result.unreadable_run_id is None else None
@@ -129,6 +144,13 @@ class LookupService:
             if isinstance(request, KeyRequest):
                 search = self.key_runs.search(request.chain_key, request.extents, request.query)
                 return _create_key_reply(request, account, await self._scheduler.run(account, search))
+            if isinstance(request, IndexRequest):
+                candidates = await self._scheduler.run(
+                    account, self.indexes.search(request.chain_key, request.query)
+                )
+                return IndexReply(request.request_id, account.cpu_seconds, candidates)
+            if isinstance(request, SliceRequest):
+                return await self._scheduler.run(account, self._read_slices(request), can_reject=False)
             result = await self._scheduler.run(account, self._read_segments(request))
         except Exception as error:
             if not isinstance(error, ChainfillError):
@@ -140,6 +162,7 @@ class LookupService:
         while True:
             await asyncio.sleep(RUN_REFRESH_SECONDS)
             self.key_runs.refresh()
+            self.indexes.refresh()
 
     def _list_runs(self, request: ListingRequest) -> ListingReply:
         runs: dict[str, list[int | RunInfo]] = {
@@ -151,16 +174,32 @@ class LookupService:
         }
         return ListingReply(request.request_id, runs)
 
+    async def _read_slices(self, request: SliceRequest) -> SliceReply:
+        reader, indexes = self._reader, {}
+        for blob in request.blobs:
+            self._find_copy(blob)
+            reader.prefetch_local_index(blob)
+        for blob in request.blobs:
+            index = (await reader.read_index(await reader.open_segment(blob))).select_shards(request.shards)
+            indexes[blob.checksum] = bytes(index.data), index.row_group_count, index.key_count
+            await asyncio.sleep(0)
+        return SliceReply(request.request_id, indexes)
+
     async def _read_segments(self, request: LookupRequest) -> ReadResult:
-        """A missing copy is left to another holder. A damaged part of a copy is downloaded from one."""
-        if not isinstance(self._settings.objects, S3Location):
-            for read in request.reads:
-                assert is_segment(read.blob)
-                if (path := self._reader.blobs.objects.get_local_path(read.blob.key)) is None:
-                    raise MissingObjectError(read.blob.key)
-                if read.row_group_bitmap is not None:
-                    self._readahead.record_read(path)
+        """A damaged part of a copy is downloaded from another holder."""
+        for read in request.reads:
+            assert is_segment(read.blob)
+            if (path := self._find_copy(read.blob)) and read.row_group_bitmap is not None:
+                self._readahead.record_read(path)
         return await read_segments(self._reader, request.query, request.reads)
+
+    def _find_copy(self, blob: ObjectBlob) -> str | None:
+        """Return its path, or None for a bucket. A missing copy is left to another holder."""
+        if isinstance(self._settings.objects, S3Location):
+            return None
+        if (path := self._reader.blobs.objects.get_local_path(blob.key)) is None:
+            raise MissingObjectError(blob.key)
+        return path
 
 
 async def run_lookup_service(settings: ProcessSettings, config: Config | None = None) -> None:

@@ -10,11 +10,15 @@ import msgspec
 from chainfill.query.bulk.reader import TaskRunner
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.holders.directory import HolderDirectory
+from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.shard_index.builder import NodeIndexes
+from chainfill.query.shard_index.placement import list_shard_holders
 from chainfill.storage import BlobStore
 from chainfill.storage.object_store.factory import open_object_store
+from chainfill.storage.reader import SegmentReader
 from chainfill.storage_node.lookup_service import LookupService
-from tests.query.stored_chain import StoredChain
+from tests.query.stored_chain import StoredChain, build_shard_index
 from tests.storage.storage_nodes import StorageCluster
 
 
@@ -23,6 +27,7 @@ class ScanServer(LookupService):
 
     def __init__(self, settings, objects):
         super().__init__(settings, objects)
+        self.objects = objects
         self.replies, self.task_count = [], 0
         self.is_running = asyncio.Event()
         self.is_running.set()
@@ -90,6 +95,20 @@ class HolderCluster(StorageCluster):
                 msgspec.structs.replace(await self.get_node(name), **await self.servers[name].start())
             )
         self.holders.set_nodes(nodes)
+
+    async def build_shard_indexes(self, chain):
+        """Return the builder of each node, by name."""
+        shard_holders, builders = list_shard_holders(self.holders.nodes), {}
+        for name, server in self.servers.items():
+            blobs = BlobStore(server.objects, self.directory / f"{name}-cache", 1 << 30)
+            client = LookupClient(SegmentReader(blobs), self.holders)
+            node = NodeIndexes(client, name, bytes(name in names for names in shard_holders))
+            builders[name] = await build_shard_index(node, chain.snapshot)
+            client.close()
+            server.indexes.refresh()
+        for server in self.servers.values():
+            server.replies.clear()
+        return builders
 
     def create_chain(self, definition, last_block):
         chain = StoredChain(self.directory, definition, last_block)

@@ -18,6 +18,7 @@ from chainfill.query.bulk.tasks import ScanTask
 from chainfill.query.filters import build_event_filter
 from chainfill.query.holders import directory, lookup_client
 from chainfill.query.holders.directory import HolderDirectory
+from chainfill.query.holders.lookup_messages import LookupReply
 from chainfill.query.holders.scatter import HedgeDelay
 from chainfill.query.positions import ScanRange
 from chainfill.query.scan import scanner
@@ -79,6 +80,10 @@ async def assert_finds_address(chain, entries):
     assert await chain.read_logs(event_filter, ALL_BLOCKS, 700) == expected
 
 
+def list_reads(server):
+    return [reply for reply in server.replies if isinstance(reply, LookupReply)]
+
+
 def list_log_indexes(partitions):
     return np.frombuffer(b"".join(part for item in partitions for part in item.buffers), np.uint32).tolist()
 
@@ -111,7 +116,7 @@ async def test_scans_equal_a_filter_over_all_logs(
     random, chain = Random(f"{layout} {is_merged}"), cluster.create_chain(DEFINITION, LAST_BLOCK)
     await store_layout(chain, random, entries, layout)
     if is_merged:
-        await chain.merge_indexes()
+        await cluster.build_shard_indexes(chain)
     await assert_random_queries_match(chain, random, entries, 30)
     assert all(server.replies for server in cluster.servers.values())
 
@@ -121,7 +126,7 @@ async def test_only_matching_rows_cross_the_network(cluster, chain, entries):
     event_filter = build_event_filter(DEFINITION, arguments={"amount.gte": ["998"]})
     expected = build_batch([entry.log for entry in entries if entry.arguments.get("amount", 0) >= 998])
     assert await chain.read_logs(event_filter, ALL_BLOCKS) == expected
-    replies = [reply for server in cluster.servers.values() for reply in server.replies]
+    replies = [reply for server in cluster.servers.values() for reply in list_reads(server)]
     assert len(expected) <= sum(reply.logs[0] for reply in replies) < 2 * len(expected)
     assert not cluster.has_downloads()
 
@@ -129,8 +134,8 @@ async def test_only_matching_rows_cross_the_network(cluster, chain, entries):
 @pytest.mark.usefixtures("no_hedges")
 async def test_unmerged_indexes_are_probed_in_few_requests_per_holder(cluster, chain, entries):
     await assert_finds_transaction(chain, entries, entries[-1].log.transaction_hash)
-    assert sum(reply.probe_count for server in cluster.servers.values() for reply in server.replies) == 30
-    assert max(len(server.replies) for server in cluster.servers.values()) <= 3
+    assert sum(reply.probe_count for server in cluster.servers.values() for reply in list_reads(server)) == 30
+    assert max(len(list_reads(server)) for server in cluster.servers.values()) <= 3
     assert not cluster.has_downloads()
 
 
@@ -172,9 +177,10 @@ async def test_paused_holder_gets_no_further_lookup_until_it_answers(cluster, ch
 
 @pytest.mark.usefixtures("no_hedges")
 async def test_holder_reads_what_its_page_cache_lacks_from_its_own_disk(cluster, chain, entries):
-    await chain.merge_indexes()
-    for path in cluster.directory.glob(f"?/{DEFINITION.key}/*/*"):
+    await cluster.build_shard_indexes(chain)
+    for path in (*cluster.directory.glob(f"?/{DEFINITION.key}/*/*"), *cluster.directory.rglob("*.run")):
         with path.open("rb") as file:
+            os.fsync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     await assert_finds_address(chain, entries)
     assert not list(cluster.directory.glob("*cache/objects/*"))

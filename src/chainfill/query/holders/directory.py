@@ -12,6 +12,7 @@ from operator import attrgetter
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.query.shard_index.placement import list_shard_holders
 from chainfill.settings import ProcessSettings, ReplicatedLocation, S3Location
 from chainfill.storage import ObjectStore
 
@@ -61,6 +62,7 @@ class HolderDirectory:
             self._local_names.update(location.socket_nodes)
         self._holders: dict[int, Holder] = {}
         self._request_counts: Counter[int] = Counter()
+        self._shard_holders: list[tuple[Holder, ...]] | None = None
         self.nodes: Sequence[StorageNode] = ()
         self.remote_core_count = 0
 
@@ -69,11 +71,13 @@ class HolderDirectory:
         return self._tls.create_client_context()
 
     def set_nodes(self, nodes: Sequence[StorageNode]) -> None:
-        self.nodes = nodes
+        self._request_counts.clear()
+        if nodes == self.nodes:
+            return
+        self.nodes, self._shard_holders = nodes, None
         known = {holder.node: holder for holder in self._holders.values()}
         self._holders = {node.disk_id: known.get(node) or Holder(node) for node in nodes if node.lookup_port}
         self.remote_core_count = sum(node.core_count for node in nodes if node.name not in self._local_names)
-        self._request_counts.clear()
 
     async def update(self, store: MetadataStore) -> None:
         """Without a quorum, the last list of nodes stays in use."""
@@ -90,6 +94,16 @@ class HolderDirectory:
 
     def has_holder(self, holder: Holder) -> bool:
         return self._holders.get(holder.node.disk_id) is holder
+
+    def get_shard_holders(self, shard: int) -> tuple[Holder, ...]:
+        """Return the nodes that should have the index of `shard`."""
+        if self._shard_holders is None:
+            holders = {holder.node.name: holder for holder in self._holders.values()}
+            self._shard_holders = [
+                tuple(holders[name] for name in names if name in holders)
+                for names in list_shard_holders(self.nodes)
+            ]
+        return self._shard_holders[shard]
 
     def list_holders(self, blob: ObjectBlob) -> list[Holder]:
         """Return the nodes to ask, best first. The list is empty if this machine should read the segment."""

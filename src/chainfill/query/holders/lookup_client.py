@@ -6,17 +6,20 @@ import itertools
 import logging
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextvars import Context
 from operator import attrgetter
 from typing import Any
 
 import msgspec
 
+from chainfill.metastore.manifest import ObjectBlob
 from chainfill.model.logs import LogBatch
 from chainfill.query.holders.directory import Holder, HolderDirectory
 from chainfill.query.holders.framing import FrameProtocol
 from chainfill.query.holders.lookup_messages import (
+    IndexReply,
+    IndexRequest,
     KeyReply,
     KeyRequest,
     ListingReply,
@@ -26,14 +29,20 @@ from chainfill.query.holders.lookup_messages import (
     LookupRequest,
     Reply,
     Request,
+    SliceReply,
+    SliceRequest,
 )
 from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
 from chainfill.query.scan.segment_reads import ReadResult, RowQuery, SegmentRead, read_segments
-from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
+from chainfill.runtime.fairness.accounts import Ticket, charge_cpu, get_ticket
 from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.storage import ObjectStoreError
+from chainfill.storage.blob_store import CONCURRENT_DOWNLOADS, gather_or_cancel
+from chainfill.storage.index.segment_index import SegmentIndex
 from chainfill.storage.key_runs.layout import RunInfo
 from chainfill.storage.key_runs.search import KeyQuery, KeyResult
 from chainfill.storage.reader import SegmentReader, is_segment
+from chainfill.storage.shard_index.search import IndexQuery, IndexResult
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +54,9 @@ PROBES_PER_WORK_UNIT = 16
 SILENCE_TIMEOUT_SECONDS = 10.0
 """A connection on which no request is answered for this long is replaced."""
 PROBE_INTERVAL_SECONDS = 0.5
+MIN_SLICE_HEDGE_SECONDS = 3.0
+SLICE_TICKET = Ticket("index", 1.0)
+"""A holder serves the builders of shard indexes together as one heavy client, and so after lookups."""
 
 _encoder = msgspec.msgpack.Encoder()
 _reply_decoder = msgspec.msgpack.Decoder(Reply)
@@ -119,6 +131,10 @@ class _Connection(FrameProtocol):
                 self.send_frame(frame)
 
 
+async def _skip_local_read(_: list[int]) -> None:
+    return None
+
+
 def _unpack_rows(reply: Reply | ReadResult) -> ReadResult:
     if isinstance(reply, ReadResult):
         return reply
@@ -137,6 +153,9 @@ class LookupClient:
         self._connections: dict[tuple[str, int], _Connection] = {}
         self._hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
         self._key_hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
+        self._index_hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
+        self._slice_hedge_delay = HedgeDelay(MIN_SLICE_HEDGE_SECONDS, 0.0)
+        self._index_read_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._probes: dict[Holder, asyncio.Task[None]] = {}
 
     @property
@@ -176,19 +195,61 @@ class LookupClient:
     ) -> KeyResult:
         """Ask `holders` in their order, failing ones last. If none answers, the result is a gap."""
 
-        async def report_gap(_: list[int]) -> None:
-            return None
-
         def send_request(holder: Holder, _: list[int]) -> asyncio.Future[Any]:
             request = KeyRequest(0, get_ticket(), chain_key, extents[holder], query)
             return self._get_connection(holder).send_request(request)
 
-        holders.sort(key=attrgetter("is_failing"))
-        scatter: Scatter[KeyReply | None] = Scatter([holders], send_request, report_gap, self._record_failure)
-        if (reply := (await scatter.gather_results(self._key_hedge_delay, 1))[0]) is None:
+        reply: KeyReply | None = await self._ask_holders(holders, send_request, self._key_hedge_delay)
+        if reply is None:
             return KeyResult(LogBatch.empty(), False, (query.first_block, query.last_block))
         charge_cpu(reply.cpu_seconds)
         return KeyResult(LogBatch.unpack(*reply.logs), reply.is_full, reply.gap)
+
+    async def search_index(
+        self, holders: list[Holder], chain_key: str, query: IndexQuery
+    ) -> IndexResult | None:
+        """Ask `holders` in their order, failing ones last, and remove those that were asked."""
+
+        def send_request(holder: Holder, _: list[int]) -> asyncio.Future[Any]:
+            return self._get_connection(holder).send_request(IndexRequest(0, get_ticket(), chain_key, query))
+
+        reply: IndexReply | None = await self._ask_holders(holders, send_request, self._index_hedge_delay)
+        if reply is None:
+            return None
+        charge_cpu(reply.cpu_seconds)
+        return reply.result
+
+    async def read_index_slices(self, blobs: Sequence[ObjectBlob], shards: bytes) -> dict[int, SegmentIndex]:
+        """Return the keys of `shards` in each segment that can be read, by its checksum.
+
+        Raises `OverloadedError`.
+        """
+        indexes: dict[int, SegmentIndex] = {}
+
+        async def read_slice(blob: ObjectBlob) -> None:
+            async with self._index_read_slots:
+                try:
+                    indexes[blob.checksum] = (await self.reader.blobs.read_index(blob)).select_shards(shards)
+                except ObjectStoreError as error:
+                    # A lookup that needs the segment meets the same error and reports it.
+                    logger.debug("cannot read the index of a segment: %s", error)
+
+        async def read_locally(numbers: list[int]) -> None:
+            await gather_or_cancel(read_slice(blobs[number]) for number in numbers)
+
+        def send_request(holder: Holder, numbers: list[int]) -> asyncio.Future[Any]:
+            request = SliceRequest(0, SLICE_TICKET, shards, [blobs[number] for number in numbers])
+            return self._get_connection(holder).send_request(request)
+
+        holder_lists = [
+            self._directory.list_lookup_holders(blob) if self._directory else [] for blob in blobs
+        ]
+        scatter: Scatter[SliceReply | None] = Scatter(
+            holder_lists, send_request, read_locally, self._record_failure
+        )
+        for reply in filter(None, await scatter.gather_results(self._slice_hedge_delay, 1)):
+            indexes.update((checksum, SegmentIndex(*fields)) for checksum, fields in reply.indexes.items())
+        return indexes
 
     async def list_runs(
         self, holder: Holder, known_runs: Mapping[str, Sequence[RunInfo]]
@@ -202,6 +263,17 @@ class LookupClient:
             key: [by_id[run] if isinstance(run, int) else run for run in runs]
             for key, runs in reply.runs.items()
         }
+
+    async def _ask_holders(
+        self,
+        holders: list[Holder],
+        send_request: Callable[[Holder, list[int]], asyncio.Future[Any]],
+        delay: HedgeDelay,
+    ) -> Any:
+        """Return the first reply, or None if no holder answers."""
+        holders.sort(key=attrgetter("is_failing"))
+        scatter = Scatter([holders], send_request, _skip_local_read, self._record_failure)
+        return (await scatter.gather_results(delay, 1))[0]
 
     async def _read_locally(self, query: RowQuery, reads: Sequence[SegmentRead]) -> ReadResult:
         return await read_segments(self.reader, msgspec.structs.replace(query, row_filter=None), reads)

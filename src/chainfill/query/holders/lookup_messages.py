@@ -2,12 +2,14 @@
 
 from msgspec import Struct
 
+from chainfill.metastore.manifest import ObjectBlob
 from chainfill.model.logs.batch import PackedLogs
 from chainfill.query.scan.segment_reads import RowQuery, SegmentRead
 from chainfill.runtime.fairness.accounts import Ticket
 from chainfill.storage.format.decoder import RowPosition
 from chainfill.storage.key_runs.layout import RunInfo
 from chainfill.storage.key_runs.search import KeyQuery
+from chainfill.storage.shard_index.search import IndexQuery, IndexResult
 
 
 class LookupRequest(Struct, array_like=True, tag=0):
@@ -32,6 +34,22 @@ class ListingRequest(Struct, array_like=True, tag=2):
     request_id: int
     known_run_ids: dict[str, list[int]]
     """By the key of each chain to list."""
+
+
+class IndexRequest(Struct, array_like=True, tag=3):
+    request_id: int
+    ticket: Ticket
+    chain_key: str
+    query: IndexQuery
+
+
+class SliceRequest(Struct, array_like=True, tag=4):
+    """For the keys of `shards` in the indexes of some of the holder's segments."""
+
+    request_id: int
+    ticket: Ticket
+    shards: bytes
+    blobs: list[ObjectBlob]
 
 
 class LookupReply(Struct, array_like=True, tag=0):
@@ -65,5 +83,18 @@ class ListingReply(Struct, array_like=True, tag=3):
     """A known run is only named."""
 
 
-Request = LookupRequest | KeyRequest | ListingRequest
-Reply = LookupReply | LookupFailure | KeyReply | ListingReply
+class IndexReply(Struct, array_like=True, tag=4):
+    request_id: int
+    cpu_seconds: float
+    result: IndexResult | None
+    """None if the holder has no index of the partition with all of the keys."""
+
+
+class SliceReply(Struct, array_like=True, tag=5):
+    request_id: int
+    indexes: dict[int, tuple[bytes, int, int]]
+    """The fields of each `SegmentIndex`, by the checksum of its segment."""
+
+
+Request = LookupRequest | KeyRequest | ListingRequest | IndexRequest | SliceRequest
+Reply = LookupReply | LookupFailure | KeyReply | ListingReply | IndexReply | SliceReply

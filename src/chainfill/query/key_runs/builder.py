@@ -22,7 +22,7 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.query.key_runs import jobs
 from chainfill.query.key_runs.extents import Extent, get_runs_path, get_runs_root, list_extents
-from chainfill.query.planning.merged_index import summarize_segments
+from chainfill.query.shard_index.builder import summarize_segments
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.cache.disk import measure_directory
 from chainfill.storage.format.layout import Part
@@ -43,7 +43,7 @@ DELETION_DELAY_SECONDS = 3.0
 """API servers learn of a merge's result before its inputs are deleted."""
 MAX_CACHE_SHARE = 0.4
 MAX_INDEX_SHARE = 0.6
-"""Of the cache, together with the merged index, which comes first."""
+"""Of the cache, together with the shard index, which comes first."""
 BACKLOG_SHARE = 0.75
 """Of the budget. Beyond it only newer records are added. Beyond the budget, the oldest runs are deleted."""
 MAX_RUN_SHARE = 0.25
@@ -240,7 +240,7 @@ class RunBuilder:
             current_runs = [run for run in infos if jobs.has_shards(run, shards)]
             is_worthwhile = 1 in shards and snapshot.saved_event_count >= jobs.MIN_CHAIN_ROWS
             partitions = [
-                list_extents(records, current_runs)
+                list_extents(jobs.select_covered_records(records, shards), current_runs)
                 for (kind, _), records in snapshot.partitions.items()
                 if kind is RecordKind.EVENTS and is_worthwhile
             ]

@@ -24,6 +24,10 @@ IDLE_MERGE_GROWTH = 1.5
 reads, but while records are waiting, few large merges are cheaper."""
 MIN_LIVE_SHARE = 0.5
 """A run is rewritten once fewer of its sources are still in use."""
+MIN_SHARD_SHARE = 1 / 16
+WINDOW_ROWS = 1 << 25
+"""A holder reads every segment of its runs. One that keeps under `MIN_SHARD_SHARE` of the keys covers only
+this many of the newest rows, which spreads the lookups of the newest segments over all nodes."""
 
 
 def assign_shards(nodes: Iterable[StorageNode], name: str) -> bytes:
@@ -46,6 +50,17 @@ def assign_shards(nodes: Iterable[StorageNode], name: str) -> bytes:
 
 def has_shards(run: RunInfo, shards: bytes) -> bool:
     return not int.from_bytes(shards) & ~int.from_bytes(run.shards)
+
+
+def select_covered_records(records: Sequence[ManifestEntry], shards: bytes) -> Sequence[ManifestEntry]:
+    """Return those records of a partition for which a holder of `shards` should have runs."""
+    if shards.count(1) >= MIN_SHARD_SHARE * SHARD_COUNT:
+        return records
+    start, row_count = len(records), 0
+    while start and row_count < WINDOW_ROWS:
+        start -= 1
+        row_count += records[start].row_count
+    return records[start:]
 
 
 def choose_new_run(

@@ -13,12 +13,14 @@ import msgspec
 
 from chainfill.metastore.manifest import InlineBlob, ManifestEntry, ObjectBlob
 from chainfill.metastore.snapshot import PartitionKey
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.query.holders.directory import Holder, HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.holders.scatter import HolderError
-from chainfill.query.key_runs.extents import encode_extents, list_extents
+from chainfill.query.key_runs.extents import Extent, encode_extents, list_extents
 from chainfill.query.key_runs.local_runs import LocalRuns
+from chainfill.query.planning.catalog import find_overlap
 from chainfill.storage import BlobStore
 from chainfill.storage.key_runs.layout import SHARD_SHIFT, RunInfo
 from chainfill.storage.key_runs.runs import MemoryRun
@@ -27,8 +29,9 @@ from chainfill.storage.key_runs.search import KeyQuery, KeyResult, search_runs
 RECORDS_PER_MEMORY_RUN = 16
 """The records after the last such group have a run each."""
 MAX_MISSING_SHARE = 0.02
-"""Of the records. A holder whose runs lack this much more than another's is asked after it."""
+"""A holder whose runs lack this much of the records of another's is asked after it."""
 LISTING_TIMEOUT_SECONDS = 2.0
+MAX_LISTINGS_PER_TURN = 16
 
 Records = tuple[ManifestEntry, ...]
 Listing = Mapping[str, Sequence[RunInfo]]
@@ -37,8 +40,10 @@ Listing = Mapping[str, Sequence[RunInfo]]
 
 class _Coverage(NamedTuple):
     extents: bytes
-    share: float
-    """Of the records, in a run."""
+    record_count: int
+    """Of those in a run."""
+    first_block: int
+    """No run has an earlier one."""
 
 
 class _Route(NamedTuple):
@@ -49,6 +54,7 @@ class _Route(NamedTuple):
     """Empty if this node should read them. The most complete come first."""
     best_count: int
     """Of the holders that are about as complete as the first."""
+    first_remote_block: int
 
 
 class _Routes:
@@ -64,6 +70,11 @@ class _Routes:
         self._records = records
         self._local_runs = local_runs
         self._remote_runs = remote_runs
+        self._holder_shards = [
+            (holder, shards)
+            for holder, runs in remote_runs.items()
+            for shards in {run.shards for run in runs}
+        ]
         self._routes: dict[int, _Route] = {}
         run_ids = {run.id for runs in (local_runs, *remote_runs.values()) for run in runs}
         self.coverages = {ids: item for ids, item in known_coverages.items() if run_ids.issuperset(ids)}
@@ -72,25 +83,35 @@ class _Routes:
     def get_route(self, shard: int) -> _Route:
         if shard not in self._routes:
             local = self._get_coverage(self._local_runs, shard)
-            remote = [(holder, self._get_coverage(runs, shard)) for holder, runs in self._remote_runs.items()]
-            remote = sorted((item for item in remote if item[1].share), key=lambda item: -item[1].share)
-            min_share = remote[0][1].share - MAX_MISSING_SHARE if remote else 0.0
-            if local.share and local.share >= min_share:
+            remote = [
+                (holder, self._get_coverage(self._remote_runs[holder], shard))
+                for holder in {holder: None for holder, shards in self._holder_shards if shards[shard]}
+            ]
+            remote = sorted(
+                (item for item in remote if item[1].record_count), key=lambda item: -item[1].record_count
+            )
+            min_count = remote[0][1].record_count * (1 - MAX_MISSING_SHARE) if remote else 0.0
+            if local.record_count and local.record_count >= min_count:
                 remote = []
             self._routes[shard] = _Route(
                 (self._get_coverage((), shard) if remote else local).extents,
                 {holder: coverage.extents for holder, coverage in remote},
-                sum(coverage.share >= min_share for _, coverage in remote),
+                sum(coverage.record_count >= min_count for _, coverage in remote),
+                min((coverage.first_block for _, coverage in remote), default=0),
             )
         return self._routes[shard]
 
     def _get_coverage(self, runs: Sequence[RunInfo], shard: int) -> _Coverage:
-        runs = [run for run in runs if run.shards[shard]]
+        """The records before the first run are one gap, so the time does not grow with their number."""
+        runs, records = [run for run in runs if run.shards[shard]], self._records
         if (run_ids := tuple(run.id for run in runs)) not in self.coverages:
-            extents = list_extents(self._records, runs)
-            covered_count = sum(len(extent.records) for extent in extents if extent.run)
-            share = covered_count / max(1, len(self._records))
-            self.coverages[run_ids] = _Coverage(encode_extents(extents), share)
+            first_block = min((run.sources[0].first_block for run in runs), default=MAX_BLOCK)
+            start = find_overlap(records, first_block, MAX_BLOCK).start
+            extents = list_extents(records[start:], runs)
+            record_count = sum(len(extent.records) for extent in extents if extent.run)
+            if start:
+                extents.insert(0, Extent(None, records[0].first_block, records[start - 1].last_block, []))
+            self.coverages[run_ids] = _Coverage(encode_extents(extents), record_count, first_block)
         return self.coverages[run_ids]
 
 
@@ -160,6 +181,10 @@ class PartitionRuns:
             or result.gap[0] > version.stored_records[-1].last_block
         ):
             return result
+        if result.gap[1] < route.first_remote_block:
+            return result
+        if result.gap[0] < route.first_remote_block and not query.descending:
+            return result._replace(gap=(result.gap[0], route.first_remote_block - 1))
         stored = await self._search_holders(route, query, result)
         result = stored._replace(logs=LogBatch.concatenate([result.logs, stored.logs]))
         if query.descending or result.is_full or result.gap is not None:
@@ -223,12 +248,18 @@ class KeyLookups:
             partition = self._partitions[chain_key, key] = PartitionRuns(self, chain_key)
         return partition
 
-    def request_listings(self, chain_keys: Collection[str]) -> list[asyncio.Task[None]]:
-        """Ask each holder that has answered the last such request for its runs of `chain_keys`."""
+    def request_listings(
+        self, chain_keys: Collection[str], turn: int = 0, turn_count: int = 1
+    ) -> list[asyncio.Task[None]]:
+        """Ask holders for their runs of `chain_keys`, unless the last such request is unanswered.
+
+        Each holder is asked once in `turn_count` consecutive turns, or less often in a large cluster.
+        """
         holders = self._directory.list_all_holders() if self._directory and chain_keys else []
         if not self.listings.keys() <= set(holders):
             self.listings = {holder: self.listings[holder] for holder in holders if holder in self.listings}
-        for holder in holders:
+        turn_count = max(turn_count, -(-len(holders) // MAX_LISTINGS_PER_TURN))
+        for holder in holders[turn % turn_count :: turn_count]:
             if holder not in self._listing_requests:
                 self._listing_requests[holder] = asyncio.create_task(self._update_listing(holder, chain_keys))
         return list(self._listing_requests.values())

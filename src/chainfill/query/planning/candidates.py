@@ -1,15 +1,16 @@
 """Chooses, lazily and in a scan's order, the segments of a partition that each round of reads covers."""
 
-import heapq
 import math
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from chainfill.query.planning.catalog import find_overlap
-from chainfill.query.planning.spans import Candidate, Span, get_logs
+from chainfill.query.planning.candidate_sources import InlineCandidates, SegmentCandidates
+from chainfill.query.planning.catalog import PartitionCatalog
+from chainfill.query.planning.spans import Candidate, get_logs
 from chainfill.query.positions import Position, ScanRange
 from chainfill.query.scan.segment_reads import SegmentRead, estimate_rows_per_group
+from chainfill.query.shard_index.lookups import PartitionSearcher
 from chainfill.storage.index.keys import Clause
 from chainfill.storage.reader import SegmentReader
 
@@ -47,22 +48,23 @@ class CandidateStream:
     """A round covers the segments that should fill one batch, so that their holders read concurrently."""
 
     def __init__(
-        self, reader: SegmentReader, spans: Sequence[Span], clauses: Sequence[Clause], scan_range: ScanRange
+        self,
+        reader: SegmentReader,
+        catalog: PartitionCatalog,
+        searcher: PartitionSearcher,
+        clauses: Sequence[Clause],
+        scan_range: ScanRange,
     ) -> None:
-        self._reader = reader
-        self._clauses = clauses
         self._range = scan_range
-        self._step = -1 if scan_range.descending else 1
-        self._spans = deque(spans[index] for index in find_overlap(spans, *scan_range[:2])[:: self._step])
-        self._heap: list[tuple[int, Span | tuple[Candidate, Iterator[Candidate]]]] = []
-        """The parts of the current span by their next record: unprobed, or as their remaining candidates."""
+        self._inline = InlineCandidates(reader, catalog.inline_spans, clauses, scan_range)
+        self._segments = SegmentCandidates(searcher, catalog.segments, clauses, scan_range)
         self._lookahead: deque[Candidate] = deque()
         self._round: list[_PlannedRead] = []
         self._densities = _Density(ROWS_PER_OCCURRENCE), _Density(1)
         """Of the candidates with a bitmap, and of those without."""
 
     def is_exhausted(self) -> bool:
-        return not (self._lookahead or self._heap or self._spans)
+        return not self._lookahead and self._inline.rank == self._segments.rank == math.inf
 
     async def plan_round(self, row_target: int, max_group_count: int) -> list[SegmentRead]:
         """The result is empty only if no candidate is left."""
@@ -73,7 +75,9 @@ class CandidateStream:
         planned = self._round = []
         share = 0.0
         while share < 1 and max_group_count > 0 and len(planned) < MAX_ROUND_SEGMENTS:
-            candidate = self._lookahead.popleft() if self._lookahead else await self._find_candidate()
+            candidate = (
+                self._lookahead.popleft() if self._lookahead else await self._find_candidate(row_target)
+            )
             if candidate is None:
                 break
             record, bitmap = candidate
@@ -106,29 +110,12 @@ class CandidateStream:
         for density, weight in zip(self._densities, weights, strict=True):
             density.record_round(row_count, weight)
 
-    async def _find_candidate(self) -> Candidate | None:
-        """A part is probed only once its first record is the next one."""
-        heap, step = self._heap, self._step
-        while heap or self._spans:
-            if not heap:
-                for part in self._spans.popleft().parts:
-                    if indexes := part.find_records(*self._range[:2]):
-                        heapq.heappush(heap, (step * part.records[indexes[::step][0]].first_block, part))
-                continue
-            item = heapq.heappop(heap)[1]
-            found, candidates = (None, await self._probe_span(item)) if isinstance(item, Span) else item
-            if candidate := next(candidates, None):
-                heapq.heappush(heap, (step * candidate[0].first_block, (candidate, candidates)))
-            if found:
-                return found
-        return None
-
-    async def _probe_span(self, span: Span) -> Iterator[Candidate]:
-        indexes = span.find_records(*self._range[:2])
-        if (
-            indexes
-            and self._clauses
-            and (bitmap := await span.probe(self._reader, self._clauses)) is not None
-        ):
-            return span.iterate_candidates(bitmap, indexes, self._step < 0)
-        return ((span.records[index], None) for index in indexes[:: self._step])
+    async def _find_candidate(self, row_target: int) -> Candidate | None:
+        """An index is searched only once its records are the next ones."""
+        while True:
+            source = self._inline if self._inline.rank < self._segments.rank else self._segments
+            if source.rank == math.inf:
+                return None
+            if candidate := source.take_candidate():
+                return candidate
+            await source.search_index(row_target)

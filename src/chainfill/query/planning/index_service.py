@@ -1,6 +1,6 @@
-"""The index process, which builds the merged index of an API node and the key runs of a storage node.
+"""The index process, which builds a node's shard indexes and key runs.
 
-During a fast backfill that takes two cores, which would stall the lookups of an API process.
+During a fast backfill that can take two cores, which would stall the lookups of an API process.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import os
 import shutil
 import time
 from functools import partial
+from pathlib import Path
 
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.connect import open_metadata_store
@@ -17,27 +18,30 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import Config
+from chainfill.query.holders.directory import HolderDirectory
+from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.key_runs.builder import NodeRuns, RunBuilder
 from chainfill.query.key_runs.extents import get_runs_root
 from chainfill.query.key_runs.jobs import assign_shards
-from chainfill.query.planning.merged_index import MergedIndex, get_run_directory
+from chainfill.query.shard_index.builder import NodeIndexes, maintain_index
+from chainfill.query.shard_index.local_indexes import get_chain_directory, get_indexes_root
+from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS, list_shard_holders
 from chainfill.runtime.fault_isolation import FaultBoundary
-from chainfill.settings import DirectoryLocation, ProcessSettings
+from chainfill.settings import DirectoryLocation, ProcessSettings, ReplicatedLocation
 from chainfill.storage import BlobStore
 from chainfill.storage.key_runs.runs import ALL_SHARDS
 from chainfill.storage.object_store.factory import open_object_store
+from chainfill.storage.reader import SegmentReader
 
 NICENESS = 10
 """Below lookups, and above SQL queries and exports."""
 MAX_HEAD_DISTANCE = 256
 QUIET_SECONDS = 3.0
 """Key runs are built only once the watermark has been that near the head for this long, so that neither the
-backfill nor the merged index has to share its cores."""
+backfill nor the shard index has to share its cores."""
 
 
-async def _index_chain(
-    replica: ChainReplica, blobs: BlobStore, is_api_node: bool, runs: NodeRuns | None
-) -> None:
+async def _index_chain(replica: ChainReplica, indexes: NodeIndexes, runs: NodeRuns | None) -> None:
     backfill_time = time.monotonic()
 
     def get_snapshot() -> Snapshot | None:
@@ -58,8 +62,7 @@ async def _index_chain(
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(replica.run(watches_log=False))
-        if is_api_node:
-            tasks.create_task(MergedIndex(blobs, replica.chain_key).maintain_runs(get_snapshot))
+        tasks.create_task(maintain_index(indexes, replica.chain_key, get_snapshot))
         if runs is not None:
             builder = RunBuilder(runs, replica.chain_key, get_backfilled_snapshot)
             tasks.create_task(
@@ -67,19 +70,40 @@ async def _index_chain(
             )
 
 
-async def _follow_shards(runs: NodeRuns, store: MetadataStore) -> None:
-    """Until the node has registered its shards are unknown, and its runs are left as they are."""
-    known_nodes: list[StorageNode] = []
+async def _follow_shards(
+    settings: ProcessSettings,
+    store: MetadataStore,
+    holders: HolderDirectory,
+    indexes: NodeIndexes,
+    runs: NodeRuns | None,
+) -> None:
+    """Until a storage node has registered its shards are unknown, and its files are left as they are."""
+    known_nodes: list[StorageNode] | None = None
     while True:
         with contextlib.suppress(MetadataUnavailableError):
-            if (nodes := await list_storage_nodes(store)) != known_nodes:
-                is_registered = any(node.name == runs.node and node.lookup_port for node in nodes)
-                known_nodes, runs.shards = nodes, assign_shards(nodes, runs.node) if is_registered else None
+            holders.set_nodes(nodes := await list_storage_nodes(store))
+            if nodes != known_nodes:
+                known_nodes, shard_holders = nodes, list_shard_holders(nodes)
+                if settings.is_storage_node and not any(
+                    node.name == settings.node and node.lookup_port for node in nodes
+                ):
+                    indexes.shards = None
+                elif settings.is_api_node and not any(shard_holders):
+                    indexes.shards = ALL_INDEX_SHARDS
+                else:
+                    indexes.shards = bytes(settings.node in names for names in shard_holders)
+                if runs is not None:
+                    runs.shards = indexes.shards and assign_shards(nodes, settings.node)
         await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS)
 
 
+def _delete_other_directories(parent: Path, kept_paths: set[Path]) -> None:
+    for directory in set(parent.glob("*")) - kept_paths:
+        shutil.rmtree(directory, ignore_errors=True)
+
+
 async def run_index_service(settings: ProcessSettings, config: Config) -> None:
-    """Run until cancelled. The runs of a chain that the config no longer has are deleted."""
+    """Run until cancelled. The files of a chain that the config no longer has are deleted."""
     os.nice(NICENESS)
     async with (
         await open_metadata_store(settings.metadata, must_exist=True) as store,
@@ -89,23 +113,26 @@ async def run_index_service(settings: ProcessSettings, config: Config) -> None:
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         active = await ActiveConfig.open(store, settings, config)
         tasks.create_task(store.monitor_store_id())
-        runs = None
+        holders = HolderDirectory(settings, objects)
+        indexes = NodeIndexes(LookupClient(SegmentReader(blobs), holders), settings.node, None)
+        runs = NodeRuns(blobs, settings.node, None) if settings.is_storage_node else None
+        has_shards = settings.is_storage_node or not isinstance(settings.objects, ReplicatedLocation)
         if isinstance(settings.objects, DirectoryLocation):
-            runs = NodeRuns(blobs, settings.node, ALL_SHARDS)
-        elif settings.is_storage_node:
-            tasks.create_task(_follow_shards(runs := NodeRuns(blobs, settings.node, None), store))
+            indexes.shards, runs = ALL_INDEX_SHARDS, NodeRuns(blobs, settings.node, ALL_SHARDS)
+        elif has_shards:
+            tasks.create_task(_follow_shards(settings, store, holders, indexes, runs))
         running: dict[str, asyncio.Task[None]] = {}
         while True:
             names = {chain.definition.key: name for name, chain in active.config.chains.items()}
-            for key in names.keys() - running.keys():
-                boundary = FaultBoundary(f"The merged index of chain {names[key]}")
-                run = partial(_index_chain, ChainReplica(store, key), blobs, settings.is_api_node, runs)
+            for key in names.keys() - running.keys() if has_shards else ():
+                boundary = FaultBoundary(f"The shard index of chain {names[key]}")
+                run = partial(_index_chain, ChainReplica(store, key), indexes, runs)
                 running[key] = tasks.create_task(boundary.run_with_restarts(run))
             for key in running.keys() - names.keys():
                 running.pop(key).cancel()
-            directories = {get_run_directory(blobs, key) for key in names} | {get_runs_root(blobs)}
             if runs is not None:
                 runs.delete_other_chains(names)
-            for directory in set(blobs.cache.index_directory.glob("*")) - directories:
-                shutil.rmtree(directory, ignore_errors=True)
+            root = get_indexes_root(blobs)
+            _delete_other_directories(blobs.cache.index_directory, {root, get_runs_root(blobs)})
+            _delete_other_directories(root, {get_chain_directory(blobs, key) for key in names})
             await active.wait_for_change()

@@ -22,6 +22,7 @@ from chainfill.query.positions import (
 from chainfill.query.scan.row_filter import filter_logs
 from chainfill.query.scan.segment_reads import ReadResult, RowQuery, encode_row_filter
 from chainfill.query.scan.source_map import SourceMap
+from chainfill.query.shard_index.lookups import PartitionSearcher
 from chainfill.storage.format.decoder import MAX_INTEGER
 from chainfill.storage.format.layout import TOPIC0
 from chainfill.storage.index.keys import Clause
@@ -29,6 +30,9 @@ from chainfill.storage.key_runs.search import KeyQuery
 
 READ_COST = 256
 """Work is counted in decoded rows. Reading a row group, or one segment's index, counts as this many."""
+MAX_CONCURRENT_PROBES = 8
+"""Holders probe concurrently, so those of this many count once. A lookup is then seldom cut short while the
+shard indexes are being built, and its cost does not grow with the cluster."""
 MAX_UNFILTERED_ROWS = 256
 """Up to this many rows cost less to send than each holder's exact test of their arguments."""
 MAX_ADVANCE_DATA_BYTES = 1 << 20
@@ -50,6 +54,7 @@ class PartitionScan:
         catalog: PartitionCatalog,
         sources: SourceMap,
         key_runs: PartitionRuns,
+        searcher: PartitionSearcher,
         event_filter: EventFilter,
         scan_range: ScanRange,
         fill_timestamps: TimestampFiller,
@@ -65,6 +70,7 @@ class PartitionScan:
 
         self._catalog = catalog
         self._key_runs = key_runs
+        self._searcher = searcher
         self._stored_mask = sources.get_stored_mask(event_filter.source_mask)
         self._run_key = event_filter.clauses[0].run_key if event_filter.clauses else None
         self._segment_range = scan_range
@@ -156,7 +162,7 @@ class PartitionScan:
     def _open_segments(self, scan_range: ScanRange) -> CandidateStream:
         self._segment_range = scan_range
         self._candidates = CandidateStream(
-            self._client.reader, self._catalog.spans, self._clauses, scan_range
+            self._client.reader, self._catalog, self._searcher, self._clauses, scan_range
         )
         return self._candidates
 
@@ -188,8 +194,8 @@ class PartitionScan:
         results = await self._client.read_segments(query, reads)
         logs, position = self._merge_results(results)
         row_count = sum(result.decoded_row_count for result in results)
-        # Holders probe concurrently, so a lookup is not cut short while the merged index is being built.
-        read_count = max(result.probe_count for result in results)
+        probe_counts = [result.probe_count for result in results]
+        read_count = max(*probe_counts, sum(probe_counts) // MAX_CONCURRENT_PROBES)
         self.cost += row_count + READ_COST * (read_count + sum(result.row_group_count for result in results))
         candidates.finish_round(position, row_count)
 

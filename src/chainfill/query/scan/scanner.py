@@ -24,8 +24,6 @@ from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.key_runs.lookups import KeyLookups, PartitionRuns
 from chainfill.query.planning.candidates import CandidateStream
 from chainfill.query.planning.catalog import PartitionCatalog
-from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
-from chainfill.query.planning.spans import InlineSpan
 from chainfill.query.positions import (
     Position,
     ScanRange,
@@ -48,6 +46,7 @@ from chainfill.query.scan.timestamps import (
     fill_timestamps,
     narrow_by_time,
 )
+from chainfill.query.shard_index.lookups import IndexLookups, PartitionSearcher
 from chainfill.storage import BlobStore
 from chainfill.storage.derived_pages import DerivedReader
 from chainfill.storage.format import layout
@@ -62,6 +61,7 @@ MAX_PAGE_DATA_BYTES = 4 << 20
 LARGE_PAGE_DATA_BYTES = 1 << 20
 """Also the limit of each read for a page, so that a large page is noticed before it is in memory."""
 BATCH_ROWS = 16_384
+POLL_INTERVAL_SECONDS = 0.25
 POLLS_PER_LISTING = 4
 LISTING_IDLE_SECONDS = 3600.0
 """After this time without a lookup, the holders are no longer asked for a chain's key runs."""
@@ -83,6 +83,7 @@ class RecordPartition(NamedTuple):
     catalog: PartitionCatalog
     sources: SourceMap
     key_runs: PartitionRuns
+    searcher: PartitionSearcher
 
 
 def _cut_batch(logs: LogBatch, count: int, descending: bool) -> LogBatch:
@@ -138,7 +139,7 @@ class Scanner:
         self.key_lookups = KeyLookups(blobs, self._client, holders, node)
         self._timestamps = TimestampReader(blobs)
         self.derived_reader = DerivedReader(blobs)
-        self._indexes: dict[str, MergedIndex] = {}
+        self._index_lookups = IndexLookups(blobs, self._client, holders)
         self._lookup_times: dict[str, float] = {}
         """By chain key, of the last page that could use an index."""
         self._catalogs: dict[tuple[str, PartitionKey], PartitionCatalog] = {}
@@ -147,8 +148,7 @@ class Scanner:
     def close(self) -> None:
         self.key_lookups.close()
         self._client.close()
-        for index in self._indexes.values():
-            index.close()
+        self._index_lookups.local_indexes.close()
 
     async def read_page(
         self,
@@ -235,10 +235,10 @@ class Scanner:
         partitions = [item for item in partitions if item.sources.source_mask & event_filter.source_mask]
         if len(partitions) != 1:
             return None if partitions else ReadPlan([], 0)
-        (catalog, sources, _), reads = partitions[0], []
+        (catalog, sources, _, searcher), reads = partitions[0], []
         if event_filter.has_time_bounds:
             scan_range = await narrow_by_time(self._timestamps, snapshot, catalog, event_filter, scan_range)
-        candidates = CandidateStream(self._reader, catalog.spans, event_filter.clauses, scan_range)
+        candidates = CandidateStream(self._reader, catalog, searcher, event_filter.clauses, scan_range)
         while scan_range.first_block <= scan_range.last_block and (
             new_reads := await candidates.plan_round(PAGE_BUDGET, PAGE_BUDGET)
         ):
@@ -281,36 +281,23 @@ class Scanner:
         """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""
         for partition in self._get_partitions(snapshot, RecordKind.EVENTS, 0, snapshot.watermark or 0):
             await partition.key_runs.load_version(partition.catalog.partition)
-            for span in partition.catalog.spans:
-                if isinstance(span, InlineSpan):
-                    await span.read_postings(self._reader)
+            for span in partition.catalog.inline_spans:
+                await span.read_postings(self._reader)
 
     async def follow_indexes(self) -> None:
         """Follow this node's indexes and the holders' key runs until cancelled."""
         for count in itertools.count():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             self.refresh_indexes()
-            if count % POLLS_PER_LISTING == 0:
-                self.key_lookups.request_listings(
-                    [key for key in self._lookup_times if self.has_recent_lookup(key, LISTING_IDLE_SECONDS)]
-                )
+            chain_keys = [
+                key for key in self._lookup_times if self.has_recent_lookup(key, LISTING_IDLE_SECONDS)
+            ]
+            self.key_lookups.request_listings(chain_keys, count, POLLS_PER_LISTING)
 
     def refresh_indexes(self) -> None:
         """Open the runs that the index process has written, of the chains that have been scanned."""
         self.key_lookups.local_runs.refresh()
-        for index in self._indexes.values():
-            index.refresh()
-        # A catalog keeps its runs open, and with them the disk space of those that were deleted.
-        for key, catalog in self._catalogs.items():
-            if catalog.locations is not (locations := self._indexes[key[0]].locations):
-                self._catalogs[key] = PartitionCatalog(catalog.partition, locations, catalog)
-
-    def get_index(self, snapshot: Snapshot) -> MergedIndex:
-        chain_key = snapshot.definition.key
-        if chain_key not in self._indexes:
-            self._indexes[chain_key] = MergedIndex(self._reader.blobs, chain_key)
-            self._indexes[chain_key].refresh()
-        return self._indexes[chain_key]
+        self._index_lookups.local_indexes.refresh()
 
     async def _open_scan(
         self,
@@ -359,7 +346,6 @@ class Scanner:
         self, snapshot: Snapshot, kind: RecordKind, first_block: int, last_block: int
     ) -> list[RecordPartition]:
         definition = snapshot.definition
-        locations = self.get_index(snapshot).locations
         partitions = []
         for key, records in snapshot.partitions.items():
             if (
@@ -369,12 +355,13 @@ class Scanner:
             ):
                 continue
             catalog = self._catalogs.get((definition.key, key))
-            if catalog is None or catalog.partition is not records or catalog.locations is not locations:
-                catalog = self._catalogs[definition.key, key] = PartitionCatalog(records, locations, catalog)
+            if catalog is None or catalog.partition is not records:
+                catalog = self._catalogs[definition.key, key] = PartitionCatalog(records, catalog)
             if (definition.cache_key, key) not in self._source_maps:
                 self._source_maps[definition.cache_key, key] = SourceMap(key[1], definition)
             key_runs = self.key_lookups.get_partition(definition.key, key)
+            searcher = self._index_lookups.get_searcher(definition.key, key)
             partitions.append(
-                RecordPartition(catalog, self._source_maps[definition.cache_key, key], key_runs)
+                RecordPartition(catalog, self._source_maps[definition.cache_key, key], key_runs, searcher)
             )
         return partitions

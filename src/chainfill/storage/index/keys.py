@@ -11,6 +11,9 @@ from chainfill.runtime.memory import WORD_SIZE, get_address, load32, load64, mul
 from chainfill.storage.format.layout import ADDRESS, SOURCE_MASK, TOPIC0
 
 ADDRESS_SIZE = 20
+INDEX_SHARD_SHIFT = 24
+INDEX_SHARD_COUNT = 1 << 32 - INDEX_SHARD_SHIFT
+"""A key's high byte is its shard, so a value has one shard in all columns."""
 
 _MULTIPLIER = 0x2545F4914F6CDD1D
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.runtime.jit import kernel
-from chainfill.runtime.memory import fill_bytes, get_address
+from chainfill.runtime.jit import kernel, subroutine
+from chainfill.runtime.memory import count_set_bits, fill_bytes, get_address, load64
 from chainfill.storage.format.encodings import (
     MINIBLOCK_LENGTH,
     pack_bits,
@@ -19,7 +19,7 @@ from chainfill.storage.format.encodings import (
     unpack_value,
     write_deltas,
 )
-from chainfill.storage.index.keys import Clause
+from chainfill.storage.index.keys import INDEX_SHARD_COUNT, INDEX_SHARD_SHIFT, Clause
 
 GROUP_BITS = 24
 GROUP_MASK = (1 << GROUP_BITS) - 1
@@ -73,24 +73,49 @@ def _read_keys(data: NDArray[np.uint8], keys: NDArray[np.int64]) -> tuple[int, i
     return count, codes - get_address(data)
 
 
+@subroutine
+def _find_key_codes(
+    codes: int, code_count: int, bit_width: int, index: int, key_index: int, target: int
+) -> int:
+    """Return the index of the first code of the distinct key `target`. That of `key_index` is `index`."""
+    step, mask = 56 // bit_width, 0
+    for offset in range(step):
+        mask |= 1 << offset * bit_width
+    while index + step <= code_count:
+        key_count = count_set_bits(load64(codes + (index * bit_width >> 3)) >> (index * bit_width & 7) & mask)
+        if key_index + key_count > target:
+            break
+        index, key_index = index + step, key_index + key_count
+    while index < code_count and key_index + (unpack_value(codes, index, bit_width) & 1) <= target:
+        index, key_index = index + 1, key_index + (unpack_value(codes, index, bit_width) & 1)
+    return index
+
+
 @kernel
-def _mark_key_indexes(
+def _select_postings(
     codes: NDArray[np.uint8],
     code_count: int,
     bit_width: int,
-    key_indexes: NDArray[np.int64],
-    bitmap: NDArray[np.uint8],
-) -> None:
-    """Set the byte of each row group that has one of the distinct keys at the ascending `key_indexes`."""
-    index, key_index = 0, -1
-    for target in key_indexes:
+    keys: NDArray[np.int64],
+    key_ranges: NDArray[np.int64],
+    postings: Postings,
+) -> int:
+    """Decode the postings of ascending (start, stop) ranges of the distinct `keys`. Return their count."""
+    count = index = key_index = 0
+    for number in range(len(key_ranges)):
+        start, stop = key_ranges[number, 0], key_ranges[number, 1]
+        index, key_index = (
+            _find_key_codes(get_address(codes), code_count, bit_width, index, key_index, start),
+            start,
+        )
         while index < code_count:
             code = unpack_value(get_address(codes), index, bit_width)
-            if key_index + (code & 1) > target:
+            if key_index + (code & 1) > stop:
                 break
-            index, key_index = index + 1, key_index + (code & 1)
-            if key_index == target:
-                bitmap[code >> 1] = 1
+            key_index += code & 1
+            postings[count] = keys[key_index - 1] << GROUP_BITS | code >> 1
+            count, index = count + 1, index + 1
+    return count
 
 
 class SegmentIndex(NamedTuple):
@@ -108,26 +133,57 @@ class SegmentIndex(NamedTuple):
             _build_postings(keys, group, postings[count:])
             count += len(keys)
         postings[:count].sort()
-        output, bit_width = np.empty(8 * len(postings), np.uint8), len(key_lists).bit_length() + 1
+        return SegmentIndex._encode_postings(postings, count, len(key_lists))
+
+    @staticmethod
+    def _encode_postings(postings: Postings, count: int, row_group_count: int) -> "SegmentIndex":
+        """`postings` has `count` sorted ones, and then room for two miniblocks."""
+        output, bit_width = np.empty(8 * len(postings), np.uint8), row_group_count.bit_length() + 1
         size, count = _write_postings(postings, count, bit_width, np.empty_like(postings), output)
-        return SegmentIndex(output[:size].tobytes(), len(key_lists), count)
+        return SegmentIndex(output[:size].tobytes(), row_group_count, count)
 
     def probe(self, clauses: Sequence[Clause]) -> bytes:
         """Return what `mark_row_groups` would, at a fraction of the cost of `decode_postings`."""
+        keys, codes = self._decode_keys()
+        bitmap = np.ones(self.row_group_count, np.uint8)
+        for clause in clauses:
+            bounds = np.stack([keys.searchsorted(clause.keys), keys.searchsorted(clause.keys, "right")], 1)
+            postings, count = self._select_keys(keys, codes, bounds)
+            clause_bitmap = np.zeros_like(bitmap)
+            clause_bitmap[postings[:count] & GROUP_MASK] = 1
+            bitmap &= clause_bitmap
+            if not bitmap.any():
+                break
+        return bitmap.tobytes()
+
+    def select_shards(self, shards: bytes) -> "SegmentIndex":
+        """`shards` has a byte per shard, which is 1 if its keys are kept."""
+        if 0 not in shards:
+            return self._replace(data=bytes(self.data))
+        keys, codes = self._decode_keys()
+        starts = keys.searchsorted(np.arange(INDEX_SHARD_COUNT + 1) << INDEX_SHARD_SHIFT)
+        bounds = np.stack([starts[:-1], starts[1:]], 1)[np.frombuffer(shards, np.bool_)]
+        postings, count = self._select_keys(keys, codes, bounds)
+        return self._encode_postings(postings[: count + 2 * MINIBLOCK_LENGTH], count, self.row_group_count)
+
+    def _decode_keys(self) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
+        """Return the distinct keys, and the packed codes."""
         data, keys = (
             np.frombuffer(self.data, np.uint8),
             np.empty(self.key_count + 2 * MINIBLOCK_LENGTH, np.int64),
         )
         count, code_offset = _read_keys(data, keys)
-        bitmap, bit_width = np.ones(self.row_group_count, np.uint8), self.row_group_count.bit_length() + 1
-        for clause in clauses:
-            indexes, clause_bitmap = keys[:count].searchsorted(clause.keys), np.zeros_like(bitmap)
-            indexes = indexes[(indexes < count) & (keys[indexes] == clause.keys)]
-            _mark_key_indexes(data[code_offset:], self.key_count, bit_width, indexes, clause_bitmap)
-            bitmap &= clause_bitmap
-            if not bitmap.any():
-                break
-        return bitmap.tobytes()
+        return keys[:count], data[code_offset:]
+
+    def _select_keys(
+        self, keys: NDArray[np.int64], codes: NDArray[np.uint8], bounds: NDArray[np.int64]
+    ) -> tuple[Postings, int]:
+        postings, bit_width = (
+            np.empty(self.key_count + 2 * MINIBLOCK_LENGTH, np.int64),
+            self.row_group_count.bit_length() + 1,
+        )
+        bounds = bounds[bounds[:, 0] < bounds[:, 1]]
+        return postings, _select_postings(codes, self.key_count, bit_width, keys, bounds, postings)
 
     def decode_postings(self) -> Postings:
         """Return them in ascending order."""

@@ -1,0 +1,45 @@
+"""Which storage nodes hold the index of each shard. No I/O and no clock."""
+
+import functools
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+import xxhash
+
+from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.storage.index.keys import INDEX_SHARD_COUNT
+
+ALL_INDEX_SHARDS = b"\1" * INDEX_SHARD_COUNT
+HOLDERS_PER_SHARD = 2
+MAX_LOAD_FACTOR = 1.1
+"""A node holds at most this many times the mean number of shards, rounded up."""
+
+
+def list_shard_holders(nodes: Iterable[StorageNode]) -> list[tuple[str, ...]]:
+    """Return the names of the holders of each shard. Every process computes the same ones."""
+    members = (
+        (node.name, node.failure_domain) for node in nodes if node.lookup_port and not node.is_draining
+    )
+    return _assign_shards(frozenset(members))
+
+
+@functools.lru_cache(maxsize=4)
+def _assign_shards(members: frozenset[tuple[str, str]]) -> list[tuple[str, ...]]:
+    """Rendezvous hashing with bounded loads, since each node of a large cluster has only a few shards."""
+    domains, assignment = dict(members), []
+    max_load = math.ceil(MAX_LOAD_FACTOR * HOLDERS_PER_SHARD * INDEX_SHARD_COUNT / max(1, len(members)))
+    loads: Counter[str] = Counter()
+    for shard in range(INDEX_SHARD_COUNT):
+        ranked = sorted(domains, key=lambda name: xxhash.xxh3_64_intdigest(name.encode(), shard))
+        chosen: list[str] = []
+        while ranked and len(chosen) < HOLDERS_PER_SHARD:
+            used_domains = {domains[name] for name in chosen}
+            available = [name for name in ranked if loads[name] < max_load] or ranked
+            chosen.append(
+                next((name for name in available if domains[name] not in used_domains), available[0])
+            )
+            ranked.remove(chosen[-1])
+        loads.update(chosen)
+        assignment.append(tuple(chosen))
+    return assignment
