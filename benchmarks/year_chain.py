@@ -18,7 +18,7 @@ import numpy as np
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.derived import planning, runner
 from chainfill.coordinator.head.inline_budget import InlineBudget
-from chainfill.coordinator.maintenance.compaction import plan_merge
+from chainfill.coordinator.maintenance.compaction import MergePlanner
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.metastore import manifest, operations
 from chainfill.metastore.chain_state import count_blob_bytes
@@ -89,6 +89,7 @@ class YearChain:
         seconds, state = time.perf_counter() - start_time, replica.state
         self.state, self._inline_budget = state, InlineBudget()
         self._committer = Committer(state, replica.log, leadership, lambda _: None)
+        self._merge_planner = MergePlanner(state, lambda _: False, time.monotonic())
         collector = GarbageCollector(key, state, self._committer, self.objects)
         skip = manifest.SkipEpochs(state.feed.epoch + 1_000)
         await self._commit(skip, manifest.ProposeDefinition(self._query_definition))
@@ -147,7 +148,7 @@ class YearChain:
         await self._derive_rows(records[-1], is_abandoned=False)
 
     async def merge_records(self):
-        while records := plan_merge(self.state, lambda _: False, False):
+        while records := self._merge_planner.plan_merge(False, time.monotonic()):
             has_block_counts = records[-1].last_block > self.state.backfill_end_block
             counts = Counter()
             for item in (item for record in records for item in record.row_counts):

@@ -12,7 +12,7 @@ import msgspec
 from chainfill.coordinator.commit_requests import add_commit_request
 from chainfill.coordinator.head.block_search import list_sparse_blocks
 from chainfill.coordinator.head.follower import HeadFollower
-from chainfill.coordinator.maintenance.compaction import plan_merge
+from chainfill.coordinator.maintenance.compaction import SWEEP_INTERVAL_SECONDS, MergePlanner
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import get_gate_mask, split_by_depth
@@ -373,7 +373,8 @@ class World:
             self.chain.replace_blocks(ancestor, len(self.chain.blocks) - ancestor)
 
     def merge_records(self):
-        records = plan_merge(self.state, self.scheduler.is_busy, False)
+        now = self.state.sequence % 2 * SWEEP_INTERVAL_SECONDS
+        records = MergePlanner(self.state, self.scheduler.is_busy, 0).plan_merge(False, now)
         if records is not None:
             task = self.scheduler.lease_merge(records)
             logs = [log for record in records for log in self.read_rows(record)]

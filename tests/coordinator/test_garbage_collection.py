@@ -81,6 +81,15 @@ async def leader(deployments):
     return await deployments[0].start_term()
 
 
+async def test_directory_of_a_generation_is_removed_with_its_last_object(leader, tmp_path):
+    committed = await leader.add_record("committed")
+    for _ in range(3):
+        await leader.upload_object("orphan")
+        await leader.collect_garbage(1)
+    assert await leader.collect_garbage(2) == {committed}
+    assert [path.name for path in (tmp_path / "objects" / leader.state.objects.namespace).iterdir()] == ["0"]
+
+
 async def test_orphan_is_deleted_only_after_its_commit_would_be_rejected(leader):
     committed, orphan = await leader.add_record("committed"), await leader.upload_object("orphan")
     assert await leader.collect_garbage(1) == {committed, orphan}

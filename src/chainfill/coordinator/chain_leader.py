@@ -17,7 +17,7 @@ from chainfill.coordinator.derived.fetchers import create_fetcher
 from chainfill.coordinator.endpoint_state import EndpointStateWriter
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.head.poll_schedule import PollPace
-from chainfill.coordinator.maintenance.compaction import plan_merge
+from chainfill.coordinator.maintenance.compaction import MergePlanner
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.numbering.checker import NumberingChecker
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
@@ -80,7 +80,7 @@ logger = logging.getLogger(__name__)
 MAINTENANCE_SECONDS = 0.25
 MERGE_INTERVAL_SECONDS = 5.0
 MERGE_SCAN_RECORDS_PER_SECOND = 4000
-"""The search for a merge visits every record, so its interval grows in a large store."""
+"""During a backfill the search for a merge visits every record, so its interval grows in a large store."""
 MERGE_DELAY_SECONDS = 15.0
 """Objects are merged only this long after the last backfill task."""
 MAX_CONCURRENT_MERGES = 4
@@ -191,6 +191,7 @@ class ChainLeader:
             self.scheduler.has_work,
         )
         self._numbering = NumberingChecker(replica, blobs, self._client)
+        self._merge_planner = MergePlanner(self.state, self._is_busy, time.monotonic())
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = self._stall_log_time = float("-inf")
         self.progress = ProgressReporter(self.state, self.scheduler, children, self._client, permits)
@@ -350,10 +351,12 @@ class ChainLeader:
         merge_count = sum(lease.task.is_merge for lease in self.scheduler.leases.values())
         if merge_count < len(self.scheduler.leases):
             self._backfill_time = now
-        interval = max(MERGE_INTERVAL_SECONDS, len(self.state.records) / MERGE_SCAN_RECORDS_PER_SECOND)
+        interval = max(
+            MERGE_INTERVAL_SECONDS, self._merge_planner.visited_count / MERGE_SCAN_RECORDS_PER_SECOND
+        )
         if now - self._merge_time < interval or merge_count >= MAX_CONCURRENT_MERGES:
             return None
-        records = plan_merge(self.state, self._is_busy, now - self._backfill_time < MERGE_DELAY_SECONDS)
+        records = self._merge_planner.plan_merge(now - self._backfill_time < MERGE_DELAY_SECONDS, now)
         if records is None:
             self._merge_time = now
             return None

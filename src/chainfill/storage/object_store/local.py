@@ -8,6 +8,7 @@ import mmap
 import os
 import secrets
 import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -22,6 +23,8 @@ Block = bytes | memoryview
 
 MIN_DIRECT_WRITE_BYTES = 1 << 20
 DIRECT_WRITE_BYTES = 4 << 20
+MAX_DURABLE_DIRECTORIES = 1024
+"""Each chain writes to a new one every hour."""
 
 _aligned_buffers: list[memoryview] = []
 
@@ -83,7 +86,9 @@ class DirectoryStore(ObjectStore):
     def __init__(self, root: Path) -> None:
         self._root = root.absolute()
         self.is_exclusive = not root.is_symlink() and not root.is_mount()
-        self._durable_directories = {self._root.parent}
+        self._durable_directories: set[Path] = set()
+        self._directory_lock = threading.Lock()
+        """Keeps a directory from being removed before a write has created its file there."""
 
     def get_local_path(self, key: str) -> str:
         return f"{self._root}/{key}"
@@ -101,6 +106,10 @@ class DirectoryStore(ObjectStore):
         def delete_files() -> None:
             for key in keys:
                 (self._root / key).unlink(missing_ok=True)
+            for directory in {(self._root / key).parent for key in keys} - {self._root}:
+                with self._directory_lock, contextlib.suppress(OSError):
+                    directory.rmdir()  # Fails unless it is empty.
+                    self._durable_directories.discard(directory)
 
         if keys:
             await self._run(keys[0], delete_files)
@@ -123,11 +132,10 @@ class DirectoryStore(ObjectStore):
     def write_blocks(self, key: str, blocks: Iterable[Block]) -> None:
         """The blocking form of `put`. If `blocks` raises, nothing is stored."""
         path = self._root / key
-        self._create_directory(path.parent)
         # A crash leaves the temporary file behind. It is listed, so garbage collection deletes it.
         temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.tmp")
         try:
-            with temporary_path.open("wb") as file:
+            with self._create_file(temporary_path) as file:
                 for block in blocks:
                     file.write(memoryview(block)[_write_past_page_cache(file.fileno(), block) :])
                     file.flush()
@@ -137,6 +145,11 @@ class DirectoryStore(ObjectStore):
             temporary_path.unlink(missing_ok=True)
         sync_path(path.parent)
 
+    def _create_file(self, path: Path) -> BinaryIO:
+        with self._directory_lock:
+            self._create_directory(path.parent)
+            return path.open("wb")
+
     def _create_directory(self, path: Path) -> None:
         """Create `path` and sync its ancestors, which another process may have created but not synced."""
         if path in self._durable_directories and path.is_dir():
@@ -145,6 +158,8 @@ class DirectoryStore(ObjectStore):
         for directory in (path, *path.parents):
             if directory.is_relative_to(self._root):
                 sync_path(directory.parent)
+        if len(self._durable_directories) >= MAX_DURABLE_DIRECTORIES:
+            self._durable_directories.clear()
         self._durable_directories.add(path)
 
     async def _read(self, key: str, operation: Callable[[], bytes]) -> bytes:
