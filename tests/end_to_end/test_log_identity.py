@@ -145,7 +145,7 @@ def test_anchor_of_a_pruned_chain_is_refused(testbed):
 def test_cursors_that_the_release_of_format_2_issued(testbed):
     """That release issued them on the store fixture: for 7 rows, and through block 200."""
     cursors = json.loads((FIXTURES_DIRECTORY / "cursors_format_2.json").read_text())
-    copy_fixture(2, testbed.directory)
+    copy_fixture("store_format_2", testbed.directory)
     chain = testbed.start_scripted_chain()
     chain.close()
     config = (testbed.directory / "chainfill.toml").read_text().replace("PROVIDER_URL", chain.url)
