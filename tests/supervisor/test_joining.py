@@ -1,4 +1,4 @@
-"""Secrets, protocol versions and the records of chainfill 0.1.0 at a node's start."""
+"""Secrets, protocol versions and the records of earlier formats at a node's start."""
 
 import asyncio
 import itertools
@@ -12,7 +12,8 @@ from chainfill.metastore.backup import Backup, restore_backup
 from chainfill.metastore.connect import create_metadata_store, ensure_store_id
 from chainfill.metastore.election import HEARTBEAT_KEY, LEADER_KEY, acquire_leadership
 from chainfill.metastore.legacy_config import LEGACY_DIGEST_PREFIX
-from chainfill.metastore.store import FORMAT_VERSION_KEY
+from chainfill.metastore.manifest import FORMAT_VERSION
+from chainfill.metastore.store import FORMAT_VERSION_KEY, STORE_ID_KEY
 from chainfill.metastore.stored_config import CONFIG_KEY, WrongSecretError, decode_config, read_definitions
 from chainfill.model.config.loader import parse_config
 from chainfill.runtime.errors import ChainfillError
@@ -88,7 +89,7 @@ async def test_upgrade_keeps_the_urls_that_format_3_used(config_steps, store, fi
 
 
 async def test_first_release_keeps_its_sources_on_all_nodes_under_a_new_secret(tmp_path):
-    copy_fixture(1, tmp_path)
+    copy_fixture("store_format_1", tmp_path)
     text = (tmp_path / "chainfill.toml").read_text().replace("PROVIDER_URL", "https://a.invalid")
     async with create_metadata_store(get_embedded_locations(tmp_path / "data").metadata) as store:
         await store.transact({}, {LEGACY_DIGEST_PREFIX + "node1": bytes(32)})
@@ -115,8 +116,27 @@ async def test_migration_of_the_config_fences_the_first_release(store):
     assert (await acquire_leadership(store, "a", "url")).term == 8
 
 
+async def test_first_start_on_an_earlier_format_ends_the_processes_of_its_release(config_steps, store):
+    """They exit when the store id changes, and refuse the format at their restart."""
+    await config_steps.run_steps("start: A; apply: A B; start: A B; upgrade")
+    await store.transact({}, {FORMAT_VERSION_KEY: b"3"})
+    old_store_id = await store.get(STORE_ID_KEY)
+    worker_wait = asyncio.create_task(wait_for_config_migration(store))
+    assert not (await asyncio.wait([worker_wait], timeout=0.1))[0]
+
+    await config_steps.run_steps("start: A B")
+
+    await asyncio.wait_for(worker_wait, 30)
+    assert await store.get(FORMAT_VERSION_KEY) == b"%d" % FORMAT_VERSION
+    assert (store_id := await store.get(STORE_ID_KEY)) != old_store_id
+    # The new id is not taken for a restore, after which an edit of an applied config would be ignored.
+    await config_steps.run_steps("start: A B C")
+    assert (await config_steps.read_stored_config()).chains == parse_notation("A B C").chains
+    assert await store.get(STORE_ID_KEY) == store_id
+
+
 async def test_prune_refuses_a_store_whose_config_is_not_migrated(tmp_path):
-    copy_fixture(1, tmp_path)
+    copy_fixture("store_format_1", tmp_path)
     async with create_metadata_store(get_embedded_locations(tmp_path / "data").metadata) as store:
         with pytest.raises(ChainfillError, match="Restart it with this version"):
             await _prune_events(store, is_confirmed=True, waits=False, deletes_inherited=False)

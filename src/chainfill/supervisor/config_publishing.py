@@ -5,6 +5,7 @@ import dataclasses
 import logging
 from collections.abc import Sequence
 
+from chainfill.metastore.connect import READABLE_FORMAT_VERSIONS
 from chainfill.metastore.election import LEADER_KEY, encode_resignation
 from chainfill.metastore.legacy_config import (
     LEGACY_CONFIG_KEY,
@@ -27,6 +28,7 @@ from chainfill.metastore.store import (
     STORE_ID_KEY,
     MetadataStore,
     MetadataUnavailableError,
+    create_store_id,
     get_key_range,
     get_prefix_range,
 )
@@ -113,23 +115,34 @@ async def _try_publish_file(store: MetadataStore, node: StartingNode) -> bool:
         if changes := "; ".join(describe_changes(old_chains, stored.chains)):
             message = f"The edits in the file of {node.names[0]} changed the stored config ({changes})."
 
-    start = NodeStart(file, store_id, stored.applied_time)
-    puts = {NODE_START_PREFIX + name: encrypt_value(key, start) for name in node.names}
+    upgrade_conditions, upgrade_puts = await _plan_format_upgrade(store)
+    start = NodeStart(file, upgrade_puts.get(STORE_ID_KEY, store_id), stored.applied_time)
+    items |= upgrade_conditions
+    puts = upgrade_puts | {NODE_START_PREFIX + name: encrypt_value(key, start) for name in node.names}
     if stored != current:
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.
         puts[CONFIG_KEY] = await build_config_value(store, key, stored)
-    elif previous and previous.chains == file and not items[RESTORED_CONFIG_KEY]:
+    elif previous and previous.chains == file and not (items[RESTORED_CONFIG_KEY] or upgrade_puts):
         # A full disk is no reason to stop, since the outdated record only prevents a fast-forward.
         with contextlib.suppress(MetadataUnavailableError):
             return previous == start or await store.transact(items, puts, obsolete_ranges)
         return True
-    if await store.get(FORMAT_VERSION_KEY) == b"1":
-        # 0.1.0 would go on without its config, and accept an `apply` that this release never reads.
-        items |= {FORMAT_VERSION_KEY: b"1", LEADER_KEY: await store.get(LEADER_KEY)}
-        puts |= {
-            FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION,
-            LEADER_KEY: encode_resignation(items[LEADER_KEY]),
-        }
     if (is_written := await store.transact(items, puts, obsolete_ranges)) and message is not None:
         logger.warning("%s", message)
     return is_written
+
+
+async def _plan_format_upgrade(store: MetadataStore) -> tuple[dict[str, bytes | None], dict[str, bytes]]:
+    """Return the conditions and puts that take the store over from an earlier format, if it has one.
+
+    The resignation fences that release's leader. The new store id ends the processes of format 3, which then
+    refuse the format. Left running, its API would serve a frozen state and answer newer cursors with 500.
+    """
+    if (version := await store.get(FORMAT_VERSION_KEY)) not in READABLE_FORMAT_VERSIONS[:-1]:
+        return {}, {}
+    leader = await store.get(LEADER_KEY)
+    return {FORMAT_VERSION_KEY: version, LEADER_KEY: leader}, {
+        FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION,
+        LEADER_KEY: encode_resignation(leader),
+        STORE_ID_KEY: create_store_id(),
+    }

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from chainfill.metastore.connect import RESTORING
+from chainfill.metastore.connect import READABLE_FORMAT_VERSIONS, RESTORING
 from chainfill.metastore.election import (
     ELECTION_PREFIX,
     RENEWAL_TIMEOUT_SECONDS,
@@ -45,10 +45,10 @@ async def wait_for_compatible_leader(store: MetadataStore, secret: str) -> None:
 
 
 async def wait_for_config_migration(store: MetadataStore) -> None:
-    """A migration fences the coordinators of 0.1.0, so a node that cannot lead leaves it to one that can."""
+    """A migration fences the earlier release, so a node that cannot lead leaves it to one that can."""
     waiter = Waiter()
-    while await store.get(FORMAT_VERSION_KEY) == b"1":
-        await waiter.sleep("The store is of chainfill 0.1.0. This node waits for an upgraded coordinator.")
+    while await store.get(FORMAT_VERSION_KEY) in READABLE_FORMAT_VERSIONS[:-1]:
+        await waiter.sleep("The store has an earlier format. This node waits for an upgraded coordinator.")
 
 
 async def check_secret(store: MetadataStore, secret: str, can_lead: bool) -> None:
