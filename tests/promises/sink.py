@@ -54,6 +54,8 @@ def read_table(connection, identifier, watermark, from_block):
 
 def read_views(connection, chain):
     views = {}
+    if not connection.execute("SELECT to_regclass('chainfill.views') AS name").fetchone()["name"]:
+        return views  # The sink creates that table with the first view.
     for view in connection.execute("SELECT * FROM chainfill.views WHERE chain = %s", [chain]).fetchall():
         rows = connection.execute(SQL("SELECT * FROM {}").format(Identifier(chain, view["table_name"])))
         groups = sorted(
