@@ -44,3 +44,12 @@ That is two failed members of three. The configuration is unchanged, so `--allow
 So either order has a state in which the loss of B ends the quorum. Adding A' as a learner first would shorten it from the catch-up to one round trip, but not remove it, and etcd refuses two members with one peer URL.
 Leaving that state without B takes `--force-new-cluster` or a forged log, which [lose commits](bug-lost-peer-blocks-rejoins.md). Starting B's replacement, with an empty disk, recovers. Five peers have no such state.
 `test_majority_recovers_if_a_machine_was_lost_during_the_replacement_of_another` stays an expected failure.
+
+## The cases of a restart
+
+| Event | What happens |
+|---|---|
+| An etcd member restarts while the others have a quorum | It verifies the Raft leader's database, discards its disk, joins as a learner, and votes once it has caught up. So an old or empty disk does no harm. |
+| The same with three peers, if it kept its data directory, not a copy of it, and its machine has not rebooted | A removal would leave two voters, which are both needed. So the member keeps its id, the Raft leadership moves, and it copies the leader's data as a voter. The quorum survives the loss of another machine meanwhile. Never run two clones of a virtual machine's memory: both would vote under that id. |
+| The same, while another of four or more peers is lost in the middle of its own rejoin | It keeps its id too, since a second removal would let a minority commit. |
+| A member was left running while the others were restored | The restored members refuse it. It is restarted within seconds, and joins as a learner. |

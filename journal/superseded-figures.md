@@ -260,3 +260,51 @@ A run without faults takes 4 s to elect a leader, 7 s more to reach the steady r
 1.3 s for the lookup. At that rate a machine spends 2.6 cores on workers, 1.7 on its simulator, 0.6 on storage and 1.1 on tunnels and the rest, and the leader 0.9 of a core.
 
 A second run with faults, with the faster failover of commit 95e0e84, had saved all but the stalled range after 54 s. It was not verified.
+
+## Segments and their lookups, before the key-ordered copies
+
+One core of a shared AMD EPYC virtual machine that was under other load, on the simulator's `full` profile.
+
+`python benchmarks/segment_format.py`, six seeds:
+
+| | |
+|---|---|
+| Encode, index and checksum | 184 to 369 ns per log |
+| Verify and decode | 90 to 147 ns per log |
+| Size with indexes, in segments of 262,144 rows, estimated from 40 chunks of the chain | 58.9 to 60.6 bytes per log |
+
+Of 58.8 bytes, log data takes 22.9, transaction hashes 14.8, the dictionary 6.6, references to it 7.1, the
+index 3.5 and block hashes 1.3. Hashes cannot be compressed, so sparse chains cost more: 56 bytes on the
+`dense` profile and 97 on `sparse`. Smaller segments do too, since they repeat more of the dictionary.
+
+`python benchmarks/lookups.py DIRECTORY --events 80000000`: 499 segments on a local disk, pages of 100
+events, without HTTP. Merging the indexes took 63 ns of CPU per event.
+
+| Lookup | p50, ms | p99, ms |
+|---|---|---|
+| Latest events | 0.14 | 1.4 |
+| A page anywhere in history | 0.36 | 1.2 |
+| Transaction hash | 0.18 | 1.3 |
+| Missing transaction hash | 0.06 | 0.37 |
+| Polling a pool | 0.11 | 1.6 |
+| Pool, drawn by activity | 1.0 | 3.7 |
+| Pool, drawn uniformly from the active ones | 1.9 | 4.5 |
+| Wallet, drawn by activity | 2.4 | 13 |
+| Wallet in an argument that the ABI does not index | 5.6 | 24 |
+| Rare event | 2.8 | 3.6 |
+| Pool and event, where 5 of 500 pages ended at the budget | 4.3 | 30 |
+
+A full scan decodes 6.8 million rows per CPU-second.
+
+## Queries against databases, with 311ec84
+
+| | chainfill | chainfill 311ec84 | PostgreSQL 17.10 | ClickHouse 26.12 (chdb) |
+|---|---:|---:|---:|---:|
+| Latest 50 events of a pool, drawn uniformly | 0.50 (0.42-0.58) | 3.5 (3.1-4.1) | **0.23** (0.19-0.24) | 7.4 (7.4-8.8) |
+| The same, drawn by activity | 0.53 (0.53-0.65) | 2.6 (2.1-3.6) | **0.24** (0.22-0.28) | 10 (7.8-11) |
+| Transaction hash | 0.80 (0.68-0.87) | 1.1 (1.0-1.2) | **0.11** (0.09-0.12) | 5.6 (5.1-5.7) |
+| Daily volume of a pool, drawn uniformly | 23 (15-26) | 212 (139-223) | **0.21** (0.18-0.25) | 7.9 (7.6-8.4) |
+| The same, drawn by activity | 236 (231-363) | 404 (360-534) | 31 (21-41) | **12** (11-16) |
+| Top ten pools by volume | 5,040 (3,990-5,440) | 13,800 (9,440-15,000) | 20,400 (19,600-21,400) | **1,560** (1,530-1,680) |
+
+Of 14 other queries, 11 took about half the time of 311ec84. Those on the table `events` and on the busiest pool gained about a sixth, and the latest ten swaps nothing.

@@ -173,7 +173,7 @@ def run_node(
     port: Annotated[
         int | None,
         typer.Option(
-            help="Port of the API. Internal ports are up to 140 above it.",
+            help="Port of the API. Internal ports are 20 to 180 above it, and more with --coordinators.",
             show_default=f"its PORT in --peers, or {DEFAULT_PORT}",
         ),
     ] = None,
