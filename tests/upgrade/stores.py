@@ -100,7 +100,9 @@ class DatabaseCopy:
 def verify_saved_blocks(indexer, chain, finalized_block):
     """The provider is down, so the events can only come from the store."""
     chain.post("provider", outage="http")
-    indexer.start().wait_for_watermark(finalized_block)
+    indexer.start()
+    for index in range(len(indexer.api_urls)):
+        indexer.wait_for_status(bool, f"the status of node {index}", node_index=index)
     verify_ranges(indexer.get_clients(), [chain], [(0, finalized_block)] * len(indexer.api_urls))
     chain.post("provider", outage="none")
 
