@@ -12,6 +12,9 @@ from chainfill.model.config.model import FactoryRule
 from chainfill.model.matching import Matcher
 from chainfill.rpc.log_filter import LogFilter, collect_topics, pack_addresses
 
+MAX_OPTIONAL_ADDRESS_COUNT = 200_000
+"""No request can hold a longer list, and each task would have a copy of it."""
+
 Contracts = bytes | tuple[FactoryRule, int]
 """An address, or the children that a rule announces through a block."""
 
@@ -40,9 +43,11 @@ class SourceFilter:
     def arguments(self) -> ArgumentFilter:
         return self.events[0].argument_filter
 
-    def build_log_filter(self, matcher: Matcher) -> LogFilter:
-        addresses = None if self.address_count is None else self.get_addresses(matcher)
-        return LogFilter(self.topics, addresses, self.arguments)
+    def build_log_filter(self, matcher: Matcher, requires_address: bool = False) -> LogFilter:
+        """Return a filter for a superset of the logs."""
+        count = self.address_count
+        has_list = count is not None and (count <= MAX_OPTIONAL_ADDRESS_COUNT or requires_address)
+        return LogFilter(self.topics, self.get_addresses(matcher) if has_list else None, self.arguments)
 
     def get_addresses(self, matcher: Matcher) -> NDArray[np.uint8]:
         if not self.address_count:

@@ -15,7 +15,6 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import xxhash
-from numpy.typing import NDArray
 
 from chainfill.metastore.config_changes import list_shared_events
 from chainfill.metastore.coverage import BlockSet, select_sources
@@ -87,6 +86,7 @@ class EventCounter:
         self._matcher = children.create_matcher(self._parts)
         self._cache_path = cache_directory / f"{definition.key}.{self._parts.version}.counts"
         self._record_counts: dict[int, EventCount] = {}
+        self._sealed_overlaps: dict[tuple[str, str], bool] = {}
         self._snapshot: Snapshot | None = None
         self._task: asyncio.Task[EventCount] | None = None
 
@@ -174,22 +174,26 @@ class EventCounter:
             for right in select_sources(self._parts, second.part_mask):
                 if list_shared_events(left, right):
                     await self._load_children(snapshot)
-                    if self._share_contracts(left, right):
+                    if await self._share_contracts(left, right):
                         return True
         return False
 
-    def _list_contracts(self, source: Source) -> NDArray[np.uint8]:
-        declared = np.frombuffer(b"".join(source.addresses), np.uint8).reshape(-1, 20)
-        children = self._matcher.child_sets.get(source.fingerprint, ChildSet())
-        return np.concatenate([declared, children.get_addresses(source.end_block)])
-
-    def _share_contracts(self, first: Source, second: Source) -> bool:
+    async def _share_contracts(self, first: Source, second: Source) -> bool:
         if first.matches_any_address or second.matches_any_address:
             return True
-        smaller, larger = sorted(map(self._list_contracts, (first, second)), key=len)
-        contract_set = ChildSet()
-        contract_set.add(smaller, np.zeros(len(smaller), np.int64))
-        return bool((contract_set.get_creation_blocks(larger) >= 0).any())
+        if not set(first.addresses).isdisjoint(second.addresses):
+            return True
+        left, right = (self._matcher.child_sets.get(item.fingerprint, ChildSet()) for item in (first, second))
+        for source, own, other in (first, left, right), (second, right, left):
+            declared = np.frombuffer(b"".join(source.addresses), np.uint8).reshape(-1, 20)
+            for addresses in declared, own.get_tail().address:
+                if len(other) and (other.get_creation_blocks(addresses) >= 0).any():
+                    return True
+        if not (left.sealed.chunks and right.sealed.chunks):
+            return False
+        if (key := (left.sealed.key, right.sealed.key)) not in self._sealed_overlaps:
+            self._sealed_overlaps[key] = await asyncio.to_thread(left.sealed.has_common_child, right.sealed)
+        return self._sealed_overlaps[key]
 
     async def _load_children(self, snapshot: Snapshot) -> None:
         """They are those of `snapshot` only until the next await."""

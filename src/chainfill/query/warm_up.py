@@ -11,6 +11,7 @@ from chainfill.model.config.model import ChainDefinition, FactoryRule, Source
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.columns import ROW_COLUMNS
 from chainfill.model.matching import ChildSet, Matcher
+from chainfill.model.matching.sealed_children import warm_up_sealed_children
 from chainfill.query.filters import build_event_filter
 from chainfill.query.scan.row_filter import filter_logs
 from chainfill.storage.format.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSION
@@ -99,6 +100,7 @@ WARM_UP_STEPS: Steps = (
     _warm_up_indexes,
     warm_up_merging,
     warm_up_matching,
+    warm_up_sealed_children,
 )
 
 

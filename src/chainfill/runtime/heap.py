@@ -6,6 +6,8 @@ import resource
 
 TRIM_RESIDENT_BYTES = 432 << 20
 """Leaves room under a worker's 512 MiB for what it allocates until the next check."""
+LIBRARY_BYTES = 192 << 20
+"""Shared pages beyond this size are the machine's child sets, which count for no single process."""
 TRIM_INTERVAL_BYTES = 4 << 20
 COLLECTION_INTERVAL_BYTES = 512 << 20
 """Python schedules its full collections by object count, and a few objects in a cycle can hold megabytes."""
@@ -55,6 +57,7 @@ class Heap:
         if (
             self._libc is not None
             and resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10 > self._max_resident_bytes
-            and self._process.memory_info().rss > self._max_resident_bytes
         ):
-            self._libc.malloc_trim(0)
+            memory = self._process.memory_info()
+            if memory.rss - max(memory.shared - LIBRARY_BYTES, 0) > self._max_resident_bytes:
+                self._libc.malloc_trim(0)

@@ -12,6 +12,7 @@ from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
 from chainfill.model.logs import LogBatch
 from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
 from chainfill.runtime.fairness.fair_queue import FairQueue
+from chainfill.runtime.shared_memory import SharedMemory
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
 from chainfill.storage.damage_monitor import DamageMonitor
@@ -82,6 +83,7 @@ class BlobStore:
         self._fills_for_scans = serves_scans and objects.is_bucket
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
+        self.shared_memory = SharedMemory(cache_directory / "memory")
         self.fills = CacheFills(objects, self.cache)
         self.damage = DamageMonitor(objects)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)

@@ -25,7 +25,9 @@ class ChainView:
         self._progress = asyncio.Condition()
 
     def apply_update(self, update: ChainUpdate) -> None:
-        self.definitions.update((definition.version, definition) for definition in update.definitions)
+        for definition in update.definitions:
+            self.definitions[definition.version] = definition
+            self.children.add_definition(definition)
         self.object_namespace = update.object_namespace
         self.object_generation = update.object_generation
         if (ancestor := update.ancestor_block) is not None:
@@ -62,25 +64,14 @@ class ChainView:
     async def load_children(self, handle_error: Callable[[ObjectStoreError], Awaitable[None]]) -> None:
         """Load the records that the leader sends, until cancelled."""
         while await self._has_unloaded.wait():
+            self._has_unloaded.clear()
             # Every failure is reported, since the repair of one record may need the children of another.
-            loads = [self._load_record(record, self.children.branch_epoch) for record in self._unloaded]
-            errors = list(filter(None, await asyncio.gather(*loads)))
-            self._unloaded = [
-                record for record in self._unloaded if not self.children.coverage.contains(record)
-            ]
-            if not self._unloaded:
-                self._has_unloaded.clear()
+            errors = await self.children.load(self._unloaded)
+            self._unloaded = [record for record in self._unloaded if not self.children.has_loaded(record)]
             async with self._progress:
                 self._progress.notify_all()
             for error in errors:
                 await handle_error(error)
             if errors:
                 await asyncio.sleep(RETRY_SECONDS)
-
-    async def _load_record(self, record: ManifestEntry, branch_epoch: int) -> ObjectStoreError | None:
-        try:
-            if branch_epoch == self.children.branch_epoch:
-                await self.children.load([record])
-        except ObjectStoreError as error:
-            return error
-        return None
+                self._has_unloaded.set()

@@ -6,6 +6,7 @@ from chainfill.ingest.sources.get_logs.density_forecast import ForecastErrors
 from chainfill.ingest.sources.portal.parser import parse_lines
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.logs.batch import MIN_LAZY_ROW_COUNT, LogBatch
+from chainfill.model.matching.sealed_children import warm_up_sealed_children
 from chainfill.model.matching.topic_classes import TopicClassifier
 from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
 from chainfill.rpc.hash_links import HashLinks
@@ -61,6 +62,7 @@ WARM_UP_STEPS: Steps = (
     _warm_up_encoding,
     warm_up_merging,
     warm_up_matching,
+    warm_up_sealed_children,
     _warm_up_forecast,
     _warm_up_validation,
     _warm_up_summaries,

@@ -98,7 +98,7 @@ def _view_table(table: AddressTable) -> TableView:
 
 
 @inline_subroutine
-def _hash_address(table: TableView, address: int) -> int:
+def hash_address(table: TableView, address: int) -> int:
     """Return 63 bits: the low ones select the slot, and bits 31 and up fill the slot's high bits."""
     total = 0
     for word in range(_WORD_COUNT):
@@ -109,24 +109,28 @@ def _hash_address(table: TableView, address: int) -> int:
 
 
 @inline_subroutine
+def has_equal_addresses(left: int, right: int) -> bool:
+    difference = load64(left) ^ load64(right) | load64(left + 8) ^ load64(right + 8)
+    return not difference | load32(left + 16) ^ load32(right + 16)
+
+
+@inline_subroutine
 def _probe_slots(table: TableView, address: int, address_hash: int) -> int:
     """Return the index of the slot with the bytes at `address`, or of the empty one where they belong."""
     _, slots, addresses, _, mask = table
     index = address_hash & mask
     while load32(slots + 4 * index) != 0:
         content = load32(slots + 4 * index)
-        if content ^ address_hash >> 31 <= mask:
-            entry = addresses + 20 * ((content & mask) - 1)
-            difference = load64(entry) ^ load64(address) | load64(entry + 8) ^ load64(address + 8)
-            if not difference | load32(entry + 16) ^ load32(address + 16):
-                break
+        entry = addresses + 20 * ((content & mask) - 1)
+        if content ^ address_hash >> 31 <= mask and has_equal_addresses(entry, address):
+            break
         index = index + 1 & mask
     return index
 
 
 @inline_subroutine
 def _hash_row(table: AddressTable, addresses: AddressWords, row: int) -> int:
-    return _hash_address(_view_table(table), get_address(addresses) + 20 * row)
+    return hash_address(_view_table(table), get_address(addresses) + 20 * row)
 
 
 @inline_subroutine
@@ -154,7 +158,7 @@ def find_row_values(
     for start in range(0, count, _CHUNK_SIZE):
         stop = min(start + _CHUNK_SIZE, count)
         for index in range(start, stop):
-            address_hash = _hash_address(table, addresses + 20 * load64(rows + 8 * index))
+            address_hash = hash_address(table, addresses + 20 * load64(rows + 8 * index))
             store64(output + 8 * index, address_hash)
             prefetch(slots + 4 * (address_hash & mask))
         for index in range(start, stop):

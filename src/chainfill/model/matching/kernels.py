@@ -12,12 +12,13 @@ from chainfill.model.logs.gather import (
 )
 from chainfill.model.matching.address_table import ABSENT, TABLE_DESCRIPTOR_SIZE, find_row_values, read_table
 from chainfill.model.matching.event_table import find_event_sources
+from chainfill.model.matching.sealed_children import SEALED_WORK_LENGTH, find_sealed_values
 from chainfill.runtime.jit import kernel, subroutine
 from chainfill.runtime.memory import get_address, load8, load64, store8, store64
 
 CHUNK_ROWS = 512
 """Each pass over a chunk finds the results of the previous pass in the first-level cache."""
-WORK_LENGTH = 3 * CHUNK_ROWS
+WORK_LENGTH = 3 * CHUNK_ROWS + SEALED_WORK_LENGTH
 
 
 @kernel
@@ -34,7 +35,7 @@ def match_sources(
     """Set `output` to the sources in `source_mask` that each row matches. Masks are signed here.
 
     `block_ranges` has the bit, the first block and the last block of each source. `lookups` has a mask of
-    sources and the descriptor of an address table: first of the declared addresses, then of each child set.
+    sources and a descriptor like `ChildSet`'s: first of the declared addresses, then of each child set.
     """
     descriptor, candidates = get_address(logs), get_address(work)
     rows, values = candidates + 8 * CHUNK_ROWS, candidates + 16 * CHUNK_ROWS
@@ -51,7 +52,7 @@ def match_sources(
         _apply_block_ranges(get_address(block_ranges), len(block_ranges), blocks, row_count, candidates)
         for row in range(row_count):
             store64(matches + 8 * row, load64(candidates + 8 * row) & any_address_mask)
-        for offset in range(0, len(lookups), 8 + TABLE_DESCRIPTOR_SIZE):
+        for offset in range(0, len(lookups), 16 + TABLE_DESCRIPTOR_SIZE):
             mask, count = load64(get_address(lookups) + offset), 0
             for row in range(row_count):
                 store64(rows + 8 * count, row)
@@ -64,6 +65,8 @@ def match_sources(
                 ABSENT if offset else 0,
                 values,
             )
+            sealed = load64(get_address(lookups) + offset + 8 + TABLE_DESCRIPTOR_SIZE)
+            find_sealed_values(sealed, addresses, rows, count, values, values + 8 * CHUNK_ROWS)
             for index in range(count):
                 row, value = load64(rows + 8 * index), load64(values + 8 * index)
                 if offset:

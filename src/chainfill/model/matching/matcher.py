@@ -57,7 +57,9 @@ class Matcher:
         self._seen_counts = SeenTopicCounts(self._events, sources)
         self._declared_addresses = _build_address_table(sources)
         declared_mask = sum(1 << index for index, source in enumerate(sources) if source.addresses)
-        self._declared_lookup = _pack_mask(declared_mask) + describe_table(self._declared_addresses)
+        self._declared_lookup = (
+            _pack_mask(declared_mask) + describe_table(self._declared_addresses) + bytes(8)
+        )
         self._child_sources = [
             (1 << index, source.fingerprint) for index, source in enumerate(sources) if source.factories
         ]

@@ -92,6 +92,10 @@ class SampleReader:
     def max_range(self) -> int | None:
         return min(filter(None, (reader.max_range for reader in self._readers)), default=None)
 
+    @property
+    def requires_address(self) -> bool:
+        return any(reader.client.limits.requires_address for reader in self._readers)
+
     def _take_reader(self) -> WitnessReader:
         self._turn += 1
         return self._readers[self._turn % len(self._readers)]

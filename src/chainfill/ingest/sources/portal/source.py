@@ -27,6 +27,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.headers import ZERO_HASH, BlockHeader
+from chainfill.rpc.log_filter import LogFilter
 from chainfill.storage.blob_store import gather_or_cancel
 
 PROGRESS_SECONDS = 40.0
@@ -80,6 +81,7 @@ class PortalSource:
             matcher, source_mask, self._pending_discovery_mask, last_block, creation_only
         )
         self._filters = [item.build_log_filter(matcher) for item in items]
+        self._source_filters = items
         self._source_bits = [1 << item.source_index for item in items]
         self._counts = PortalCounts()
         self._error: PortalError | None = None
@@ -216,6 +218,11 @@ class PortalSource:
         block_hash = header.hash if header.number == last_block else None
         return FetchedRange(rows.slice_blocks(blocks.start, last_block), blocks.start, last_block, block_hash)
 
+    def _get_sample_filter(self, index: int) -> LogFilter:
+        if self._filters[index].addresses is None and self._samples.requires_address:
+            return self._source_filters[index].build_log_filter(self._matcher, requires_address=True)
+        return self._filters[index]
+
     async def _check_samples(self, rows: LogBatch, blocks: range) -> None:
         start_time = time.monotonic()
         log_blocks = [rows.block_number[rows.source_mask & np.uint64(bit) != 0] for bit in self._source_bits]
@@ -224,7 +231,7 @@ class PortalSource:
             return
         answers = await gather_or_cancel(
             self._samples.check_window(
-                self._filters[index],
+                self._get_sample_filter(index),
                 window[: self._access.max_range],
                 rows,
                 partial(self._select_rows, self._source_bits[index]),

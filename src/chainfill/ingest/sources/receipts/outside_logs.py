@@ -1,6 +1,6 @@
 """Reads the logs of system transactions, which `eth_getLogs` serves although no root commits to them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -30,7 +30,13 @@ class QueriedLogs(NamedTuple):
 class OutsideLogReader:
     """Reads from one endpoint. The verified logs are witnesses: a response that lacks one is not used."""
 
-    def __init__(self, client: EndpointClient, log_filter: LogFilter) -> None:
+    def __init__(
+        self,
+        client: EndpointClient,
+        log_filter: LogFilter,
+        build_listed_filter: Callable[[], LogFilter] | None = None,
+    ) -> None:
+        self._build_listed_filter = build_listed_filter
         self._client = client
         self._filter = log_filter
         self._max_range: int | None = None
@@ -59,6 +65,8 @@ class OutsideLogReader:
 
     def _list_filters(self) -> list[LogFilter]:
         limits, log_filter = self._client.limits, self._filter
+        if limits.requires_address and self._build_listed_filter is not None:
+            log_filter = self._build_listed_filter()
         if log_filter.address_count > limits.max_addresses and not limits.requires_address:
             log_filter = LogFilter(log_filter.topics, None, log_filter.arguments)
         return log_filter.partition(limits)

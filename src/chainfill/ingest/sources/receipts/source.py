@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import AsyncGenerator, Sequence
+from functools import cache
 
 import numpy as np
 from msgspec import Struct
@@ -68,15 +69,20 @@ class ReceiptsSource:
         self._pending_discovery_mask = pending_discovery_mask & source_mask
         self._first_block = self._next_block = self._next_window_block = first_block
         self._bytes_per_block = 0.0
-        filters = [
-            item.build_log_filter(matcher)
-            for item in build_source_filters(
-                matcher, source_mask, self._pending_discovery_mask, last_block, creation_only
-            )
-        ]
+        items = build_source_filters(
+            matcher, source_mask, self._pending_discovery_mask, last_block, creation_only
+        )
+        filters = [item.build_log_filter(matcher) for item in items]
+
+        @cache
+        def build_listed_filter() -> LogFilter:
+            return unite_filters([item.build_log_filter(matcher, requires_address=True) for item in items])
+
         self._topic_filter = LogFilter(unite_filters(filters).topics, None) if creation_only else None
         self._links = LinkCheck(client, first_block)
-        self._reader = WindowReader(client, filters, self._select_rows, required_level, first_block)
+        self._reader = WindowReader(
+            client, filters, self._select_rows, required_level, first_block, build_listed_filter
+        )
 
     def __aiter__(self) -> AsyncGenerator[FetchedRange, None]:
         return self._fetch_ranges()

@@ -69,14 +69,18 @@ class WindowReader:
         select_rows: Callable[[LogBatch], LogBatch],
         required_level: AssuranceLevel | None,
         priority: int,
+        build_listed_filter: Callable[[], LogFilter] | None = None,
     ) -> None:
+        """`build_listed_filter` returns the union of `filters` with the long address lists that they omit."""
         self._client = client
         self._filters = filters
         self._select_rows = select_rows
         self._required_level = required_level
         indexes = range(len(client.chain.endpoints))
         self._clients = [client.select_endpoint(index, priority) for index in indexes]
-        self._outside_readers = [OutsideLogReader(item, unite_filters(filters)) for item in self._clients]
+        self._outside_readers = [
+            OutsideLogReader(item, unite_filters(filters), build_listed_filter) for item in self._clients
+        ]
         self._failure_times = [-math.inf for _ in indexes]
 
     @property
