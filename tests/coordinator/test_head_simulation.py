@@ -253,6 +253,23 @@ def test_hanging_endpoint_delays_a_new_term_by_at_most_a_block(was_hanging):
     assert all(simulation.readable_ticks[2:])
 
 
+def test_endpoint_stays_silent_across_short_terms_until_it_answers():
+    simulation = Simulation(Scenario([[0], [0]], 1), seed=1)
+    simulation.run(5, has_faults=False)
+    simulation.endpoints[0].is_hanging = True
+    simulation.run(10, has_faults=False)
+    for _ in range(3):
+        simulation.fail_over()
+        simulation.run(3, has_faults=False)
+    simulation.run(10, has_faults=False)
+    assert all(simulation.readable_ticks[2:])
+
+    simulation.endpoints[0].is_hanging = False
+    simulation.run(25, has_faults=False)
+    simulation.fail_over()
+    assert all(source.is_awaited for source in simulation.leader.follower.sources)
+
+
 def test_catch_up_behind_a_provider_that_is_barely_faster_than_the_chain_becomes_readable():
     """A block costs two calls, so 5 blocks a second leave 4 calls for the polls and the catch-up.
 

@@ -129,6 +129,11 @@ class BlockTree:
         hashes: dict[int, bytes] = {}
         block, linked_block = head, head.number
         gap = marked = None
+        # Each choice of a catch-up walks its whole backlog, where only the parents need a look-up.
+        if not self._fork_marks:
+            tip_block, get_parent = stored.blocks[-1].number, self._parents.get
+            while block.number > tip_block and (parent := get_parent(block)) is not None:
+                hashes[block.number], block = block.hash, parent
         while block != marked:
             if (mark := self._fork_marks.get(block)) is not None:
                 marked, is_low = mark[0], False

@@ -81,7 +81,8 @@ class HeadFollower:
         self._is_dispute_inherited = state.first_disputed_block < MAX_BLOCK
         silent_labels = state.head_report.silent_endpoints if state.head_report else ()
         for source in self.sources:
-            source.is_awaited = source.label not in silent_labels
+            source.is_silent = source.label in silent_labels
+            source.is_awaited = not source.is_silent
             if (tip := state.tip) is not None:
                 header = BlockHeader(tip.number, tip.hash, b"", 0)
                 source.heads[tip.hash] = ShownHead(header, source, now, now, is_assumed=True)

@@ -79,7 +79,7 @@ class HeadSource:
     is_awaited: bool = True
     """Its first poll of this term has neither failed nor ended."""
     is_silent: bool = False
-    """Its last poll has failed, or hangs."""
+    """Its last poll has failed, or hangs. That poll may be of an earlier term."""
     is_sampling: bool = False
     """After a time without responses, several requests look for the backends behind the URL."""
     ready_time: float = -math.inf
