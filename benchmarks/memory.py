@@ -8,6 +8,10 @@ and --simulator-url instead, and an API key in CHAINFILL_API_KEY.
 A client polls, looks up, subscribes and runs SQL meanwhile. A process is level if its median private memory
 in the last quarter of the run is within 5% or 8 MiB of that in the third. No process may restart, and the
 events must match the ground truth at the end.
+
+With --hour-seconds, the hourly garbage collections and sweeps come that often, and so does a burst of blocks
+that goes to the workers as after a downtime. It then also prints the store's size and the times
+of a lookup and of a restart.
 """
 
 import argparse
@@ -35,6 +39,7 @@ from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 from chainfill.testbed.verification import split_blocks, verify_ranges
 from chainfill.testbed.waiting import wait_until
+from tests.promises.deployment import PLANTED_BUGS_DIRECTORY, REPOSITORY_DIRECTORY
 
 SAMPLE_SECONDS = 5
 READ_SECONDS = 0.25
@@ -42,6 +47,7 @@ READS_PER_QUERY = 40
 MAX_GROWTH_SHARE = 0.05
 MAX_GROWTH_MIB = 8
 MAX_RESIDENT_MIB = 512
+BURST_BLOCKS = 1_000
 
 
 class Sample(NamedTuple):
@@ -60,6 +66,7 @@ def parse_options():
     add("--block-seconds", type=float, default=0.02)
     add("--events-per-block", type=int, default=50)
     add("--mode", choices=["run", "cluster"], default="cluster")
+    add("--hour-seconds", type=float)
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
     add("--csv", type=Path, default=Path(os.devnull), help="write the samples to this file")
     add("--data-dir", type=Path, help="of this machine's node in a running cluster")
@@ -81,6 +88,47 @@ def sample_processes(data_directory, block_count):
             name, memory = names.get(process.pid) or next(owners, "orphan"), process.memory_info()
             sizes = (round(size / 2**20, 1) for size in (memory.rss, memory.rss - memory.shared))
             yield Sample(block_count, name, process.pid, *sizes)
+
+
+def measure_store(data_directory, api):
+    """Return figures by name. Files are counted on all nodes, and the metadata is the largest copy."""
+    paths = [path for path in data_directory.rglob("*") if "cache" not in path.parts]
+    objects = [path for path in paths if path.suffix in (".parquet", ".children")]
+    databases = [path for path in paths if path.name == "db" or path.suffix == ".sqlite"]
+    address, times = api.get("events", to_block="finalized", limit=1)["events"][0]["address"], []
+    for _ in range(9):
+        start_time = time.perf_counter()
+        api.get("events", address=address, to_block="finalized", order="desc", limit=20)
+        times.append(time.perf_counter() - start_time)
+    return {
+        "metadata MiB": max(path.stat().st_size for path in databases) / 2**20,
+        "object files": len(objects),
+        "directories": sum(path.is_dir() for path in paths),
+        "lookup ms": 1_000 * statistics.median(times),
+    }
+
+
+def run_compressed_hours(options, api, chain, figures, stop):
+    while not stop.wait(options.hour_seconds):
+        with contextlib.suppress(HttpError, OSError):
+            figures.append(measure_store(options.data_dir, api))
+        chain.run_action("mine", blocks=BURST_BLOCKS)
+
+
+def print_store_table(figures):
+    print(f"{'store':<24}{'':>14}   median of {len(figures)} hours, by quarter")
+    quarters = [figures[len(figures) * index // 4 : len(figures) * (index + 1) // 4] for index in range(4)]
+    for name in figures[0]:
+        medians = (statistics.median(item[name] for item in items) for items in quarters if items)
+        print(f"{name:<24}{'':>14}   " + " ".join(f"{value:6.1f}" for value in medians))
+
+
+def time_restart(indexer):
+    indexer.stop()
+    start_time = time.monotonic()
+    indexer.start()
+    wait_until(lambda: indexer.api.get_if_available("events", to_block="finalized", limit=1), "a lookup")
+    return time.monotonic() - start_time
 
 
 def send_reads(api, outcomes):
@@ -150,6 +198,7 @@ def print_table(samples, block_count):
 
 
 def run_benchmark(options, stack):
+    indexer = None
     if options.data_dir is None:
         print(f"seed {options.seed}")
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chainfill-benchmark-")))
@@ -159,12 +208,24 @@ def run_benchmark(options, stack):
         }
         simulator = stack.enter_context(Simulator(directory, "small,reorgs", settings, seed=options.seed))
         indexer = Indexer(simulator.config_path, directory, options.mode, 3, arguments=["--api-processes=1"])
+        if options.hour_seconds:
+            names = "COLLECTION_INTERVAL_SECONDS", "SWEEP_INTERVAL_SECONDS"
+            indexer.environment |= dict.fromkeys(names, str(options.hour_seconds))
+            indexer.environment["PYTHONPATH"] = f"{PLANTED_BUGS_DIRECTORY}{os.pathsep}{REPOSITORY_DIRECTORY}"
         stack.enter_context(indexer).start()
         options.data_dir, options.api_url = indexer.data_directory, indexer.api_urls[0]
         options.simulator_url = simulator.url
     chain = SimulatorClient(options.simulator_url)
     api = ApiClient(options.api_url, chain.chain, os.environ.get("CHAINFILL_API_KEY"))
+    figures, stop = [], threading.Event()
+    if indexer and options.hour_seconds:
+        arguments = options, api, chain, figures, stop
+        threading.Thread(target=run_compressed_hours, args=arguments, daemon=True).start()
     failures = print_table(collect_samples(options, api), options.blocks)
+    stop.set()
+    if figures:
+        print_store_table(figures)
+        print(f"after a restart, a lookup is answered in {time_restart(indexer):.1f} s")
     last_block = api.get("events", to_block="finalized", limit=1)["to_block"]
     event_count = verify_ranges([api], [chain], split_blocks(0, last_block, 16), 1)
     print(f"{event_count} events match the ground truth, after {chain.get_status()['reorg_count']} reorgs")

@@ -2,6 +2,7 @@
 
 Python imports `sitecustomize` at start-up. PLANTED_BUG names some of this module's functions.
 COLLECTION_INTERVAL_SECONDS replaces the hour that garbage collection waits, so that a run sees it delete.
+SWEEP_INTERVAL_SECONDS does the same for the sweeps of compaction.
 `mock.patch` raises on a name that no longer exists, and the marker file is then not created.
 """
 
@@ -132,6 +133,8 @@ def join_first_transaction():
 # The sandboxed SQL processes start without these variables.
 if interval := os.environ.get("COLLECTION_INTERVAL_SECONDS"):
     replace("chainfill.metastore.object_keys.MAX_SNAPSHOT_AGE_SECONDS", float(interval))
+if interval := os.environ.get("SWEEP_INTERVAL_SECONDS"):
+    replace("chainfill.coordinator.maintenance.compaction.SWEEP_INTERVAL_SECONDS", float(interval))
 for bug_name in os.environ.get("PLANTED_BUG", "").split():
     globals()[bug_name]()
 if marker_path := os.environ.get("PLANTED_BUG_MARKER"):
