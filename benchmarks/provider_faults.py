@@ -242,15 +242,17 @@ class CampaignRun:
         return "right", ""
 
 
-def run_scenario(seed, scenario, options):
+def run_scenario(seed, scenario, options, simulator_type=Simulator, indexer_type=Indexer):
     arguments = ["--endpoint=default"] * scenario.endpoint_count
     start_time = time.monotonic()
     with (
         tempfile.TemporaryDirectory(prefix="chainfill-faults-") as name,
-        Simulator(
+        simulator_type(
             Path(name), scenario.profile, scenario.settings, seed=seed, arguments=arguments
         ) as simulator,
-        Indexer(simulator.config_path, Path(name), worker_count=1, executable=options.executable) as indexer,
+        indexer_type(
+            simulator.config_path, Path(name), worker_count=1, executable=options.executable
+        ) as indexer,
     ):
         run = CampaignRun(scenario, indexer, simulator.chain, options.timeout)
         try:
@@ -261,7 +263,7 @@ def run_scenario(seed, scenario, options):
             outcome, detail = "failed", repr(error)
         indexer.kill()
         counters = simulator.chain.get("counters")
-        if options.output_directory is not None and outcome not in ACCEPTED_OUTCOMES:
+        if options.output_directory is not None and (outcome not in ACCEPTED_OUTCOMES or options.runs == 1):
             report = asdict(scenario) | {"outcome": outcome, "detail": detail, "counters": counters}
             Path(name, "scenario.json").write_text(json.dumps(report))
             ignore = shutil.ignore_patterns("data")
@@ -331,8 +333,8 @@ def parse_options():
     return parser.parse_args()
 
 
-def main():
-    options = parse_options()
+def draw_scenarios(options):
+    """Return them by seed."""
     seeds = range(options.seed, options.seed + options.runs)
     print(f"seeds {seeds[0]} to {seeds[-1]}", flush=True)
     scenarios = [draw_scenario(seed, options.kinds, options.sudden_share) for seed in seeds]
@@ -350,11 +352,21 @@ def main():
         scenario.settings["chain.receipts_root"] = "synthetic"
     for scenario in scenarios if options.block_check_rate else ():
         scenario.block_check_rate = options.block_check_rate
-    compile_kernels("run", options.executable)
-    with ProcessPoolExecutor(options.jobs) as executor:
-        results = list(executor.map(partial(run_scenario, options=options), seeds, scenarios))
+    return dict(zip(seeds, scenarios, strict=True))
+
+
+def finish_campaign(results):
     print_summary(results)
     sys.exit(any(result.outcome not in ACCEPTED_OUTCOMES for result in results))
+
+
+def main():
+    options = parse_options()
+    scenarios = draw_scenarios(options)
+    compile_kernels("run", options.executable)
+    with ProcessPoolExecutor(options.jobs) as executor:
+        results = list(executor.map(partial(run_scenario, options=options), scenarios, scenarios.values()))
+    finish_campaign(results)
 
 
 if __name__ == "__main__":

@@ -49,9 +49,13 @@ def install_clock():
     thread_clock.read_runnable_seconds = time.thread_time
 
 
+def create_loop():
+    return asyncio.SelectorEventLoop(_Selector())
+
+
 def run_in_virtual_time(coroutine):
     """The remaining tasks are abandoned, so the process must exit afterwards."""
-    return asyncio.SelectorEventLoop(_Selector()).run_until_complete(coroutine)
+    return create_loop().run_until_complete(coroutine)
 
 
 @contextlib.asynccontextmanager
