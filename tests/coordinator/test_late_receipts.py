@@ -35,9 +35,15 @@ class EndpointPair:
         return [None if is_missing else SimpleNamespace(hash=numbers[0])]
 
     async def read_logs(self, request, index):
-        await asyncio.sleep(0.01 + index * self.get_remaining_delay(request.headers[0].number))
+        lacks_receipts = index == 0 or request.skips_receipts
+        await asyncio.sleep(0.01 + (not lacks_receipts) * self.get_remaining_delay(request.headers[0].number))
         logs = "altered" if self.is_altered and index == 0 else "true"
-        return HeadLogs(logs, needed_receipts=True, lacks_receipts=index == 0)
+        return HeadLogs(
+            logs,
+            needed_receipts=True,
+            lacks_receipts=lacks_receipts,
+            has_skipped_receipts=request.skips_receipts,
+        )
 
     def read_block(self, delay):
         """Return the result and the seconds until it arrived."""
@@ -54,15 +60,24 @@ class EndpointPair:
 def pair(request, monkeypatch):
     pair = EndpointPair(request.param)
     monkeypatch.setattr(fallback, "time", SimpleNamespace(monotonic=pair.loop.time))
-    monkeypatch.setattr(fallback, "have_equal_rows", str.__eq__)
+    monkeypatch.setattr(fallback, "contains_logs", str.__eq__)
     return pair
 
 
 @pytest.mark.parametrize("delay", [4, 8, 25])
-def test_persistently_late_endpoint_delays_few_blocks(pair, delay):
+def test_log_that_is_altered_beside_a_persistently_late_endpoint_is_not_returned(pair, delay):
+    for _ in range(20):
+        pair.read_block(delay)
+    pair.is_altered = True
+    assert pair.read_block(delay)[0].logs == "true"
+
+
+@pytest.mark.parametrize("delay", [4, 8, 25])
+@pytest.mark.parametrize("pair", [False], indirect=True)
+def test_persistently_late_receipts_delay_few_blocks(pair, delay):
     waits = [pair.read_block(delay)[1] for _ in range(300)][10:]
     assert max(waits) < 3
-    assert sum(seconds > 0.1 for seconds in waits) < 0.1 * len(waits)
+    assert sum(seconds > 0.5 for seconds in waits) < 0.1 * len(waits)
 
 
 def test_occasionally_late_endpoint_is_always_awaited(pair):

@@ -26,6 +26,11 @@ def subtract_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
     return logs.take(match_logs(logs, other) < 0)
 
 
+def contains_logs(logs: LogBatch, other: LogBatch) -> bool:
+    """Return whether `logs` has every row of `other`, at any position."""
+    return bool((match_logs(other, logs) >= 0).all())
+
+
 def find_renumbered(logs: LogBatch, other: LogBatch, matches: NDArray[np.int64]) -> NDArray[np.int64]:
     """Return the rows of `logs` that have another position in `other`. `matches` is from `match_logs`."""
     rows = np.flatnonzero(matches >= 0)

@@ -2,23 +2,35 @@
 
 from dataclasses import replace
 
+from tests.scenarios.chain import ZERO_HASH
 from tests.scenarios.faults import (
     INTERNAL_ERROR,
     NO_RECEIPTS,
+    Alter,
     Delay,
+    Omit,
     Reply,
     Route,
     Since,
     Stage,
     When,
 )
-from tests.scenarios.scenario import EXACT, WITH_ROOT, Endpoint
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, Endpoint
 from tests.scenarios.table.common import LATE_BLOCK, until_block
 from tests.scenarios.table.head import ALTERED_NEW_LOGS, FAST_CHAIN, LONG_CHAIN, OWN_CHAIN, follow
 
 
-def trail_by(block_count, route):
-    return Reply(None, route, lambda call: call.head_block - block_count < call.block < 318)
+def trail_by(block_count, route, end_block=318):
+    return Reply(None, route, lambda call: call.head_block - block_count < call.block < end_block)
+
+
+def is_late_log(log, _):
+    """Its block arrives after 50 s of late receipts."""
+    return (log.block, log.index) == (325, 1)
+
+
+LATE_ALTERATION = Alter(is_late_log, {"data": ZERO_HASH}, Route.DATA)
+MEDIUM_CHAIN = replace(LONG_CHAIN, last_block=330, own=[*range(1, 331)] * 3)
 
 
 LATE_RECEIPTS = {
@@ -41,6 +53,29 @@ ROWS = [
         for name, faults in LATE_RECEIPTS.items()
         for endpoints in [([NO_RECEIPTS, ALTERED_NEW_LOGS], [Since(Stage.HEAD, *faults)])]
         for order, (first, second) in (("second", endpoints), ("first", endpoints[::-1]))
+    ),
+    *(
+        follow(
+            f"log_is_{name}",
+            expected,
+            [NO_RECEIPTS, fault],
+            MEDIUM_CHAIN,
+            other_endpoints=[Endpoint(Delay(0.05, Route.BLOCKS), Since(Stage.HEAD, other_fault))],
+            variants=WITH_ROOT,
+            timeout_seconds=90,
+        )
+        for name, expected, fault, other_fault in (
+            ("altered_after_late_receipts", EXACT, LATE_ALTERATION, trail_by(4, Route.RECEIPTS, 328)),
+            ("altered_after_late_headers", EXACT, LATE_ALTERATION, trail_by(4, Route.BLOCKS, 328)),
+            ("altered_beside_hanging_receipts", STALLED, LATE_ALTERATION, Delay(1_000, Route.RECEIPTS)),
+            ("omitted_and_no_endpoint_has_receipts", EXACT, Omit(is_late_log), NO_RECEIPTS),
+            (
+                "altered_while_the_other_endpoint_is_down",
+                RECHECKED,
+                LATE_ALTERATION,
+                until_block(330, Delay(1_000, Route.BLOCKS)),
+            ),
+        )
     ),
     follow(
         "both_endpoints_alter_logs_and_one_has_late_receipts",

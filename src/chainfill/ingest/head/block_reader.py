@@ -140,7 +140,7 @@ class BlockReader:
     async def _gather_evidence(self, read: BlockRead) -> None:
         request = read.request
         may_degrade = request.required_level < AssuranceLevel.PROVEN and not request.waits_for_receipts
-        read.is_slow = may_degrade and self._pace.is_suspended(read.start_time)
+        read.is_slow = may_degrade and (request.skips_receipts or self._pace.is_suspended(read.start_time))
         candidates = read.add_blocks([item for item in request.headers if self._may_have_logs(item, read)])
         if read.is_slow:
             last_read = (self._evidence.read_log_index(item, request.log_filter) for item in candidates[-1:])

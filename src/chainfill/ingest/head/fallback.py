@@ -1,9 +1,14 @@
 """Chooses among the endpoints for a read of new blocks.
 
-The other endpoints join a read that is slow, whose logs are rejected, or that has no receipts. A result
-without receipts is used only once every other endpoint has none either, is silent, or has failed to supply
-them for `PROOF_WAIT_SECONDS`. An endpoint whose receipts are always late, and have never differed from the
-results that waited for them, gets only `TRIAL_SECONDS`: longer waits would refuse the head for good.
+The other endpoints join a read that is slow, whose logs are rejected, or that has no receipts. Rules for a
+result without receipts:
+
+- It waits for the logs of every other endpoint, unless that one is silent, or has had `PROOF_WAIT_SECONDS`.
+- It also waits that long for their receipts. If all logs agree, receipts that are persistently late get only
+  `TRIAL_SECONDS`, since longer waits would refuse the head for good.
+- If the logs differ, receipts decide. Where no endpoint has any, only a result with all of the logs is used.
+
+See journal/proving-new-blocks.md.
 """
 
 import asyncio
@@ -16,9 +21,9 @@ from typing import Any
 
 from chainfill.ingest.head.reads import HeadLogs, HeadRequest
 from chainfill.ingest.head.receipt_pace import PROOF_WAIT_SECONDS
-from chainfill.model.logs.content import have_equal_rows
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RejectedLogsError, RpcError
+from chainfill.rpc.log_comparison import contains_logs
 from chainfill.runtime.tasks import discard_task
 
 LIVE_DELAY_SECONDS = 1.0
@@ -46,35 +51,46 @@ ReadLogs = Callable[[HeadRequest, int], Coroutine[Any, Any, HeadLogs]]
 
 
 @dataclass
-class _ReceiptsBackoff:
-    """No read waits for the receipts of an endpoint that has just failed to supply any."""
-
+class _Backoff:
     seconds: float = 0.0
     end_time: float = -math.inf
-    absent_block: float = math.inf
-    """The endpoint was silent or lagged at this block, so the backoff ends when it is back at the head."""
-    late_seconds: float = 0.0
-    has_refuted_logs: bool = False
 
-    @property
-    def is_persistently_late(self) -> bool:
-        return self.late_seconds >= MAX_LATE_SECONDS and not self.has_refuted_logs
-
-    def record_receipts(self, waited_seconds: float, refutes_logs: bool) -> None:
-        self.seconds, self.end_time, self.absent_block = 0.0, -math.inf, math.inf
-        self.has_refuted_logs |= refutes_logs
-        change = waited_seconds if waited_seconds > TRIAL_SECONDS else -TRIAL_SECONDS
-        self.late_seconds = min(max(0.0, self.late_seconds + change), MAX_LATE_SECONDS)
-
-    def record_failure(self, now: float, waited_seconds: float = 0, absent_block: float = math.inf) -> None:
-        self.absent_block = absent_block
+    def record_failure(self, now: float, waited_seconds: float = 0) -> None:
         if now >= self.end_time:
             self.seconds = min(max(2 * self.seconds, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS)
             self.end_time = now + self.seconds
         self.end_time = max(self.end_time, now + waited_seconds / MAX_WAIT_SHARE)
 
+
+@dataclass
+class _EndpointHistory:
+    """No read waits for the logs or the receipts of an endpoint that has just failed to supply them."""
+
+    logs: _Backoff = field(default_factory=_Backoff)
+    receipts: _Backoff = field(default_factory=_Backoff)
+    absent_block: float = math.inf
+    """The endpoint was silent or lagged at this block, so `logs` ends when it is back at the head."""
+    late_seconds: float = 0.0
+    has_refuted_logs: bool = False
+
+    def record_logs(self) -> None:
+        self.logs, self.absent_block = _Backoff(), math.inf
+
+    def record_receipts(self, waited_seconds: float, refutes_logs: bool) -> None:
+        self.receipts = _Backoff()
+        self.has_refuted_logs |= refutes_logs
+        change = waited_seconds if waited_seconds > TRIAL_SECONDS else -TRIAL_SECONDS
+        self.late_seconds = min(max(0.0, self.late_seconds + change), MAX_LATE_SECONDS)
+
+    def get_receipts_timeout(self, now: float) -> float:
+        """For a block whose logs agree on all endpoints."""
+        if now < self.receipts.end_time:
+            return 0.0
+        is_persistently_late = self.late_seconds >= MAX_LATE_SECONDS and not self.has_refuted_logs
+        return TRIAL_SECONDS if is_persistently_late else PROOF_WAIT_SECONDS
+
     def is_awaited(self, head_block: int, first_block: int, now: float) -> bool:
-        return now >= self.end_time or head_block >= max(self.absent_block + 1, first_block - 1)
+        return now >= self.logs.end_time or head_block >= max(self.absent_block + 1, first_block - 1)
 
 
 @dataclass
@@ -83,6 +99,8 @@ class _Race:
     request: HeadRequest
     reads: dict[int, asyncio.Task[HeadLogs]] = field(default_factory=dict)
     """Those whose result is not known yet."""
+    queries: dict[int, asyncio.Task[HeadLogs]] = field(default_factory=dict)
+    """Reads without receipts, of the endpoints whose `reads` are slow."""
     is_urgent: asyncio.Event = field(default_factory=asyncio.Event)
     """The other endpoints start at once, since the first will not supply receipts."""
     unverified: dict[int, HeadLogs] = field(default_factory=dict)
@@ -90,6 +108,14 @@ class _Race:
     """When the first of them arrived."""
     rejection: RejectedLogsError | None = None
     rejected_indexes: set[int] = field(default_factory=set)
+    has_conflict: bool = False
+    """The logs of `unverified` differ."""
+
+    def differs_from(self, result: HeadLogs) -> bool:
+        return not all(
+            len(other.logs) == len(result.logs) and contains_logs(other.logs, result.logs)
+            for other in self.unverified.values()
+        )
 
 
 class HeadFallback:
@@ -97,14 +123,14 @@ class HeadFallback:
         self._clients = clients
         self._read_logs = read_logs
         self._overtaken_indexes: set[int] = set()
-        self._backoffs = [_ReceiptsBackoff() for _ in clients]
+        self._histories = [_EndpointHistory() for _ in clients]
 
     async def fetch_logs(self, request: HeadRequest, endpoint_index: int) -> HeadLogs:
         """Return the logs of `endpoint_index`, or of a better endpoint that has the blocks."""
         if len(self._clients) == 1:
             return await self._read_logs(request, endpoint_index)
-        race = _Race(endpoint_index, request)
-        if self._backoffs[endpoint_index].seconds and self._list_awaited(race):
+        race, history = _Race(endpoint_index, request), self._histories[endpoint_index]
+        if (history.logs.seconds or history.receipts.seconds) and self._list_awaited(race) - {endpoint_index}:
             race.is_urgent.set()
         first_read = race.reads[endpoint_index] = asyncio.create_task(
             self._read_logs(request, endpoint_index)
@@ -118,7 +144,7 @@ class HeadFallback:
                 self._overtaken_indexes.discard(endpoint_index)
             else:
                 self._overtaken_indexes.add(endpoint_index)
-            for task in race.reads.values():
+            for task in *race.reads.values(), *race.queries.values():
                 discard_task(task)
 
     async def _wait_for_first_result(self, race: _Race) -> HeadLogs | None:
@@ -137,94 +163,129 @@ class HeadFallback:
         return None
 
     async def _wait_for_receipts(self, race: _Race) -> HeadLogs:
-        """Return a result with receipts, or the first without once no endpoint is awaited."""
+        """Return a result with receipts, or one without once no endpoint is awaited."""
         watches: dict[int, asyncio.Task[None]] = {}
         try:
             while True:
                 self._repeat_reads(race)
-                awaited = self._list_awaited(race) & race.reads.keys()
-                for index in awaited - watches.keys():
+                for index in self._list_awaited(race) & race.reads.keys() - watches.keys():
                     watches[index] = asyncio.create_task(self._watch_endpoint(race, index))
-                if not (running := [watches[index] for index in awaited if not watches[index].done()]):
-                    return next(iter(race.unverified.values()))
-                await _wait_for_any([*race.reads.values(), *running])
+                    race.queries[index] = asyncio.create_task(self._query_logs(race, index))
+                running = [
+                    task
+                    for index, task in watches.items()
+                    if not task.done() and self._is_pending(race, index)
+                ]
+                if not running:
+                    return self._choose_unverified_result(race)
+                await _wait_for_any([*race.reads.values(), *race.queries.values(), *running], PROBE_SECONDS)
                 if result := self._collect_results(race):
                     return result
         finally:
             for task in watches.values():
                 discard_task(task)
 
+    def _is_pending(self, race: _Race, index: int) -> bool:
+        """Tell whether the block still needs the logs or the receipts of the endpoint."""
+        now = time.monotonic()
+        may_wait = now < race.wait_start_time + self._histories[index].get_receipts_timeout(now)
+        return index in race.reads and (index not in race.unverified or race.has_conflict or may_wait)
+
+    def _choose_unverified_result(self, race: _Race) -> HeadLogs:
+        """Raises `RejectedLogsError` if the results differ, and receipts or no rule would decide."""
+        late_indexes, now = race.reads.keys() & race.unverified.keys(), time.monotonic()
+        results = list(race.unverified.values())
+        largest = max(results, key=lambda result: len(result.logs))
+        if race.has_conflict and (
+            late_indexes or not all(contains_logs(largest.logs, result.logs) for result in results)
+        ):
+            labels = " and ".join(self._clients[index].endpoint.label for index in sorted(race.unverified))
+            headers = race.request.headers
+            raise RejectedLogsError(
+                f"{labels} have different logs in blocks {headers[0].number}-{headers[-1].number}, and no"
+                " receipts decide. Remove the wrong endpoint from rpc_urls"
+            )
+        for history in (self._histories[index] for index in late_indexes):
+            if history.get_receipts_timeout(now):
+                history.receipts.record_failure(now, now - race.wait_start_time)
+        return largest
+
     def _collect_results(self, race: _Race) -> HeadLogs | None:
         """Return a finished read that has receipts."""
-        for index in [index for index, task in race.reads.items() if task.done()]:
-            try:
-                result = race.reads.pop(index).result()
-            except RpcError as error:
-                if isinstance(error, RejectedLogsError):
-                    race.rejection = error
-                elif not (race.unverified or race.rejection):
-                    raise
-                if index == race.endpoint_index:
-                    race.rejected_indexes.add(index)
-                continue
-            if not result.lacks_receipts:
-                if result.needed_receipts:
-                    refutes_logs = not all(
-                        have_equal_rows(result.logs, other.logs) for other in race.unverified.values()
-                    )
-                    waited_seconds = max(0.0, time.monotonic() - race.wait_start_time)
-                    self._backoffs[index].record_receipts(waited_seconds, refutes_logs)
-                return result
-            race.unverified[index] = result
-            race.wait_start_time = min(race.wait_start_time, time.monotonic())
-            if not result.has_skipped_receipts:
-                self._backoffs[index].record_failure(time.monotonic())
+        for tasks in race.queries, race.reads:
+            for index in [index for index, task in tasks.items() if task.done()]:
+                try:
+                    result = tasks.pop(index).result()
+                except RpcError as error:
+                    if isinstance(error, RejectedLogsError):
+                        race.rejection = error
+                    elif not (race.unverified or race.rejection):
+                        raise
+                    if index == race.endpoint_index and tasks is race.reads:
+                        race.rejected_indexes.add(index)
+                    continue
+                self._record_result(race, index, result)
+                if not result.lacks_receipts:
+                    return result
         return None
+
+    def _record_result(self, race: _Race, index: int, result: HeadLogs) -> None:
+        history, now = self._histories[index], time.monotonic()
+        history.record_logs()
+        if result.lacks_receipts:
+            race.unverified[index] = result
+            race.has_conflict = race.differs_from(result)
+            race.wait_start_time = min(race.wait_start_time, now)
+            if not result.has_skipped_receipts:
+                history.receipts.record_failure(now)
+        elif result.needed_receipts:
+            history.record_receipts(max(0.0, now - race.wait_start_time), race.differs_from(result))
 
     def _repeat_reads(self, race: _Race) -> None:
         """Receipts may only trail their header, and skipped ones decide between results that differ."""
-        request, results = race.request, list(race.unverified.values())
+        request = replace(race.request, waits_for_receipts=True) if race.has_conflict else race.request
         indexes, race.rejected_indexes = race.rejected_indexes, set()
-        if not all(have_equal_rows(result.logs, results[0].logs) for result in results[1:]):
-            request = replace(request, waits_for_receipts=True)
-            for index, result in race.unverified.items():
-                if result.has_skipped_receipts:
-                    indexes.add(index)
-                    result.has_skipped_receipts = False
+        for index, result in race.unverified.items() if race.has_conflict else ():
+            if result.has_skipped_receipts and index not in race.reads:
+                indexes.add(index)
+                result.has_skipped_receipts = False
         for index in indexes:
             race.reads[index] = asyncio.create_task(self._hedge_read(race, request, index))
 
+    async def _query_logs(self, race: _Race, index: int) -> HeadLogs:
+        """The delay saves the calls if the endpoint's whole read is prompt."""
+        await asyncio.sleep(SHORT_DELAY_SECONDS + ROUND_TRIPS_PER_READ * self._clients[index].latency)
+        return await self._hedge_read(race, replace(race.request, skips_receipts=True), index)
+
     async def _watch_endpoint(self, race: _Race, index: int) -> None:
-        """Return once the endpoint is silent, or has had its time to supply its receipts."""
-        client, backoff, last = self._clients[index], self._backoffs[index], race.request.headers[-1]
-        is_still_absent = client.limits.lowest_head <= backoff.absent_block < math.inf
+        """Return once the endpoint is silent, or has had `PROOF_WAIT_SECONDS`."""
+        client, history, last = self._clients[index], self._histories[index], race.request.headers[-1]
+        is_still_absent = client.limits.lowest_head <= history.absent_block < math.inf
         timeout = TRIAL_SECONDS if is_still_absent else SILENCE_SECONDS
-        max_seconds = TRIAL_SECONDS if backoff.is_persistently_late else PROOF_WAIT_SECONDS
         start_time, loop = time.monotonic(), asyncio.get_running_loop()
         has_block, silence = False, asyncio.timeout(timeout)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(max_seconds), silence:
+            async with asyncio.timeout(PROOF_WAIT_SECONDS), silence:
                 while True:
                     await asyncio.sleep(PROBE_SECONDS)
                     with contextlib.suppress(RpcError):
                         block_hash = await _fetch_block_hash(client, last.number)
                         has_block = block_hash == last.hash
-                        # One that still lags since its last failure has probably stopped.
-                        if has_block or (block_hash is None and not backoff.seconds):
+                        # One that has not passed the block of its last failure has probably stopped.
+                        if has_block or (block_hash is None and not is_still_absent):
                             silence.reschedule(loop.time() + timeout)
-        now = time.monotonic()
-        if has_block and not silence.expired():
-            backoff.record_failure(now, now - start_time)
-        else:
-            backoff.record_failure(now, absent_block=last.number)
+        if index not in race.unverified:
+            now = time.monotonic()
+            history.logs.record_failure(now, 0 if silence.expired() else now - start_time)
+            history.absent_block = math.inf if has_block and not silence.expired() else last.number
 
     def _list_awaited(self, race: _Race) -> set[int]:
-        """Return the indexes of the endpoints that may supply receipts."""
+        """Return the indexes of the endpoints that may supply logs."""
         first_block, now = race.request.headers[0].number, time.monotonic()
         return {
             index
-            for index, backoff in enumerate(self._backoffs)
-            if backoff.is_awaited(self._clients[index].limits.lowest_head, first_block, now)
+            for index, history in enumerate(self._histories)
+            if history.is_awaited(self._clients[index].limits.lowest_head, first_block, now)
         }
 
     async def _hedge_read(self, race: _Race, request: HeadRequest, other_index: int) -> HeadLogs:

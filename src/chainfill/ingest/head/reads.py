@@ -24,6 +24,8 @@ class HeadRequest:
     max_log_count: float = math.inf
     waits_for_receipts: bool = False
     """However slowly they arrive. No new block waits for this read."""
+    skips_receipts: bool = False
+    """The result is compared with that of another endpoint."""
 
 
 @dataclass

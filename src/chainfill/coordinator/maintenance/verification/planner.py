@@ -465,8 +465,8 @@ class VerificationPlanner:
         row_limit = own_pass.task_row_count if own_pass else 0
         last_block, records = select_records(state, definition, gap.first_block, gap.last_block, row_limit)
         indexes = sorted({endpoint_index, *self._list_settling_endpoints(gap.first_block)})
-        if own_pass is None:  # The watermark waits for it, and an unhealthy endpoint may have returned.
-            indexes = sorted({*indexes, *self._list_endpoints(gap.first_block, gap.first_block, True)})
+        # An unhealthy endpoint may have returned, and no stored log is replaced in its absence.
+        indexes = sorted({*indexes, *self._list_endpoints(gap.first_block, gap.first_block, True)})
         task = VerificationTask(
             id=self._create_id(),
             chain=definition.key,

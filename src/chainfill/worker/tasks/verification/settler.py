@@ -45,6 +45,7 @@ OTHER_ENDPOINT_TIMEOUT = 15.0
 HEADER_CONFIRMATION_COUNT = 8
 OMISSION_CONFIRMATION_COUNT = 3
 TWO_ROOTS = Consistent(False, "the endpoints have different values of its receiptsRoot")
+ABSENT_ENDPOINT_REASON = "the endpoint that has another version of it does not answer"
 EARLIER_READ = Unavailable("only the logs of this read are known")
 
 
@@ -124,7 +125,14 @@ class BlockSettler:
         if isinstance(settled, Undecided):
             return settled
         if not settled.is_proven and settled.endpoint_count < self._task.disputed_blocks.get(number, 0):
-            return Undecided("the endpoint that has another version of it does not answer")
+            return Undecided(ABSENT_ENDPOINT_REASON)
+        # The stored logs may be from the absent endpoint, or from its receipts.
+        if (
+            self._is_other_endpoint_absent(number, routes)
+            and not (is_branch_new or any(isinstance(item.verdict, Proven) for item in readings))
+            and subtract_shown_logs(stored, settled.logs)
+        ):
+            return Undecided(ABSENT_ENDPOINT_REASON, settled.endpoint_count + 1)
         logs, wrong_block = settled.logs, None
         expected = self._stored.select_expected_rows(logs)
         is_changed = any(compare_hashes(*map(self._stored.hash_partitions, (partitions, expected))))
@@ -151,6 +159,13 @@ class BlockSettler:
         matcher = self._stored.matcher
         return build_block_filters(
             matcher, build_source_filters(matcher, -1, 0, last_block, False), client.limits
+        )
+
+    def _is_other_endpoint_absent(self, number: int, routes: Mapping[int, BlockRoutes]) -> bool:
+        """Tell whether only one endpoint has answered, although another has the block."""
+        return len(routes) == 1 and any(
+            index not in routes and limits.history_start <= number
+            for index, limits in self._task.limits.items()
         )
 
     def _limit_time(self, index: int) -> asyncio.Timeout:
