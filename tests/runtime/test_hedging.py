@@ -62,7 +62,6 @@ async def test_hanging_requests_do_not_raise_the_hedge_delay():
             await hedger.run_request(request, lambda: asyncio.sleep(0), lambda _: True)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="The hanging request may have reached an archive")
 async def test_pruning_error_of_a_hedge_ends_the_wait_for_a_hanging_request(monkeypatch):
     async def refuse_header():
         return web.json_response({"id": 1, "error": {"code": 4444, "message": "pruned history unavailable"}})

@@ -162,6 +162,7 @@ class EndpointClient:
                     request,
                     partial(self._repeat_batch, batch, timeout, is_final),
                     lambda reply: reply[1] is Outcome.SUCCESS,
+                    partial(_is_pruned_batch, len(batch)),
                 )
             batch_results, outcome = await request
             if len(batch) > 1 and any(map(_is_batch_response_too_large, batch, batch_results)):
@@ -395,6 +396,10 @@ class EndpointClient:
             return parse_header(result.value, block)
         except RpcError as error:
             raise self.build_error(str(error)) from None
+
+
+def _is_pruned_batch(call_count: int, reply: tuple[list[CallResult], Outcome]) -> bool:
+    return reply[1] is Outcome.PRUNED and len(reply[0]) == call_count
 
 
 def _is_batch_response_too_large(call: Call, result: CallResult) -> bool:

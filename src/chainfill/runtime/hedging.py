@@ -18,6 +18,8 @@ MIN_UNMEASURED_DELAY_SECONDS = 2.0
 """With fewer than `MIN_SAMPLE_COUNT` latencies."""
 MAX_BACKOFF_SECONDS = 1.0
 """Requests that were sent into an outage never answer, so only a new one can find its end."""
+MAX_REFUSAL_COUNT = 3
+"""Fewer would let a fast pruned backend always beat a slow archive behind the same URL."""
 HANG_WEIGHT, MIN_HANG_SHARE = 1 / 32, 0.05
 """One hang alone stays below that share."""
 MIN_HANG_DELAY_SECONDS, HANG_LATENCY_FACTOR = 0.25, 5
@@ -107,18 +109,21 @@ class Hedger:
         request: Coroutine[Any, Any, Result],
         repeat_request: Callable[[], Coroutine[Any, Any, Result]],
         is_success: Callable[[Result], bool],
+        is_refusal: Callable[[Result], bool] = lambda _: False,
     ) -> Result:
-        """Return the result of `request`, or an earlier success of `repeat_request`."""
+        """Return the result of `request`, or an earlier success or repeated refusal of `repeat_request`."""
         results: list[tuple[Result, float]] = []
         attempts, delay = HedgedAttempts(max_count=2), self._get_delay()
+        refusal_count = 0
 
         async def make_attempt(is_hedge: bool) -> None:
-            nonlocal delay
+            nonlocal delay, refusal_count
             delay = max(delay, min(2 * delay, MAX_BACKOFF_SECONDS)) if is_hedge else delay
             attempts.set_hedge_delay(delay)
             start_time = time.monotonic()
             result = await (repeat_request() if is_hedge else request)
-            if is_hedge and not is_success(result):
+            refusal_count += is_refusal(result)
+            if is_hedge and not is_success(result) and refusal_count < MAX_REFUSAL_COUNT:
                 await asyncio.Event().wait()  # Until the next hedge replaces this one.
             results.append((result, time.monotonic() - start_time))
 

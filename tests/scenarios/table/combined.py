@@ -3,12 +3,14 @@
 from tests.scenarios.chain import Chain, Scattered
 from tests.scenarios.faults import (
     Backend,
+    During,
     EditLogs,
     Error,
     Lag,
     Omit,
     Reply,
     Route,
+    Stage,
     cap_range,
     cap_silently,
 )
@@ -32,6 +34,16 @@ ROWS = [
         [cap_range(500), EditLogs(cut_start), cap_silently(256, "partition")],
         Chain(3_000, own=Scattered(0.5)),
         3_000,
+    ),
+    build_row(
+        "outage_during_the_search_for_a_workaround",
+        [
+            Omit(lambda log, call: call.addresses and log.row % 2),
+            During(Stage.BACKFILL, Reply([], Route.RANGE, lambda call: call.blocks[-1] < 19_990), seconds=12),
+        ],
+        Chain(20_000, own=Scattered(10), other=Scattered(10)),
+        10_000,
+        endpoint_options={"max_requests_per_second": 200},
     ),
     build_row(
         "one_topic_for_each_filter_and_empty_responses",

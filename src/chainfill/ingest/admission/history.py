@@ -19,7 +19,7 @@ from chainfill.ingest.admission.missing_history import (
     get_vouched_block,
 )
 from chainfill.ingest.admission.reader import Window, WitnessReader
-from chainfill.ingest.admission.reexamination import examine_contradiction, has_expired
+from chainfill.ingest.admission.reexamination import examine_contradiction, has_expired, replace_block_reads
 from chainfill.ingest.admission.witnesses import (
     GAP_SPACINGS,
     MIN_WITNESS_BLOCK_COUNT,
@@ -73,6 +73,8 @@ async def admit_endpoint(
             report.doubtful_blocks = (0, report.finding.history_start - 1)
         elif expired := [item for item in due_findings if await has_expired(reader, item, blocks.start)]:
             report.expired_findings = tuple(expired)
+        elif replacement := await _replace_finding(reader, due_findings):
+            report.expired_findings, report.finding = replacement[:1], replacement[1]
         else:
             probe = _HistoryProbe(reader, blocks)
             report.finding, report.history = await probe.find_fault(), probe.history
@@ -83,6 +85,16 @@ async def admit_endpoint(
     if (finding := report.finding) is not None and finding.history_start:
         logger.warning("%s lacks history: %s", client.endpoint.label, finding.reason)
     return report
+
+
+async def _replace_finding(
+    reader: WitnessReader, findings: Sequence[Finding]
+) -> tuple[Finding, Finding] | None:
+    """Return the first of `findings` that has a cheaper workaround by now, and the finding with that one."""
+    for finding in findings:
+        if replacement := await replace_block_reads(reader, finding):
+            return finding, replacement
+    return None
 
 
 def _choose_old_windows(blocks: range, width: int) -> list[range]:

@@ -11,7 +11,7 @@ from chainfill.ingest.admission.missing_history import (
 )
 from chainfill.ingest.admission.reader import REPEAT_COUNT, WitnessReader
 from chainfill.ingest.admission.witnesses import Query, build_witness_filter
-from chainfill.ingest.admission.workarounds import QUICK_TRIAL_COUNT, check_shape, has_ceased
+from chainfill.ingest.admission.workarounds import QUICK_TRIAL_COUNT, check_shape, find_workaround, has_ceased
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
@@ -93,6 +93,22 @@ async def has_expired(reader: WitnessReader, finding: Finding, first_needed_bloc
         if not await has_ceased(reader, query, witnesses, allows_noise):
             return False
     return True
+
+
+async def replace_block_reads(reader: WitnessReader, finding: Finding) -> Finding | None:
+    """Return a finding of the same fault whose workaround is a range query. An outage hides all of those."""
+    log, shape = finding.log, finding.shape
+    if log is None or shape is None or finding.workaround is None or not finding.workaround.reads_blocks:
+        return None
+    header = await reader.read_known_header(finding.block_number)
+    if header is None or not (witnesses := await read_witnesses(reader, header, log)):
+        return None
+    blocks = range(finding.first_block, finding.first_block + shape.block_count)
+    query = Query(build_witness_filter(shape, witnesses), blocks)
+    if not (expected := query.select_logs(witnesses)):
+        return None
+    found = await find_workaround(reader, query, expected, expected)
+    return None if found is None or found.is_last_resort or found.workaround is None else found
 
 
 async def read_witnesses(reader: WitnessReader, header: BlockHeader, log: ReferenceLog) -> LogBatch:

@@ -287,7 +287,7 @@ class _Search:
         blocks, number = query.blocks, self._block
         limits = replace(self._reader.client.limits, max_log_count=self._reader.max_log_count)
         first_block, last_block = _find_span(query, logs)
-        if first_block < number < last_block:
+        if is_inner := first_block < number < last_block:
             if self._is_proven or not is_possibly_truncated(len(logs), limits):
                 return is_suspicious_count(len(logs), limits)
             blocks = range((blocks.start + number) // 2, (number + blocks.stop) // 2 + 1)
@@ -297,9 +297,14 @@ class _Search:
                 if number >= last_block
                 else range(blocks.start, first_block + 1)
             )
-        other = await self._request_nonempty_logs(Query(query.log_filter, blocks))
+        narrower = Query(query.log_filter, blocks)
+        if (other := await self._request_nonempty_logs(narrower)) is None:
+            return True
+        first_block, last_block = _find_span(narrower, other)
+        # A backend that lacks an end of the range shows nothing about a cap of inner logs.
+        is_inconclusive = is_inner and not first_block < number < last_block
         return (
-            other is None
+            is_inconclusive
             or len(other) >= len(logs)
             or not self._reader.find_missing_logs(self._expected, other)
         )

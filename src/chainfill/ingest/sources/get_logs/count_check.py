@@ -90,10 +90,17 @@ class _Repetition:
         self._failure_count = 0
         self._partial_counts: set[int] = set()
         """Of the responses that have lacked known logs."""
+        self._halves: list[Excerpt] = []
+        """They replace an excerpt that has more logs than the endpoint returns."""
 
     async def run(self) -> None:
         with self._stall:
-            await self._attempts.run_until(lambda: self._is_confirmed, self._make_attempt)
+            await self._attempts.run_until(self._has_ended, self._make_attempt)
+        for half in self._halves:
+            await _Repetition(self._client, self._check, half).run()
+
+    def _has_ended(self) -> bool:
+        return self._is_confirmed or bool(self._halves)
 
     async def _make_attempt(self, _is_hedge: bool) -> None:
         response, blocks, log_blocks = self._excerpt
@@ -118,7 +125,9 @@ class _Repetition:
                 )
                 self._check.record_response(context, len(logs))
                 self._is_confirmed |= self._compare_logs(context, logs, blocks)
-        if self._is_confirmed:
+        elif result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
+            self._halves = self._excerpt.split()
+        if self._has_ended():
             return
         self._stall.record_failure(context.endpoint, blocks[0], blocks[-1], cause)
         self._failure_count += context.report.outcome not in _TRANSIENT_OUTCOMES
@@ -147,7 +156,7 @@ class _Repetition:
             history.record_incomplete_response(len(logs))
         if logs and len(logs) in self._partial_counts:
             self._client.report(context.permit.endpoint_index, Truncation(len(logs)))
-            raise self._build_error(context, f"it now cuts its responses at {len(logs)} logs")
+            self._halves = self._excerpt.split()
         self._partial_counts.add(len(logs))
         return False
 

@@ -63,6 +63,17 @@ class Excerpt(NamedTuple):
         known_counts = self.log_blocks.searchsorted(numbers, "right") - self.log_blocks.searchsorted(numbers)
         return next(iter(numbers[counts > known_counts].tolist()), None)
 
+    def split(self) -> list["Excerpt"]:
+        """Return two excerpts with about half of the logs each, or none for a single block."""
+        if len(self.blocks) < 2 or not len(self.log_blocks):
+            return []
+        number = max(self.log_blocks.item(len(self.log_blocks) // 2), self.blocks.start + 1)
+        row = self.log_blocks.searchsorted(number)
+        return [
+            Excerpt(self.response, range(self.blocks.start, number), self.log_blocks[:row]),
+            Excerpt(self.response, range(number, self.blocks.stop), self.log_blocks[row:]),
+        ]
+
 
 class _Count(NamedTuple):
     endpoint_index: int

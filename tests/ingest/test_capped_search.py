@@ -1,0 +1,31 @@
+"""The search for a workaround, on an endpoint with a hidden cap and a pruned backend."""
+
+import random
+
+from chainfill.ingest.admission.reader import WitnessReader
+from chainfill.ingest.admission.witnesses import Query
+from chainfill.ingest.admission.workarounds import find_workaround
+from chainfill.rpc.log_filter import UNFILTERED
+from tests.ingest.faulty_node import FaultyNode, get_block
+from tests.rpc.fake_provider import open_client
+
+QUERY = Query(UNFILTERED, range(1, 301))
+HIDDEN_CAP = 100
+
+
+async def test_response_of_a_pruned_backend_does_not_refute_a_cap():
+    node, generator = FaultyNode(1, head_block=400), random.Random(1)
+
+    def corrupt_logs(logs, *_):
+        if generator.random() < 0.5:
+            return [log for log in logs if get_block(log) == get_block(logs[0]) < 150]
+        return logs[: HIDDEN_CAP // 2] + logs[HIDDEN_CAP // 2 :][-HIDDEN_CAP // 2 :]
+
+    async with open_client(node) as (client, _):
+        reader = WitnessReader(client.select_endpoint(0, 0), UNFILTERED)
+        await reader.client.get_tagged_header("latest")
+        witnesses = (await reader.send_query(QUERY)).logs
+        node.corrupt = corrupt_logs
+        for number in sorted(set(witnesses.slice_blocks(150, 160).block_number.tolist()))[:3]:
+            missing = witnesses.slice_blocks(number, number)
+            assert await find_workaround(reader, QUERY, witnesses, missing, is_proven=False) is None
