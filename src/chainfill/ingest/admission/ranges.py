@@ -8,15 +8,15 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
-from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
 from chainfill.ingest.admission.claims import hold_claim
 from chainfill.ingest.admission.evidence import Defect, Reading, may_have_events
+from chainfill.ingest.admission.gap_evidence import get_gap_evidence
 from chainfill.ingest.admission.log_index import MAX_LAG_SECONDS
 from chainfill.ingest.admission.missing_history import choose_compared_blocks, find_missing_history
-from chainfill.ingest.admission.reader import FIRST_HEADER_STEP, WitnessReader
+from chainfill.ingest.admission.reader import WitnessReader
 from chainfill.ingest.admission.reexamination import read_witnesses
 from chainfill.ingest.admission.shapes import DENSE_WINDOW_COUNT, MAX_WINDOW_LOG_COUNT, ShapeTest, WitnessSet
 from chainfill.ingest.admission.witnesses import (
@@ -34,7 +34,6 @@ from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.findings import AdmissionReport, CheckAllowance, Finding, ReferenceLog
 from chainfill.rpc.endpoints.observations import Omission
 from chainfill.rpc.endpoints.permits import EndpointLimits
-from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
@@ -42,7 +41,6 @@ from chainfill.rpc.validation import MIN_HIDDEN_CAP
 MIN_GAP_SHARE = 0.02
 LONG_GAP_BLOCK_COUNT = 10_000
 MAX_GAP_HEADER_COUNT = 192
-MAX_SHARED_HEADER_COUNT = 4 * MAX_GAP_HEADER_COUNT
 EDGE_BLOCK_COUNT = 32
 CATCH_UP_HEADER_COUNTS = 64, 1_024
 """With and without unfiltered windows."""
@@ -62,10 +60,6 @@ class ServedRange(NamedTuple):
     queries: Sequence[ServedQuery]
     is_at_edge: bool
     """It is the first or one of the last ranges of its task, which may be too short for a random sample."""
-
-
-_gap_headers: WeakKeyDictionary[ChainClient, dict[int, dict[int, BlockHeader]]] = WeakKeyDictionary()
-"""By task, endpoint index and number. The filters of a task stop at about the same block."""
 
 
 class RangeAdmission:
@@ -113,20 +107,13 @@ class RangeAdmission:
                     self._failure_time is None or time.monotonic() - self._failure_time < MAX_LAG_SECONDS
                 )
                 test = _RangeTest(reader, served, plan, self.witnesses, may_wait)
-                shared = _gap_headers.setdefault(self._client, {}).setdefault(endpoint_index, {})
-                reader.headers |= {number: shared[number] for number in plan.gap if number in shared}
-                reader.lacks_blooms = (
-                    bool(plan.gap)
-                    and len(shared) >= FIRST_HEADER_STEP
-                    and not any(header.logs_bloom for header in shared.values())
-                )
+                evidence = get_gap_evidence(self._client, endpoint_index)
+                evidence.prepare_reader(reader, plan.gap)
                 report = await test.run()
-                _share_headers(
-                    shared,
-                    reader,
-                    plan.gap,
-                    is_clean=report.finding is None and not (test.missing_logs or test.lacks_evidence),
-                )
+                if report.finding is None and not (test.missing_logs or test.lacks_evidence):
+                    evidence.add_test(reader, plan.gap, test.readings)
+                else:
+                    evidence.clear()
                 if reader.is_outdated:
                     return False
                 client.report(replace(report, epoch=reader.epoch, check_weight=test.check_weight))
@@ -154,13 +141,6 @@ class RangeAdmission:
             range(first_new_block, served.blocks.stop) if served.is_at_edge else range(0),
             _list_omitted_logs(Query(self._log_filter, served.blocks), served.logs, limits),
         )
-
-
-def _share_headers(shared: dict[int, BlockHeader], reader: WitnessReader, gap: range, is_clean: bool) -> None:
-    """After a failed test the next one reads its own headers, which may come from another backend."""
-    shared |= {number: reader.headers[number] for number in gap if number in reader.headers}
-    for number in list(shared)[: -MAX_SHARED_HEADER_COUNT if is_clean else None]:
-        del shared[number]
 
 
 def _is_distrusted(limits: EndpointLimits) -> bool:
@@ -243,7 +223,7 @@ class _RangeTest:
         self._query = query
         self._witnesses = WitnessSet(reader, served.logs, witnesses)
         self._may_wait = may_wait
-        self._readings: list[Reading] = []
+        self.readings: list[Reading] = []
         overlap = range(
             max(served.blocks.start, query.blocks.start), min(served.blocks.stop, query.blocks.stop)
         )
@@ -293,7 +273,7 @@ class _RangeTest:
     async def _add_blocks(self, numbers: Sequence[int], reads_by_hash: bool = False) -> None:
         headers = [header for header in await self._reader.read_headers(numbers) if header.has_transactions]
         readings = await self._reader.read_blocks(headers, self._served.logs, reads_by_hash)
-        self._readings += readings
+        self.readings += readings
         self._witnesses.add_logs(*(reading.logs for reading in readings))
 
     async def _read_random_sample(self) -> None:
@@ -333,7 +313,7 @@ class _RangeTest:
             for item in await reader.read_headers(edges)
             if may_have_events(item, reader.log_filter)
         ]
-        matches = sorted(set(matches) - {reading.number for reading in self._readings})
+        matches = sorted(set(matches) - {reading.number for reading in self.readings})
         await self._add_blocks(matches[-CATCH_UP_BLOCK_COUNT // (2 if has_scans else 1) :])
 
     async def _read_known_log(self, log: ReferenceLog) -> None:
@@ -362,7 +342,7 @@ class _RangeTest:
 
     async def _check_evidence(self) -> AdmissionReport | None:
         reader, limits = self._reader, self._reader.client.limits
-        for reading in self._readings:
+        for reading in self.readings:
             defects = reading.defects & ~reader.usual_defects & ~Defect.NO_LOGS
             if not defects or (reading.logs and not defects & (Defect.ROOT | Defect.BLOOM)):
                 continue

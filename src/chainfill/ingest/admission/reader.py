@@ -86,6 +86,8 @@ class WitnessReader:
         self._is_scan_failing = False
         self._batch_size = HEADER_BATCH_SIZE
         self.headers: dict[int, BlockHeader] = {}
+        self.proven_blocks: dict[bytes, VerifiedBlock] = {}
+        """By hash. `read_blocks` does not request their receipts again."""
         self.lacks_blooms = False
         """Earlier readers have had no usable bloom in as many headers as a search begins with."""
         self._stall = StallTracker(client.report if is_awaited else lambda _: None)
@@ -316,13 +318,15 @@ class WitnessReader:
         self, headers: Sequence[BlockHeader], served: LogBatch | None = None, reads_by_hash: bool = False
     ) -> list[Reading]:
         """`served` has the response of the widest filter for these blocks. Without it, each is requested."""
-        confirmed = await asyncio.gather(*(self._confirm_by_bloom(header) for header in headers))
+        confirmed = await asyncio.gather(*map(self._confirm_without_receipts, headers))
         unconfirmed = [header for header, block in zip(headers, confirmed, strict=True) if block is None]
         verified = iter(await fetch_verified_blocks(self.client, unconfirmed))
         blocks = [block or next(verified) for block in confirmed]
         return await asyncio.gather(*(self._complete_reading(item, served, reads_by_hash) for item in blocks))
 
-    async def _confirm_by_bloom(self, header: BlockHeader) -> VerifiedBlock | None:
+    async def _confirm_without_receipts(self, header: BlockHeader) -> VerifiedBlock | None:
+        if (block := self.proven_blocks.get(header.hash)) is not None and block.header == header:
+            return block
         is_costly = (header.transaction_count or 0) > MAX_SINGLE_RECEIPTS
         if (
             not (is_costly and header.logs_bloom and self.widest_filter is UNFILTERED)
