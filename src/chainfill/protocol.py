@@ -192,6 +192,8 @@ class TaskStatus(Struct, frozen=True, tag=0):
     topic_counts: dict[int, int] = {}
     """The worker's `TopicCounts.masks` for the chain."""
     portal: PortalReport | None = None
+    call_count: int = 0
+    """Granted to the task's range queries and their checks so far."""
 
     @property
     def is_fetching(self) -> bool:

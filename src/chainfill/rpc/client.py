@@ -58,6 +58,8 @@ class ChainClient:
         self.transport = transport
         self.limits: dict[int, EndpointLimits] = {}
         """By endpoint index, as of its last backfill permit."""
+        self.call_count = 0
+        """Of the permits for log queries."""
         self.hash_links = HashLinks()
         self.get_anchor: Callable[[int, int], Anchor | None] | None = None
         """If set, finalized headers need the anchor that it returns for their endpoint and last block."""
@@ -250,6 +252,7 @@ class ChainClient:
                 self._probe_endpoint(permit, permit.probe_from_block, admit_endpoint)
             )
         self.limits[permit.endpoint_index] = permit.limits
+        self.call_count += permit.call_count * request.is_log_query
         return self._open_context(permit)
 
     def _open_context(self, permit: Permit) -> RequestContext:

@@ -148,6 +148,7 @@ class TaskRunner:
             self._next_block,
             task.last_block,
             row_count=self._row_count,
+            call_count=self._client.call_count,
             scanned_block=self._reported_block,
             topic_counts=dict(self._view.children.topic_counts.masks),
             portal=fetcher.build_report() if isinstance(fetcher, PortalSource) else None,
