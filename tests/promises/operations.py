@@ -335,6 +335,12 @@ class Operator:
             self._require(Promise.COLLECTED, None if has_deleted else "no replaced segment was deleted")
             await self._scenario.wait_for_head()
             await self._scenario.audit_durability(Promise.COLLECTED, clears_caches=True)
+            if not self.recorder.has_failed_audit:
+                # Between two collections, a repair may have replaced each wrongly deleted segment.
+                await self._scenario.wait_for_head()
+                await self._scenario.audit_durability_after_outage(
+                    Promise.COLLECTED, 2 * COLLECTION_INTERVAL_SECONDS
+                )
         await self._audit_copies("garbage collection")
 
     async def wait_for_replicas(self):

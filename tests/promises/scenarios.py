@@ -162,15 +162,29 @@ class Scenario:
 
     async def audit_durability(self, promise=Promise.DURABLE, clears_caches=False):
         """Kill every node, and demand what was reported as saved while the provider is down."""
+        saved_block = self._kill_all_nodes()
+        async with self.chain.hold_outage("http"):
+            await self._restart_and_export(promise, saved_block, clears_caches)
+
+    async def audit_durability_after_outage(self, promise, outage_seconds):
+        """Like `audit_durability`, but no repair replaces what is lost in the last `outage_seconds`."""
+        async with self.chain.hold_outage("http"):
+            await asyncio.sleep(outage_seconds)
+            await self._restart_and_export(promise, self._kill_all_nodes(), clears_caches=True)
+
+    def _kill_all_nodes(self):
+        """Return the last block that was reported as saved."""
         saved_block = self.get_saved_block()
         with self.record_fault("kill node", self.deployment.indexes):
             self.kill_nodes()
-        async with self.chain.hold_outage("http"):
-            for node in self.deployment.nodes:
-                if clears_caches:
-                    node.delete_directory("cache")
-                node.start()
-            await self.recorder.audit_export(promise, saved_block)
+        return saved_block
+
+    async def _restart_and_export(self, promise, saved_block, clears_caches):
+        for node in self.deployment.nodes:
+            if clears_caches:
+                node.delete_directory("cache")
+            node.start()
+        await self.recorder.audit_export(promise, saved_block)
 
     def list_faults(self):
         """Every fault on every role, as (kind, role or direction, target)."""
