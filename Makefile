@@ -5,8 +5,9 @@ PYTHON ?= $(shell for name in python3 python3.15 python3.14 python3.13 python3.1
 VENV ?= .venv
 BIN := $(VENV)/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --constraint constraints.txt
+PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 16 --dist loadgroup
 
-.PHONY: install demo test lint format constraints
+.PHONY: install demo test test-quick lint format constraints
 
 install: $(VENV)/.installed
 
@@ -14,7 +15,10 @@ demo: install
 	$(BIN)/chainfill demo $(ARGS)
 
 test: $(VENV)/.installed-dev
-	$(BIN)/python -m pytest --numprocesses auto --maxprocesses 12 --dist loadgroup $(ARGS)
+	$(PYTEST) $(ARGS)
+
+test-quick: $(VENV)/.installed-dev
+	$(PYTEST) --quick $(ARGS)
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .

@@ -10,9 +10,20 @@ import pytest
 from chainfill.query import warm_up as query_warm_up
 from chainfill.supervisor.plans import get_default_worker_count
 from chainfill.worker import warm_up as worker_warm_up
+from tests.harness.quick_tier import QuickTier
 from tests.harness.testbed import Harness
 
 REAL_DATA_DIRECTORY = Path(__file__).resolve().parents[2] / "shared" / "data"
+
+
+def pytest_addoption(parser):
+    parser.addoption("--quick", action="store_true", help="only tests without processes that are not slow")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "slow: starts a process or takes seconds, so --quick leaves it out")
+    if config.getoption("quick"):
+        config.pluginmanager.register(QuickTier())
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -5,11 +5,11 @@ import pytest
 from tests.promises import scenarios
 from tests.promises.checks import check_history
 from tests.promises.deployment import START_TIMEOUT_SECONDS
+from tests.promises.groups import build_group_mark
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 
-# One cluster at a time, so that a machine with two cores can run them.
-pytestmark = pytest.mark.xdist_group("promises")
+pytestmark = build_group_mark("promise_faults")
 
 HTTP_INTERFACES = {
     *("status", "events", "children", "stream", "rpc"),

@@ -1,13 +1,12 @@
 """Transaction fields, calls and views across a reorg, and the same steps with a planted bug in each."""
 
-import pytest
-
 from tests.promises import scenarios
 from tests.promises.checks import check_history
+from tests.promises.groups import build_group_mark
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 
-pytestmark = pytest.mark.xdist_group("promises")
+pytestmark = build_group_mark("promise_faults")
 
 SETTINGS = {"chain.event_count": 4_000}
 WORKLOAD_OPTIONS = {"seed": 1, "pause_seconds": 0.15, "action_interval": None, "has_derived_data": True}

@@ -5,11 +5,12 @@ import itertools
 import pytest
 
 from tests.promises.checks import check_history
+from tests.promises.groups import build_group_mark
 from tests.promises.operations import OTHER_NETWORKS, STEP_FAULTS, Operator, start_operations
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 
-pytestmark = pytest.mark.xdist_group("promises")
+pytestmark = build_group_mark("promise_operations")
 
 WORKLOAD = Workload(seed=1, pause_seconds=0.15, action_interval=None)
 PLANTED_BUG_WORKLOAD = Workload(
