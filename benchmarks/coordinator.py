@@ -1,279 +1,278 @@
-"""Load a real coordinator and etcd with SIMULATED workers and the metadata of 20 billion events.
+"""Load real coordinators and etcd with the metadata of 20 billion events, from SIMULATED workers.
 
-The workers speak the real protocol, but fetch nothing: their records name event objects that are empty files.
-The child lists are real objects. They first fill most of the store at once, and then take a permit for each
-call at a fixed pace while the leader's CPU time is measured. Last, the leader is paused to time a failover.
+The workers first fill most of the store at once, and then take a permit for each call at a fixed pace while
+the leader's CPU time is measured. The leader is then paused to time a failover. After the backfill, API
+processes are started, and the recheck is measured.
 
-    python benchmarks/coordinator.py --workers 1000 --calls-per-second 2000
+    python -m benchmarks.coordinator --workers 1000 --storage-nodes 150 --calls-per-second 5000
 """
 
 import argparse
 import asyncio
-import math
+import contextlib
+import json
 import multiprocessing
-import signal
+import re
+import socket
 import tempfile
 import time
-from functools import partial
+from dataclasses import replace
 from pathlib import Path
 
-import msgspec
-import numpy as np
 import psutil
 import uvloop
 
+from benchmarks.simulated_cluster import (
+    BLOCK_COUNT,
+    CHAIN_KEY,
+    EVENT_COUNT,
+    EVENTS_PER_CALL,
+    TASKS_PER_WORKER,
+    run_storage_nodes,
+    run_workers,
+)
+from chainfill.api.server import run_api
+from chainfill.metastore.assurance import RECHECKED_MARK
 from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.coordinators import read_table
-from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind, RowCount
-from chainfill.metastore.object_keys import build_object_key
-from chainfill.metastore.operations import FetchContext
 from chainfill.metastore.replica import ChainReplica
-from chainfill.model.matching import Children
-from chainfill.protocol import (
-    AssignTask,
-    ChainUpdate,
-    CommitRequest,
-    Heartbeat,
-    Hello,
-    JoinChain,
-    LoadedChildren,
-    TaskFinished,
-    TaskStatus,
-)
-from chainfill.rpc.endpoints.findings import AdmissionReport, HistoryReport
-from chainfill.rpc.endpoints.permits import ExchangeReport, PermitRequest, ProbeReport, QueryShape
-from chainfill.runtime.tls import ClusterTls
-from chainfill.storage import BlobStore
-from chainfill.storage.object_store.factory import open_object_store
-from chainfill.storage.record_builder import create_id, list_fingerprints
+from chainfill.metastore.storage_nodes import list_storage_nodes
+from chainfill.query.views.config import load_config
+from chainfill.query.warm_up import warm_up
+from chainfill.settings import ProcessSettings
 from chainfill.supervisor.data_directory import read_store_locations
-from chainfill.testbed.indexer import Indexer
+from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.ports import PortRange
+from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.waiting import wait_until
-from chainfill.worker.coordinator_client import LeaderLink
-from chainfill.worker.tasks.sinks import SEGMENT_AGE_SECONDS
 
-BLOCK_COUNT = 200_000_000
-EVENTS_PER_BLOCK = 168
-CHILD_COUNT = 2_000_000
-BLOCKS_PER_CALL = 56
-BLOCKS_PER_RECORD = 1_600
-FILLED_BLOCK_COUNT = 120_000_000
-CALLS_PER_TASK = 48
 RAMP_SECONDS = 15
-TASKS_PER_WORKER = 3
-PROCESS_COUNT = 8
-ETCD_THREADS = {"GOMAXPROCS": "4"}
-"""As under `chainfill node`."""
-CHAIN_KEY = "sim-424242"
-READER_ROLES = ("api", "index")
+FAILOVER_SECONDS = 10
+WORKER_PROCESS_COUNT = 8
+STORAGE_PROCESS_COUNT = 3
+WORKERS_PER_NODE = 7
+METADATA_NODES = ("m0", "m1", "m2")
+API_START_COUNT = 3
+ENVIRONMENT = {"CHAINFILL_SECRET": "a-secret-of-the-coordinator-benchmark"}
 
 
-class SimulatedWorker:
-    def __init__(self, name, store, tls_context, blobs, directories, call_seconds, call_counts):
-        """`directories` are those of the storage nodes' copies, by disk id."""
-        self.directories = directories
-        self.name, self.blobs, self.call_seconds, self.call_counts = name, blobs, call_seconds, call_counts
-        self.link = LeaderLink(store, tls_context, Hello(name, "simulated"), self)
-        self.definition = self.namespace = None
-        self.tasks, self.frontiers = {}, {}
+def run_coroutine(function, *arguments):
+    uvloop.run(function(*arguments))
 
-    async def prepare_joins(self, _chain_keys):
-        pass
 
-    def build_join(self, offer):
-        tasks = [task for task, _ in self.tasks.values()]
-        return JoinChain(offer.chain, offer.run_id, tasks, LoadedChildren(0, self.frontiers)), []
+def start_process(start_method, function, *arguments):
+    context = multiprocessing.get_context(start_method)
+    process = context.Process(target=run_coroutine, args=(function, *arguments), daemon=True)
+    process.start()
+    return process
 
-    def leave_chain(self, _chain_key):
-        pass
 
-    def build_heartbeat(self):
-        return Heartbeat(TASKS_PER_WORKER, None)
+def describe_memory(process):
+    peak_kib = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1]
+    memory = process.memory_full_info()
+    return f"{memory.rss >> 20} MiB resident, {int(peak_kib) >> 10} at the peak, {memory.uss >> 20} private"
 
-    def handle_message(self, message):
-        if isinstance(message, ChainUpdate):
-            self.definition = self.definition or message.definitions[0]
-            self.namespace = message.object_namespace
-            for record in message.child_records[-1:]:
-                self.frontiers.update((source, record.last_block) for source in record.sources if source)
-        elif isinstance(message, AssignTask):
-            self.tasks[message.task.id] = (message.task, asyncio.create_task(self.run_task(message.task)))
 
-    async def send_heartbeats(self):
-        while True:
-            self.link.send_heartbeats()
+def print_row(name, value):
+    print(f"{name + ':':<26}{value}", flush=True)
+
+
+class Measurement:
+    def __init__(self, options, directory, store):
+        self._options, self._directory, self._store = options, directory, store
+        self._replica = ChainReplica(store, CHAIN_KEY)
+        context = multiprocessing.get_context("spawn")
+        self._call_seconds = context.RawValue("d")
+        self._call_counts = [context.RawValue("q") for _ in range(WORKER_PROCESS_COUNT)]
+
+    async def start_nodes(self, settings):
+        indexes = range(self._options.storage_nodes)
+        for index in range(STORAGE_PROCESS_COUNT):
+            arguments = settings, indexes[index::STORAGE_PROCESS_COUNT], self._options.log_readers
+            start_process("spawn", run_storage_nodes, *arguments)
+        while len(await list_storage_nodes(self._store)) < len(indexes):
             await asyncio.sleep(0.5)
+        names = [f"w{index // WORKERS_PER_NODE}/worker{index}" for index in range(self._options.workers)]
+        for index, count in enumerate(self._call_counts):
+            arguments = settings, names[index::WORKER_PROCESS_COUNT], self._call_seconds, count
+            start_process("spawn", run_workers, *arguments)
 
-    async def run_task(self, task):
-        step = BLOCKS_PER_RECORD if task.event_mask else BLOCKS_PER_RECORD * 100
-        if task.event_mask and task.first_block > FILLED_BLOCK_COUNT:
-            step = min(step, BLOCKS_PER_CALL * math.ceil(SEGMENT_AGE_SECONDS / self.call_seconds))
-            # The leader sized the task by the filling. Its statuses give the rest back.
-            last_block = min(task.last_block, task.first_block + CALLS_PER_TASK * BLOCKS_PER_CALL - 1)
-            task = msgspec.structs.replace(task, last_block=last_block)
-            self.tasks[task.id] = (task, asyncio.current_task())
-            self.link.send(TaskStatus(task.id, task.first_block, last_block))
-        for first_block in range(task.first_block, task.last_block + 1, step):
-            last_block = min(first_block + step - 1, task.last_block)
-            if task.event_mask and task.first_block > FILLED_BLOCK_COUNT:
-                for block_number in range(first_block, last_block, BLOCKS_PER_CALL):
-                    await self.make_call(task, block_number)
-            elif task.event_mask:
-                self.link.send_later(
-                    TaskStatus(task.id, last_block, task.last_block, 1, 0, 48 / (20 * step), 1, b"")
-                )
-            record = await self.build_record(task, first_block, last_block)
-            await self.link.request_commit(
-                CommitRequest(
-                    task.chain,
-                    task.id,
-                    FetchContext(task.definition_version, task.branch_epoch, last_block),
-                    record,
-                )
-            )
-        del self.tasks[task.id]
-        self.link.send(TaskFinished(task.id))
-
-    async def make_call(self, task, block_number):
-        query = QueryShape(block_number, block_number + BLOCKS_PER_CALL, 0)
-        request = PermitRequest("sim", block_number, last_block=query.last_block)
-        while (permit := await self.link.acquire(request)).probe_from_block is not None:
-            history, epoch = HistoryReport(admitted_through=0), permit.limits.admission.epoch
-            self.link.report(
-                ProbeReport("sim", 0, observations=(AdmissionReport(history=history, epoch=epoch),))
-            )
-        await asyncio.sleep(self.call_seconds * np.random.uniform(0.5, 1.5))
-        self.link.report(
-            ExchangeReport("sim", 0, permit.permit_id, call_count=1, latency=0.1, query=query, log_count=9500)
-        )
-        self.link.send_later(
-            TaskStatus(task.id, block_number, task.last_block, 1, 0, 1 / BLOCKS_PER_CALL, 1, b"")
-        )
-        self.call_counts[0] += 1
-
-    async def build_record(self, task, first_block, last_block):
-        record_id, block_count = create_id(), last_block - first_block + 1
-        mask, children = task.event_mask or task.child_mask, None
-        if not task.event_mask:
-            count = round(block_count * CHILD_COUNT / BLOCK_COUNT)
-            addresses = np.random.default_rng().integers(0, 256, (count, 20), np.uint8)
-            data = Children(addresses, np.full(count, first_block), np.ones(count, np.uint8)).to_bytes()
-            children = await self.blobs.put_bytes(
-                build_object_key(self.namespace, 0, record_id, "children"), data
-            )
-        key = build_object_key(self.namespace, 0, record_id, "parquet")
-        for directory in self.directories.values():
-            (directory / key).parent.mkdir(parents=True, exist_ok=True)
-            (directory / key).touch()
-        row_count = block_count * EVENTS_PER_BLOCK // 6
-        return ManifestEntry(
-            record_id,
-            RecordKind.EVENTS if task.event_mask else RecordKind.CHILDREN,
-            first_block,
-            last_block,
-            bytes(32),
-            list_fingerprints(self.definition, mask),
-            ObjectBlob(key, 14_000_000, 1 << 63, 9_000, 1 << 63, disk_ids=tuple(self.directories)),
-            children,
-            tuple(RowCount(last_block, 1 << index, row_count) for index in range(6)),
-            first_timestamp=1_700_000_000,
-            last_timestamp=1_700_000_000,
-        )
-
-
-async def run_workers(data_directory, names, call_seconds, call_counts):
-    locations = read_store_locations(data_directory)
-    tls_context = ClusterTls(next(data_directory.glob("**/runtime"))).create_client_context()
-    blobs = BlobStore(open_object_store(locations.objects), data_directory / "benchmark-cache", 1 << 28)
-    nodes = await blobs.objects.membership.read_nodes("")
-    directories = {node.disk_id: data_directory / node.name / "storage" / "segments" for node in nodes}
-    async with asyncio.TaskGroup() as group:
-        for name in names:
-            store = await open_metadata_store(locations.metadata)
-            worker = SimulatedWorker(name, store, tls_context, blobs, directories, call_seconds, call_counts)
-            group.create_task(worker.link.run())
-            group.create_task(worker.send_heartbeats())
-            await asyncio.sleep(0.02)
-
-
-def run_worker_process(*arguments):
-    uvloop.run(run_workers(*arguments))
-
-
-async def measure_leader(indexer, counters, seconds):
-    async with await open_metadata_store(read_store_locations(indexer.data_directory).metadata) as store:
-        replica = ChainReplica(store, CHAIN_KEY)
-
-        def count_calls():
-            return sum(counter[0] for counter in counters)
-
-        while count_calls() < 10_000:
-            await asyncio.sleep(1)
+    async def measure_backfill(self):
+        options = self._options
+        paced_seconds = RAMP_SECONDS + options.seconds + FAILOVER_SECONDS
+        paced_event_count = options.calls_per_second * EVENTS_PER_CALL * paced_seconds
+        await self._wait_for_state(lambda: self._count_events() >= EVENT_COUNT - paced_event_count)
+        self._pace_calls()
         await asyncio.sleep(RAMP_SECONDS)
-        leader = (await read_table(store)).chains[CHAIN_KEY]
-        process = psutil.Process(indexer.list_processes("coordinator", leader.node)[0]["pid"])
-        start_time, start_cpu, start_calls = time.monotonic(), sum(process.cpu_times()[:2]), count_calls()
-        await asyncio.sleep(seconds)
-        elapsed = time.monotonic() - start_time
-        print(f"calls per second:    {(count_calls() - start_calls) / elapsed:.0f}")
-        print(f"leader CPU:          {(sum(process.cpu_times()[:2]) - start_cpu) / elapsed:.2f} cores")
-        print(f"leader memory:       {process.memory_info().rss >> 20} MiB")
-        print(f"leader term:         {(await read_table(store)).term}")
+        await self._measure_load("backfill")
+        await self._measure_failover()
+        self._call_seconds.value = 0
+        await self._wait_for_state(lambda: self._get_watermark() >= BLOCK_COUNT - 1)
+        self._pace_calls()
+        record_count = len(self._replica.state.records)
+        print_row("records", f"{record_count} for {self._count_events() / 1e9:.1f} billion events")
+        sizes = [path.stat().st_size for path in self._directory.glob("m*/metadata/**/snap/db")]
+        print_row("etcd database", f"{max(sizes) >> 20} MiB")
 
-        start_time = time.monotonic()
-        await replica.synchronize()
-        print(f"cold load of state:  {time.monotonic() - start_time:.1f} s")
-        state = replica.state
-        event_count = state.get_snapshot(state.definition).saved_event_count
-        print(f"records:             {len(state.records)} for {event_count / 1e9:.1f} billion events")
-        sizes = [path.stat().st_size for path in indexer.data_directory.rglob("snap/db")]
-        print(f"etcd database:       {max(sizes) >> 20} MiB")
+    async def measure_recheck(self):
+        await self._wait_for_state(
+            lambda: self._replica.state.assurance.get_coverage(RECHECKED_MARK).list_sets()
+        )
+        await asyncio.sleep(RAMP_SECONDS)
+        await self._measure_load("recheck")
 
-        process.suspend()
+    def _pace_calls(self):
+        self._call_seconds.value = self._options.workers * TASKS_PER_WORKER / self._options.calls_per_second
+
+    def _count_events(self):
+        state = self._replica.state
+        return state.get_snapshot(state.definition).saved_event_count if state.definition else 0
+
+    def _get_watermark(self):
+        return self._replica.state.get_watermark(self._replica.state.definition) or 0
+
+    async def _wait_for_state(self, predicate):
+        while not predicate():
+            await asyncio.sleep(0.5)
+            await self._replica.synchronize()
+
+    def _list_processes(self, role, nodes=METADATA_NODES):
+        entries = (json.loads((self._directory / node / "processes.json").read_text()) for node in nodes)
+        return [psutil.Process(item["pid"]) for items in entries for item in items if item["role"] == role]
+
+    async def _find_leader(self):
+        assignment = (await read_table(self._store)).chains[CHAIN_KEY]
+        return self._list_processes("coordinator", [assignment.node])[0], assignment.term
+
+    async def _measure_load(self, phase):
+        def read_counters():
+            seconds = [sum(sum(item.cpu_times()[:2]) for item in group) for group in groups]
+            return [sum(count.value for count in self._call_counts), *seconds]
+
+        leader, term = await self._find_leader()
+        standby = next(item for item in self._list_processes("coordinator") if item != leader)
+        groups = [[leader], [standby], self._list_processes("metadata")]
+        print_row(phase, f"measuring process {leader.pid} in term {term}")
+        start_time, before = time.monotonic(), read_counters()
+        await asyncio.sleep(self._options.seconds)
+        seconds = time.monotonic() - start_time
+        rates = [(end - start) / seconds for start, end in zip(before, read_counters(), strict=True)]
+        print_row("  calls a second", f"{rates[0]:.0f}")
+        print_row("  leader", f"{rates[1]:.2f} cores, {describe_memory(leader)}")
+        print_row("  standby", f"{rates[2]:.2f} cores, {describe_memory(standby)}")
+        print_row("  etcd", f"{rates[3]:.2f} cores for its three members")
+
+    async def _measure_failover(self):
+        await self._replica.synchronize()
+        leader, _ = await self._find_leader()
+        leader.suspend()
         start_time = time.monotonic()
-        await asyncio.sleep(0.5)
-        await replica.synchronize()
-        record_count = len(replica.state.records)
-        while len(replica.state.records) == record_count:
-            await replica.log.wait_for_entries(replica.state.sequence, 0.1)
-            await replica.synchronize()
-        print(f"failover to commit:  {time.monotonic() - start_time:.1f} s")
-        process.resume()
+        try:
+            await asyncio.sleep(0.5)
+            await self._replica.synchronize()
+            record_count = len(self._replica.state.records)
+            while len(self._replica.state.records) == record_count:
+                await self._replica.log.wait_for_entries(self._replica.state.sequence, 0.1)
+                await self._replica.synchronize()
+            print_row("failover to a commit", f"{time.monotonic() - start_time:.1f} s")
+        finally:
+            leader.resume()
+
+
+async def serve_api(settings, config_path):
+    await run_api(settings, load_config(config_path))
+
+
+def measure_api_starts(settings, config_path):
+    """Each is forked from a process with loaded kernels, as under the supervisor, and has an empty cache."""
+    warm_up()
+    client = ApiClient(f"http://127.0.0.1:{settings.port}", "sim")
+    for index in range(API_START_COUNT):
+        own_settings = replace(settings, cache_directory=settings.cache_directory / f"api{index}")
+        start_time, process = time.monotonic(), start_process("fork", serve_api, own_settings, config_path)
+        wait_until(
+            lambda: client.get_if_available("sources") if is_listening(settings.port) else None, "the API"
+        )
+        start_seconds = time.monotonic() - start_time
+        wait_until(lambda: (client.get_status() or {}).get("child_count"), "the children")
+        seconds, memory = time.monotonic() - start_time, describe_memory(psutil.Process(process.pid))
+        print_row(
+            "API process", f"answers after {start_seconds:.2f} s, counts after {seconds:.2f} s; {memory}"
+        )
+        process.kill()
+        process.join()
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+async def run_measurements(options, directory, settings, api_port, config_path):
+    async with await open_metadata_store(settings.metadata) as store:
+        measurement = Measurement(options, directory, store)
+        await measurement.start_nodes(settings)
+        await measurement.measure_backfill()
+        process = multiprocessing.get_context("spawn").Process(
+            target=measure_api_starts, args=(replace(settings, port=api_port), config_path)
+        )
+        process.start()
+        await asyncio.to_thread(process.join)
+        await measurement.measure_recheck()
+
+
+def start_coordinators(stack, directory, config_path, first_port):
+    """Return the settings of the simulated nodes' processes."""
+    peers = ",".join(f"{name}=127.0.0.1:{first_port + index}" for index, name in enumerate(METADATA_NODES))
+    storage_peers = ",".join(f"s{index}=127.0.0.1:{first_port + 10 + index}" for index in range(3))
+    for name in METADATA_NODES:
+        command = [*CHAINFILL_COMMAND, "node", config_path, "--name", name, "--data-dir", directory / name]
+        command += ["--peers", peers, "--storage-peers", storage_peers, "--roles", "metadata,coordinator"]
+        node = BackgroundProcess(command, directory / f"{name}.log", ENVIRONMENT)
+        stack.callback(node.kill)
+    wait_until(
+        lambda: any("leads term" in path.read_text() for path in directory.glob("m*.log")), "a leader", 300
+    )
+    stores = read_store_locations(directory / METADATA_NODES[0])
+    return ProcessSettings(
+        "api",
+        "api/api0",
+        stores.metadata,
+        stores.objects,
+        stores.replication_factor,
+        directory / "cache",
+        directory / "disks",
+        stores.objects.tls,
+    )
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--workers", type=int, default=1000)
-    parser.add_argument("--calls-per-second", type=float, default=2000, help="of all workers together")
+    parser.add_argument("--storage-nodes", type=int, default=150)
+    parser.add_argument("--log-readers", type=int, default=150, help="storage nodes that follow the log")
+    parser.add_argument("--calls-per-second", type=float, default=5000, help="of all workers together")
     parser.add_argument("--seconds", type=float, default=20)
     options = parser.parse_args()
-    call_seconds = options.workers * TASKS_PER_WORKER / options.calls_per_second
     settings = {"chain.block_count": BLOCK_COUNT, "chain.event_count": 1000, "chain.block_time": 0}
-    context = multiprocessing.get_context("spawn")
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        Simulator(Path(directory), "small", settings) as simulator,
-        Indexer(
-            simulator.config_path, Path(directory), "cluster", worker_count=0, environment=ETCD_THREADS
-        ).start() as indexer,
-    ):
-        # They would find the event objects damaged and ask for their repair.
-        for role in READER_ROLES:
-            wait_until(partial(indexer.list_processes, role), f"the {role} processes")
-            indexer.signal_processes(role, signal_number=signal.SIGSTOP)
-        counters = [context.RawArray("q", 1) for _ in range(PROCESS_COUNT)]
-        names = [f"worker{index}" for index in range(options.workers)]
-        for index, counter in enumerate(counters):
-            arguments = (indexer.data_directory, names[index::PROCESS_COUNT], call_seconds, counter)
-            context.Process(target=run_worker_process, args=arguments, daemon=True).start()
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        config_path = stack.enter_context(Simulator(directory, "small", settings)).config_path
+        ports = PortRange()
+        process_settings = start_coordinators(stack, directory, config_path, ports.first_port)
         try:
-            asyncio.run(asyncio.wait_for(measure_leader(indexer, counters, options.seconds), 400))
+            uvloop.run(
+                asyncio.wait_for(
+                    run_measurements(
+                        options, directory, process_settings, ports.first_port + 15, config_path
+                    ),
+                    800,
+                )
+            )
         finally:
             for child in multiprocessing.active_children():
                 child.kill()
-            for role in READER_ROLES:
-                indexer.signal_processes(role)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,259 @@
+"""The workers and storage nodes of benchmarks/coordinator.py, many to a process.
+
+A worker speaks the real protocol, but fetches nothing: its records name event objects that are empty files.
+The child lists are real objects, and the storage nodes are real.
+"""
+
+import asyncio
+import contextlib
+import os
+import random
+from dataclasses import replace
+
+import numpy as np
+
+from chainfill.metastore.commit_log import CommitLog
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind, RowCount
+from chainfill.metastore.object_keys import build_object_key
+from chainfill.metastore.operations import FetchContext
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.model.matching import Children
+from chainfill.protocol import (
+    AssignTask,
+    AssignVerification,
+    CancelTask,
+    ChainUpdate,
+    CommitRequest,
+    Heartbeat,
+    Hello,
+    JoinChain,
+    LoadedChildren,
+    TaskFinished,
+    TaskStatus,
+    VerificationMethod,
+    VerificationReport,
+)
+from chainfill.rpc.endpoints.findings import AdmissionReport, HistoryReport
+from chainfill.rpc.endpoints.permits import (
+    CallPurpose,
+    ExchangeReport,
+    PermitRequest,
+    ProbeReport,
+    QueryShape,
+)
+from chainfill.rpc.endpoints.scoped_permits import ScopedPermitSource
+from chainfill.storage import BlobStore
+from chainfill.storage.object_store.factory import open_object_store
+from chainfill.storage.object_store.replicated.membership import Membership
+from chainfill.storage.object_store.replicated.placement import build_copysets
+from chainfill.storage.record_builder import create_id, list_fingerprints
+from chainfill.storage_node.service import run_storage_node
+from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.tasks.verification.runner import BACKGROUND_REPORT_SECONDS
+
+CHAIN_KEY = "sim-424242"
+BLOCK_COUNT = 700_000_000
+EVENT_COUNT = 20_000_000_000
+CHILD_COUNT = 2_000_000
+SOURCE_COUNT = 6
+EVENTS_PER_CALL = 9_500
+BLOCKS_PER_CALL = BLOCK_COUNT * EVENTS_PER_CALL // EVENT_COUNT
+CALLS_PER_RECORD = 26
+BLOCKS_PER_CHILD_RECORD = BLOCK_COUNT // 250
+TASKS_PER_WORKER = 3
+ZONE_COUNT = 3
+
+
+class SimulatedWorker:
+    def __init__(self, name, store, settings, blobs, call_seconds, call_count):
+        """While `call_seconds.value` is 0, tasks make no calls. Both values are in shared memory."""
+        self._blobs, self._call_seconds, self._call_count = blobs, call_seconds, call_count
+        self._directory = settings.scratch_directory
+        self._membership = Membership(settings.objects)
+        hello = Hello(name, name.partition("/")[0])
+        self.link = LeaderLink(store, settings.tls.create_client_context(), hello, self)
+        self._definition = self._namespace = None
+        self._tasks, self._runs, self._frontiers = {}, {}, {}
+
+    async def prepare_joins(self, _chain_keys):
+        pass
+
+    def build_join(self, offer):
+        tasks, children = list(self._tasks.values()), LoadedChildren(0, self._frontiers)
+        return JoinChain(offer.chain, offer.run_id, tasks, children), []
+
+    def leave_chain(self, _chain_key):
+        for task_id in self._runs.keys() - self._tasks.keys():
+            self._runs.pop(task_id).cancel()
+
+    def build_heartbeat(self):
+        return Heartbeat(TASKS_PER_WORKER, None)
+
+    def handle_message(self, message):
+        match message:
+            case ChainUpdate():
+                self._definition = self._definition or message.definitions[0]
+                self._namespace = message.object_namespace
+                for record in message.child_records[-1:]:
+                    self._frontiers.update((source, record.last_block) for source in record.sources if source)
+            case AssignTask(task):
+                self._tasks[task.id], self._runs[task.id] = task, asyncio.create_task(self._run_task(task))
+            case AssignVerification(task):
+                self._runs[task.id] = asyncio.create_task(self._run_verification(task))
+            case CancelTask(task_id) if task_id in self._runs:
+                self._tasks.pop(task_id, None)
+                self._runs.pop(task_id).cancel()
+
+    async def send_heartbeats(self):
+        while True:
+            self.link.send_heartbeats()
+            await asyncio.sleep(0.5)
+
+    def _finish_task(self, task):
+        self._tasks.pop(task.id, None)
+        del self._runs[task.id]
+        self.link.send(TaskFinished(task.id))
+
+    async def _run_task(self, task):
+        step = BLOCKS_PER_CALL * CALLS_PER_RECORD if task.event_mask else BLOCKS_PER_CHILD_RECORD
+        commits = []
+        for first_block in range(task.first_block, task.last_block + 1, step):
+            last_block = min(first_block + step - 1, task.last_block)
+            for number in range(first_block, last_block + 1, BLOCKS_PER_CALL) if task.event_mask else ():
+                if self._call_seconds.value:
+                    await self._make_call(self.link, PermitRequest("sim", number), number)
+                    self._send_status(task, number)
+            if task.event_mask:
+                self._send_status(task, last_block + 1)
+            commits.append(asyncio.create_task(self._commit_record(task, first_block, last_block)))
+        await asyncio.gather(*commits)
+        self._finish_task(task)
+
+    async def _commit_record(self, task, first_block, last_block):
+        context = FetchContext(task.definition_version, task.branch_epoch, last_block)
+        record = await self._build_record(task, first_block, last_block)
+        await self.link.request_commit(CommitRequest(task.chain, task.id, context, record))
+
+    def _send_status(self, task, next_block):
+        remaining_calls = (task.last_block + 1 - next_block) / BLOCKS_PER_CALL
+        status = TaskStatus(
+            task.id,
+            next_block,
+            task.last_block,
+            remaining_calls,
+            calls_per_block=1 / BLOCKS_PER_CALL,
+            hint=b"",
+            row_count=(next_block - task.first_block) * EVENT_COUNT // BLOCK_COUNT,
+            scanned_block=next_block - 1,
+        )
+        (self.link.send_later if status.is_fetching else self.link.send)(status)
+
+    async def _run_verification(self, task):
+        is_recheck = task.method is VerificationMethod.RECHECK
+        permits = ScopedPermitSource(self.link, CallPurpose.RECHECK, task.is_background)
+        step, first_block = BLOCKS_PER_CALL if is_recheck else 1, task.first_block
+        loop = asyncio.get_running_loop()
+        report_time = loop.time() + BACKGROUND_REPORT_SECONDS
+        for number in range(task.first_block, task.last_block + 1, step):
+            await self._make_call(permits, PermitRequest("sim", number, 1, task.endpoint_index), number)
+            last_block = min(number + step - 1, task.last_block)
+            if loop.time() >= report_time or last_block == task.last_block:
+                report = VerificationReport(create_id(), task.id, compared_blocks=(first_block, last_block))
+                await self.link.send_report(report)
+                first_block, report_time = last_block + 1, loop.time() + BACKGROUND_REPORT_SECONDS
+        self._finish_task(task)
+
+    async def _make_call(self, permits, request, block_number):
+        while (permit := await permits.acquire(request)).probe_from_block is not None:
+            history, epoch = HistoryReport(admitted_through=0), permit.limits.admission.epoch
+            admission = AdmissionReport(history=history, epoch=epoch)
+            permits.report(ProbeReport("sim", 0, observations=(admission,)))
+        await asyncio.sleep(self._call_seconds.value * random.uniform(0.5, 1.5))
+        query = QueryShape(block_number, block_number + BLOCKS_PER_CALL, 0)
+        report = ExchangeReport("sim", 0, permit.permit_id, call_count=1, latency=0.1, query=query)
+        report.log_count, report.served_ranges = EVENTS_PER_CALL, ((query.first_block, query.last_block),)
+        permits.report(report)
+        self._call_count.value += 1
+
+    async def _build_record(self, task, first_block, last_block):
+        record_id, block_count, children = create_id(), last_block - first_block + 1, None
+        if not task.event_mask:
+            count = block_count * CHILD_COUNT // BLOCK_COUNT
+            addresses = np.random.default_rng().integers(0, 256, (count, 20), np.uint8)
+            data = Children(addresses, np.full(count, first_block), np.ones(count, np.uint8)).to_bytes()
+            key = build_object_key(self._namespace, 0, record_id, "children")
+            children = await self._blobs.put_bytes(key, data)
+        key = build_object_key(self._namespace, 0, record_id, "parquet")
+        holders = random.choice(build_copysets(await self._membership.get_nodes(key), ZONE_COUNT))
+        for node in holders:
+            create_empty_file(f"{self._directory}/{node.name}/{key}")
+        row_count = block_count * EVENT_COUNT // BLOCK_COUNT // SOURCE_COUNT
+        checksums, disk_ids = (
+            [random.getrandbits(64) for _ in range(3)],
+            tuple(node.disk_id for node in holders),
+        )
+        size = random.randrange(10_000_000, 20_000_000)
+        return ManifestEntry(
+            record_id,
+            RecordKind.EVENTS if task.event_mask else RecordKind.CHILDREN,
+            first_block,
+            last_block,
+            b"",
+            list_fingerprints(self._definition, task.event_mask or task.child_mask),
+            ObjectBlob(key, size, checksums[0], 9_000, checksums[1], size * 9 // 10, disk_ids),
+            children,
+            tuple(
+                RowCount(last_block, 1 << index, row_count + random.randint(0, row_count // 100))
+                for index in range(SOURCE_COUNT)
+            ),
+            first_timestamp=1_000_000_000 + first_block,
+            last_timestamp=1_000_000_000 + last_block,
+            content_digest=checksums[2],
+            child_digests=(1,) * SOURCE_COUNT if children else (),
+        )
+
+
+def create_empty_file(path):
+    try:
+        os.mknod(path)
+    except FileNotFoundError:
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        os.mknod(path)
+
+
+async def run_workers(settings, names, call_seconds, call_count):
+    blobs = BlobStore(open_object_store(settings.objects), settings.cache_directory / "workers", 1 << 28)
+    async with asyncio.TaskGroup() as group:
+        for name in names:
+            store = await open_metadata_store(settings.metadata)
+            worker = SimulatedWorker(name, store, settings, blobs, call_seconds, call_count)
+            group.create_task(worker.link.run())
+            group.create_task(worker.send_heartbeats())
+            await asyncio.sleep(0.02)
+
+
+async def read_log(settings):
+    """Load etcd like the index process of a storage node, without the memory of its state."""
+    log, sequence = CommitLog(await open_metadata_store(settings.metadata), CHAIN_KEY), 0
+    while True:
+        with contextlib.suppress(MetadataUnavailableError):
+            tail = await log.read(sequence)
+            sequence = max(sequence, tail.checkpoint_sequence, *(number for number, _ in tail.entries))
+        await asyncio.sleep(random.uniform(0.5, 1.5))
+
+
+async def run_storage_nodes(settings, indexes, log_reader_count):
+    async with asyncio.TaskGroup() as group:
+        for index in indexes:
+            name = f"s{index}"
+            location = replace(
+                settings.objects,
+                local_node=name,
+                local_directory=settings.scratch_directory / name,
+                zone=f"zone{index % ZONE_COUNT}",
+            )
+            group.create_task(run_storage_node(replace(settings, node=name, objects=location)))
+            if index < log_reader_count:
+                group.create_task(read_log(settings))
+            await asyncio.sleep(0.02)
