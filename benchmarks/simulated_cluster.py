@@ -17,6 +17,7 @@ from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind, RowCount
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.operations import FetchContext
+from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, list_storage_nodes
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.matching import Children
 from chainfill.protocol import (
@@ -43,9 +44,7 @@ from chainfill.rpc.endpoints.permits import (
     QueryShape,
 )
 from chainfill.rpc.endpoints.scoped_permits import ScopedPermitSource
-from chainfill.storage import BlobStore
-from chainfill.storage.object_store.factory import open_object_store
-from chainfill.storage.object_store.replicated.membership import Membership
+from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store.replicated.placement import build_copysets
 from chainfill.storage.record_builder import create_id, list_fingerprints
 from chainfill.storage_node.service import run_storage_node
@@ -66,11 +65,10 @@ ZONE_COUNT = 3
 
 
 class SimulatedWorker:
-    def __init__(self, name, store, settings, blobs, call_seconds, call_count):
+    def __init__(self, name, store, settings, copysets, call_seconds, call_count):
         """While `call_seconds.value` is 0, tasks make no calls. Both values are in shared memory."""
-        self._blobs, self._call_seconds, self._call_count = blobs, call_seconds, call_count
+        self._copysets, self._call_seconds, self._call_count = copysets, call_seconds, call_count
         self._directory = settings.scratch_directory
-        self._membership = Membership(settings.objects)
         hello = Hello(name, name.partition("/")[0])
         self.link = LeaderLink(store, settings.tls.create_client_context(), hello, self)
         self._definition = self._namespace = None
@@ -132,7 +130,7 @@ class SimulatedWorker:
 
     async def _commit_record(self, task, first_block, last_block):
         context = FetchContext(task.definition_version, task.branch_epoch, last_block)
-        record = await self._build_record(task, first_block, last_block)
+        record = self._build_record(task, first_block, last_block)
         await self.link.request_commit(CommitRequest(task.chain, task.id, context, record))
 
     def _send_status(self, task, next_block):
@@ -176,23 +174,24 @@ class SimulatedWorker:
         permits.report(report)
         self._call_count.value += 1
 
-    async def _build_record(self, task, first_block, last_block):
+    def _write_copies(self, name, suffix, data=b""):
+        """Return the object's key and disk ids."""
+        key, holders = build_object_key(self._namespace, 0, name, suffix), random.choice(self._copysets)
+        for node in holders:
+            write_file(f"{self._directory}/{node.name}/{key}", data)
+        return key, tuple(node.disk_id for node in random.sample(holders, len(holders)))
+
+    def _build_record(self, task, first_block, last_block):
         record_id, block_count, children = create_id(), last_block - first_block + 1, None
         if not task.event_mask:
             count = block_count * CHILD_COUNT // BLOCK_COUNT
             addresses = np.random.default_rng().integers(0, 256, (count, 20), np.uint8)
             data = Children(addresses, np.full(count, first_block), np.ones(count, np.uint8)).to_bytes()
-            key = build_object_key(self._namespace, 0, record_id, "children")
-            children = await self._blobs.put_bytes(key, data)
-        key = build_object_key(self._namespace, 0, record_id, "parquet")
-        holders = random.choice(build_copysets(await self._membership.get_nodes(key), ZONE_COUNT))
-        for node in holders:
-            create_empty_file(f"{self._directory}/{node.name}/{key}")
+            key, disk_ids = self._write_copies(record_id, "children", data)
+            children = ObjectBlob(key, len(data), compute_checksum(data), disk_ids=disk_ids)
+        key, disk_ids = self._write_copies(record_id, "parquet")
         row_count = block_count * EVENT_COUNT // BLOCK_COUNT // SOURCE_COUNT
-        checksums, disk_ids = (
-            [random.getrandbits(64) for _ in range(3)],
-            tuple(node.disk_id for node in holders),
-        )
+        checksums = [random.getrandbits(64) for _ in range(3)]
         size = random.randrange(10_000_000, 20_000_000)
         return ManifestEntry(
             record_id,
@@ -214,23 +213,32 @@ class SimulatedWorker:
         )
 
 
-def create_empty_file(path):
-    try:
-        os.mknod(path)
-    except FileNotFoundError:
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        os.mknod(path)
+def write_file(path, data):
+    if not os.path.isdir(directory := os.path.dirname(path)):
+        os.makedirs(directory, exist_ok=True)
+    with open(path, "wb", buffering=0) as file:
+        file.write(data)
 
 
 async def run_workers(settings, names, call_seconds, call_count):
-    blobs = BlobStore(open_object_store(settings.objects), settings.cache_directory / "workers", 1 << 28)
+    async with await open_metadata_store(settings.metadata) as store:
+        copysets = build_copysets(tuple(await list_storage_nodes(store)), ZONE_COUNT)
     async with asyncio.TaskGroup() as group:
         for name in names:
             store = await open_metadata_store(settings.metadata)
-            worker = SimulatedWorker(name, store, settings, blobs, call_seconds, call_count)
+            worker = SimulatedWorker(name, store, settings, copysets, call_seconds, call_count)
             group.create_task(worker.link.run())
             group.create_task(worker.send_heartbeats())
-            await asyncio.sleep(0.02)
+            group.create_task(read_membership(store))
+            await asyncio.sleep(0.1)
+
+
+async def read_membership(store):
+    """Load etcd like a worker that writes segments."""
+    while True:
+        await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS * random.uniform(1, 2))
+        with contextlib.suppress(MetadataUnavailableError):
+            await list_storage_nodes(store)
 
 
 async def read_log(settings):

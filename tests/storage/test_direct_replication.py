@@ -334,6 +334,25 @@ async def test_old_and_new_objects_are_spread_over_zones(cluster):
     assert all(len(names) == 3 and names > set("de") for names in await cluster.run_until_stable())
 
 
+@pytest.mark.parametrize("failing_request", ["get_status", "write_copy"])
+async def test_write_is_not_confirmed_by_copies_in_one_of_three_zones(cluster, monkeypatch, failing_request):
+    await cluster.start_node("d", "east")
+    await cluster.start_node("e", "west")
+    await cluster.stop_node("d")
+    (blob,) = await cluster.commit_objects(1)
+    assert "e" in cluster.list_holders(blob.key) and len(blob.disk_ids) == 3
+    send_request = getattr(cluster.objects.client, failing_request)
+
+    async def fail_in_the_west(node, *arguments):
+        if node.zone == "west":
+            raise ObjectStoreError("", "e did not answer")
+        return await send_request(node, *arguments)
+
+    monkeypatch.setattr(cluster.objects.client, failing_request, fail_in_the_west)
+    with pytest.raises(ObjectStoreError, match="1 of 2 required zones"):
+        await cluster.commit_objects(1)
+
+
 async def test_deposed_leader_cannot_delete_a_copy_that_has_become_needed(cluster):
     (blob,) = await cluster.commit_objects(1)
     await cluster.run_until_stable()

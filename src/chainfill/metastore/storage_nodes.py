@@ -3,13 +3,20 @@
 These keys describe machines and not data, so a restore does not copy them.
 """
 
+import secrets
+import time
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
 import msgspec
 from msgspec import Struct
 
-from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.store import MetadataStore, get_key_range
 
 STORAGE_PREFIX = "storage/"
 NODE_PREFIX = STORAGE_PREFIX + "nodes/"
+NODE_VERSION_KEY = STORAGE_PREFIX + "node-version"
+"""Random, and written with each change under `NODE_PREFIX`."""
 REPORT_PREFIX = STORAGE_PREFIX + "reports/"
 REPLICATION_FACTOR_KEY = STORAGE_PREFIX + "replication-factor"
 BUCKET_MARKER_KEY = STORAGE_PREFIX + "bucket-marker"
@@ -18,6 +25,10 @@ MIGRATED_PREFIX = STORAGE_PREFIX + "migrated/"
 """Has a chain's key once all its objects have had all their copies, so that Garage may have stopped."""
 MAX_MEMBERSHIP_AGE_SECONDS = 3.0
 """A process reads the list of nodes again when its own is this old."""
+MIN_CACHED_NODE_COUNT = 16
+"""A shorter list costs no more to read than its version."""
+MAX_CACHE_AGE_SECONDS = 60.0
+"""Nodes of earlier releases register without a new version."""
 
 
 class StorageNode(Struct, frozen=True):
@@ -54,8 +65,35 @@ class ReplicationReport(Struct, frozen=True):
     """A placement names them."""
 
 
+class _NodeList(NamedTuple):
+    version: bytes | None
+    expiry_time: float
+    nodes: list[StorageNode]
+
+
+_node_lists = WeakKeyDictionary[MetadataStore, _NodeList]()
+
+
 async def list_storage_nodes(store: MetadataStore) -> list[StorageNode]:
-    return [msgspec.json.decode(value, type=StorageNode) for _, value in await store.get_prefix(NODE_PREFIX)]
+    """Every process asks every few seconds, so a long list is read only after its version has changed."""
+    version, cached = None, _node_lists.get(store)
+    if cached is not None and len(cached.nodes) >= MIN_CACHED_NODE_COUNT:
+        version = await store.get(NODE_VERSION_KEY)
+        if version is not None and version == cached.version and time.monotonic() < cached.expiry_time:
+            return list(cached.nodes)
+    nodes = [msgspec.json.decode(value, type=StorageNode) for _, value in await store.get_prefix(NODE_PREFIX)]
+    _node_lists[store] = _NodeList(version, time.monotonic() + MAX_CACHE_AGE_SECONDS, nodes)
+    return list(nodes)
+
+
+async def replace_storage_node(
+    store: MetadataStore, name: str, stored: bytes | None, node: StorageNode | None
+) -> bool:
+    """Write `node`, or remove it if it is None. Return False if its key no longer has the value `stored`."""
+    key, puts = NODE_PREFIX + name, {NODE_VERSION_KEY: secrets.token_bytes(8)}
+    if node is None:
+        return await store.transact({key: stored}, puts, [get_key_range(key)])
+    return await store.transact({key: stored}, puts | {key: msgspec.json.encode(node)})
 
 
 async def read_replication_factor(store: MetadataStore) -> int:
@@ -79,8 +117,8 @@ async def register_storage_node(store: MetadataStore, node: StorageNode) -> None
         previous = msgspec.json.decode(stored, type=StorageNode)
         is_draining = previous.is_draining and previous.disk_id == node.disk_id
         node = msgspec.structs.replace(node, is_draining=is_draining, has_acknowledged_drain=is_draining)
-    if (value := msgspec.json.encode(node)) != stored:
-        await store.transact({key: stored}, {key: value})
+    if msgspec.json.encode(node) != stored:
+        await replace_storage_node(store, node.name, stored, node)
 
 
 async def set_draining(store: MetadataStore, node: StorageNode, is_draining: bool) -> bool:
@@ -91,7 +129,7 @@ async def set_draining(store: MetadataStore, node: StorageNode, is_draining: boo
         if current.disk_id != node.disk_id:
             break
         updated = msgspec.structs.replace(current, is_draining=is_draining, has_acknowledged_drain=False)
-        if await store.transact({key: stored}, {key: msgspec.json.encode(updated)}):
+        if await replace_storage_node(store, node.name, stored, updated):
             return True
     return False
 

@@ -11,10 +11,10 @@ import msgspec
 
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.storage_nodes import (
-    NODE_PREFIX,
     StorageNode,
     list_storage_nodes,
     register_storage_node,
+    replace_storage_node,
 )
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.settings import ProcessSettings
@@ -42,8 +42,7 @@ async def update_membership(store: MetadataStore, settings: ProcessSettings) -> 
             _, writer = await asyncio.open_connection(peer.address.rpartition(":")[0], peer.lookup_port)
         writer.close()
     except OSError:
-        key = NODE_PREFIX + peer.name
-        await store.transact({key: msgspec.json.encode(peer)}, {}, [(key, key + "\0")])
+        await replace_storage_node(store, peer.name, msgspec.json.encode(peer), None)
 
 
 async def maintain_registration(settings: ProcessSettings) -> None:

@@ -5,8 +5,9 @@ object. The members of a copyset are in different failure domains where there ar
 """
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from random import Random
+from typing import NamedTuple
 
 import xxhash
 
@@ -20,6 +21,36 @@ REMOTE_COPYSET_PENALTY = 3
 """In pending objects. A copyset without the writer's own node takes half as much traffic again."""
 
 Copyset = tuple[StorageNode, ...]
+
+
+class WriteQuorum(NamedTuple):
+    """The copies that confirm a write."""
+
+    copy_count: int
+    domain_count: int
+
+    def describe_shortfall(self, nodes: Collection[StorageNode]) -> str | None:
+        """Return None if copies on `nodes` are enough."""
+        if len(nodes) < self.copy_count:
+            return f"{len(nodes)} of {self.copy_count} required storage nodes"
+        if (domain_count := count_domains(nodes)) < self.domain_count:
+            return f"storage nodes in {domain_count} of {self.domain_count} required zones or hosts"
+        return None
+
+    def is_met(self, nodes: Collection[StorageNode]) -> bool:
+        return self.describe_shortfall(nodes) is None
+
+
+def count_domains(nodes: Iterable[StorageNode]) -> int:
+    return len({node.failure_domain for node in nodes})
+
+
+@functools.lru_cache(maxsize=4)
+def get_write_quorum(nodes: tuple[StorageNode, ...], replication_factor: int) -> WriteQuorum:
+    """A majority of the copies. It spans two failure domains if writes can then outlast the loss of one."""
+    majority = replication_factor // 2 + 1
+    domain_count = count_domains(node for node in nodes if node.address and not node.is_draining)
+    return WriteQuorum(majority, min(majority, max(1, domain_count - 1)))
 
 
 def _extend_across_domains(

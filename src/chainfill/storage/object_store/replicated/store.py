@@ -1,7 +1,7 @@
 """The `ObjectStore` whose objects are files on the storage nodes."""
 
 import os
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
 
@@ -20,9 +20,11 @@ from chainfill.storage.object_store.replicated.membership import Membership
 from chainfill.storage.object_store.replicated.messages import MAX_OBJECT_BYTES, Deletion
 from chainfill.storage.object_store.replicated.placement import (
     Copyset,
+    WriteQuorum,
     build_copysets,
     choose_candidates,
     choose_targets,
+    get_write_quorum,
 )
 from chainfill.storage.object_store.replicated.reader import ReplicaReader
 
@@ -38,7 +40,6 @@ class ReplicatedStore(ObjectStore):
         self.client = StorageClient(location)
         self.membership = Membership(location)
         self._location = location
-        self._majority = location.replication_factor // 2 + 1
         self._reader = ReplicaReader(self.client, self.membership, location.local_node)
         self._random = Random()
         self._garage: ObjectStore | None = None
@@ -60,19 +61,17 @@ class ReplicatedStore(ObjectStore):
         return path if self._location.local_directory is not None and os.path.exists(path) else None
 
     async def write_blob(self, blob: ObjectBlob, data: bytes) -> ObjectBlob:
-        targets = await self._choose_targets(blob)
+        targets, quorum = await self._choose_targets(blob)
         with self.client.share_content(targets, data) as shared:
             holders, errors = await ask_nodes(
                 targets,
                 lambda node: self.client.write_copy(node, blob, data, shared),
-                self._is_majority,
+                quorum.is_met,
                 WRITE_GRACE_SECONDS,
             )
-        if not self._is_majority(holders):
+        if shortfall := quorum.describe_shortfall(holders):
             reasons = "; ".join(error.reason for error in errors)
-            raise ObjectStoreError(
-                blob.key, f"{len(holders)} of {self._majority} required copies were written: {reasons}"
-            )
+            raise ObjectStoreError(blob.key, f"{shortfall} have written a copy: {reasons}")
         return msgspec.structs.replace(blob, disk_ids=tuple(node.disk_id for node in holders))
 
     async def read_blob(
@@ -163,30 +162,25 @@ class ReplicatedStore(ObjectStore):
         keys = {key for inventory in inventories.values() for key in inventory.keys}
         return sorted(keys), set(nodes) - inventories.keys()
 
-    def _is_majority(self, nodes: Collection[StorageNode]) -> bool:
-        return len(nodes) >= self._majority
-
-    async def _choose_targets(self, blob: ObjectBlob) -> Copyset:
+    async def _choose_targets(self, blob: ObjectBlob) -> tuple[Copyset, WriteQuorum]:
         """Ask a few nodes for their load. One that answers late gets nothing, with no failure detector."""
-        copysets = build_copysets(
-            await self.membership.get_nodes(blob.key, STATUS_GRACE_SECONDS), self.replication_factor
-        )
-        targets = await self._compare_copysets(
-            choose_candidates(copysets, self._location.local_node, self._random), blob
-        )
-        if not self._is_majority(targets):
-            copysets = build_copysets(await self.membership.read_nodes(blob.key), self.replication_factor)
-            targets = await self._compare_copysets(copysets, blob)
-        if not self._is_majority(targets):
-            raise ObjectStoreError(
-                blob.key,
-                f"{len(targets)} of {self._majority} required storage nodes answer and have free space",
-            )
-        return targets
+        factor = self.replication_factor
+        nodes = await self.membership.get_nodes(blob.key, STATUS_GRACE_SECONDS)
+        candidates = choose_candidates(build_copysets(nodes, factor), self._location.local_node, self._random)
+        targets = await self._compare_copysets(candidates, blob, quorum := get_write_quorum(nodes, factor))
+        if not quorum.is_met(targets):
+            nodes = await self.membership.read_nodes(blob.key)
+            quorum = get_write_quorum(nodes, factor)
+            targets = await self._compare_copysets(build_copysets(nodes, factor), blob, quorum)
+        if shortfall := quorum.describe_shortfall(targets):
+            raise ObjectStoreError(blob.key, f"{shortfall} answer and have free space")
+        return targets, quorum
 
-    async def _compare_copysets(self, copysets: Sequence[Copyset], blob: ObjectBlob) -> Copyset:
+    async def _compare_copysets(
+        self, copysets: Sequence[Copyset], blob: ObjectBlob, quorum: WriteQuorum
+    ) -> Copyset:
         nodes = {node for members in copysets for node in members}
-        statuses, _ = await ask_nodes(nodes, self.client.get_status, self._is_majority, STATUS_GRACE_SECONDS)
+        statuses, _ = await ask_nodes(nodes, self.client.get_status, quorum.is_met, STATUS_GRACE_SECONDS)
         return (
             choose_targets(copysets, statuses, blob.size, self.replication_factor, self._location.local_node)
             if statuses
