@@ -22,6 +22,8 @@ from chainfill.protocol import CommitRequest
 logger = logging.getLogger(__name__)
 
 MIN_CHECKPOINT_INTERVAL_BYTES = 1 << 20
+COMPRESSION_RATIO = 4
+"""About that of a large checkpoint, apart from its inline blobs."""
 MIN_BATCH_INTERVAL_SECONDS = 0.05
 BATCH_INTERVAL_SECONDS_PER_WORKER = 0.00015
 """Every entry costs etcd a write and a read by each replica, however few records it holds."""
@@ -157,13 +159,15 @@ class Committer:
         return batch
 
     async def _write_checkpoints(self) -> None:
-        """A checkpoint is due when the log has outgrown the last one, which at most doubles the writes."""
+        """One is due when the log has outgrown the last one as stored, which about doubles the writes."""
         interval_bytes = MIN_CHECKPOINT_INTERVAL_BYTES
         while True:
             await asyncio.sleep(1)
             if self._log_bytes >= interval_bytes:
                 payload = self._state.encode_checkpoint()
-                self._log_bytes, interval_bytes = 0, max(MIN_CHECKPOINT_INTERVAL_BYTES, len(payload))
+                inline_bytes = self._state.inline_bytes
+                stored_bytes = inline_bytes + (len(payload) - inline_bytes) // COMPRESSION_RATIO
+                self._log_bytes, interval_bytes = 0, max(MIN_CHECKPOINT_INTERVAL_BYTES, stored_bytes)
                 try:
                     await self._log.write_checkpoint(self.leadership, self._state.sequence, payload)
                 except MetadataUnavailableError as error:

@@ -17,7 +17,7 @@ Rules:
 """
 
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import product
 from operator import attrgetter
@@ -86,6 +86,7 @@ from chainfill.metastore.manifest import (
     StartLog,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
+from chainfill.metastore.shared_values import share_record_values
 from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
 from chainfill.metastore.timestamps import TimestampTimeline
 from chainfill.metastore.watermark_falls import ChainError, describe_fall, may_lower_watermark
@@ -98,6 +99,7 @@ RETAINED_ROLLBACKS = 4096
 RETAINED_DEFINITIONS = 16
 
 _get_first_block = attrgetter("first_block")
+_record_decoder = msgspec.msgpack.Decoder(ManifestEntry)
 
 
 class _Checkpoint(Struct):
@@ -187,7 +189,7 @@ class ChainState:
         self.coverage = Coverage()
         self.inline_bytes = 0
         self.partitions: dict[PartitionKey, list[ManifestEntry]] = {}
-        self._row_counts: dict[PartitionKey, Counter[int]] = {}
+        self._row_counts: dict[PartitionKey, dict[int, int]] = {}
         self._removed_records: list[ManifestEntry] = []
         """By the entry that is being applied."""
         self._snapshots: dict[tuple[str, str], Snapshot] = {}
@@ -667,13 +669,22 @@ class ChainState:
         return definition
 
     def _add_record(self, record: ManifestEntry) -> None:
+        self._index_record(record)
+        self.coverage.add(record)
+
+    def _index_record(self, record: ManifestEntry) -> None:
+        """Add `record` to everything but `coverage`."""
+        share_record_values(record)
         key = (record.kind, record.sources)
-        partition = self.partitions.setdefault(key, [])
-        partition.insert(bisect_left(partition, record.first_block, key=_get_first_block), record)
+        if (partition := self.partitions.get(key)) is None:
+            self.partitions[key], self._row_counts[key] = [record], defaultdict(int)
+        elif partition[-1].first_block < record.first_block:
+            partition.append(record)
+        else:
+            partition.insert(bisect_left(partition, record.first_block, key=_get_first_block), record)
         self.records[record.id] = record
         self.objects.add_references(record)
-        self.coverage.add(record)
-        self._update_totals(record, self._row_counts.setdefault(key, Counter()), 1)
+        self._update_totals(record, self._row_counts[key], 1)
 
     def _remove_record(self, record: ManifestEntry) -> None:
         key = (record.kind, record.sources)
@@ -687,7 +698,7 @@ class ChainState:
         if not partition:
             del self.partitions[key], self._row_counts[key]
 
-    def _update_totals(self, record: ManifestEntry, row_counts: Counter[int], sign: int) -> None:
+    def _update_totals(self, record: ManifestEntry, row_counts: dict[int, int], sign: int) -> None:
         self.inline_bytes += sign * count_inline_bytes(record)
         for entry in record.row_counts:
             row_counts[entry.source_mask] += sign * entry.count
@@ -766,7 +777,8 @@ class ChainState:
 
     @classmethod
     def decode_checkpoint(cls, sequence: int, payload: bytes) -> "ChainState":
-        fields, records = msgspec.msgpack.decode(payload, type=tuple[_Checkpoint, list[ManifestEntry]])
+        # Each record is decoded by itself, so that the values which it shares are freed before the next.
+        fields, records = msgspec.msgpack.decode(payload, type=tuple[_Checkpoint, list[msgspec.Raw]])
         if isinstance(fields.header_chain, list):
             fields.header_chain = HeaderChain(fields.header_chain)
         state = cls()
@@ -777,7 +789,9 @@ class ChainState:
         vars(state).update(values)
         state.feed = fields.feed or convert_rollbacks(fields.rollbacks)
         for record in records:
-            state._add_record(record)
+            state._index_record(_record_decoder.decode(record))
+        for partition in state.partitions.values():
+            state.coverage.add_partition(partition)
         for page in state.timestamps.pages:
             state.objects.add_references(page)
         for timeline in state.derived.values():
@@ -801,4 +815,6 @@ def count_blob_bytes(record: ManifestEntry) -> int:
 
 
 def count_inline_bytes(record: ManifestEntry) -> int:
-    return sum(len(blob.data) for blob in record.blobs if isinstance(blob, InlineBlob))
+    logs, children = record.logs, record.children
+    size = len(logs.data) if isinstance(logs, InlineBlob) else 0
+    return size + len(children.data) if isinstance(children, InlineBlob) else size

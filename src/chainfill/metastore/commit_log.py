@@ -6,6 +6,7 @@ entry proves that the reader is up to date. All values but `head` have a checksu
 """
 
 import asyncio
+import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -22,6 +23,8 @@ LOG_PREFIX = "log/"
 MAX_PAYLOAD_BYTES = 1 << 20
 PART_BYTES = 1 << 19
 """Small enough that a part delays concurrent appends by only milliseconds."""
+MIN_COMPRESSED_BYTES = 4 << 20
+"""Of a checkpoint. A smaller one takes only milliseconds to read."""
 PAGE_ENTRY_COUNT = 64
 MIN_PAGE_ENTRY_COUNT = 4
 PAGE_PART_COUNT = 4
@@ -37,10 +40,12 @@ class LogTail:
     entries: list[tuple[int, bytes]]
 
 
-class _Manifest(msgspec.Struct, frozen=True):
+class _Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     sequence: int
     term: int
     part_count: int
+    is_compressed: bool = False
+    """With zlib, from format 4 on."""
 
 
 def _encode_head(sequence: int) -> bytes | None:
@@ -131,7 +136,9 @@ class CommitLog:
         previous = await self._store.get(self._manifest_key)
         if previous is not None and self._decode_manifest(previous).sequence >= sequence:
             return
-        manifest, parts = self._split_checkpoint(sequence, leadership.term, payload)
+        if is_compressed := len(payload) >= MIN_COMPRESSED_BYTES:
+            payload = await asyncio.to_thread(zlib.compress, payload, 1)
+        manifest, parts = self._split_checkpoint(sequence, leadership.term, payload, is_compressed)
         # The manifest condition keeps a delayed write from restoring what a later checkpoint deleted.
         conditions = {self._manifest_key: previous}
         for key, part in parts:
@@ -172,10 +179,10 @@ class CommitLog:
         return f"{self._prefix}part/{manifest.sequence:020d}/{manifest.term:020d}/{index:06d}"
 
     def _split_checkpoint(
-        self, sequence: int, term: int, payload: bytes
+        self, sequence: int, term: int, payload: bytes, is_compressed: bool = False
     ) -> tuple[_Manifest, Iterator[tuple[str, bytes]]]:
         offsets = range(0, len(payload), PART_BYTES)
-        manifest = _Manifest(sequence, term, len(offsets))
+        manifest = _Manifest(sequence, term, len(offsets), is_compressed)
         return manifest, (
             (self._get_part_key(manifest, index), payload[offset : offset + PART_BYTES])
             for index, offset in enumerate(offsets)
@@ -201,7 +208,10 @@ class CommitLog:
                 parts += [remove_checksum(key, part) for key, part in items]
             # Parts are missing only if a newer checkpoint has replaced this one meanwhile.
             if len(parts) == manifest.part_count:
-                return LogTail(b"".join(parts), manifest.sequence, [])
+                payload = b"".join(parts)
+                if manifest.is_compressed:
+                    payload = await asyncio.to_thread(zlib.decompress, payload)
+                return LogTail(payload, manifest.sequence, [])
 
     async def _write(
         self,

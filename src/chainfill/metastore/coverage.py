@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
@@ -111,6 +111,13 @@ class Coverage:
     def add(self, record: ManifestEntry) -> None:
         for blocks in self._get_record_sets(record):
             blocks.add(record.first_block, record.last_block)
+
+    def add_partition(self, records: Sequence[ManifestEntry]) -> None:
+        """Like `add` for each of `records`, which have the same kind and sources."""
+        ranges = BlockSet((record.first_block, record.last_block) for record in records)
+        for blocks in self._get_record_sets(records[0]):
+            for first_block, last_block in ranges:
+                blocks.add(first_block, last_block)
 
     def remove(self, record: ManifestEntry) -> None:
         self.removal_count += 1

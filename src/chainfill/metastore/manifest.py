@@ -127,7 +127,7 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def object_blobs(self) -> list[ObjectBlob]:
-        return [blob for blob in self.blobs if isinstance(blob, ObjectBlob)]
+        return [blob for blob in (self.logs, self.children) if isinstance(blob, ObjectBlob)]
 
 
 class BlockId(Struct, frozen=True, array_like=True):

@@ -50,7 +50,8 @@ class ObjectCatalog:
         self.history = history or ObjectHistory()
         self.blobs: dict[str, ObjectBlob] = {}
         """The objects that a record names, by key."""
-        self._reference_counts: Counter[str] = Counter()
+        self._extra_reference_counts: Counter[str] = Counter()
+        """Of the few objects that several records name."""
 
     @property
     def namespace(self) -> str:
@@ -63,15 +64,17 @@ class ObjectCatalog:
 
     def add_references(self, record: ManifestEntry | TimestampPage | DerivedPage) -> None:
         for blob in record.object_blobs:
-            self._reference_counts[blob.key] += 1
+            if blob.key in self.blobs:
+                self._extra_reference_counts[blob.key] += 1
             self.blobs[blob.key] = blob
             self.history.release_generations.pop(blob.key, None)
 
     def remove_references(self, record: ManifestEntry | TimestampPage | DerivedPage) -> None:
         for blob in record.object_blobs:
-            self._reference_counts[blob.key] -= 1
-            if not self._reference_counts[blob.key]:
-                del self._reference_counts[blob.key], self.blobs[blob.key]
+            if (count := self._extra_reference_counts.pop(blob.key, 0)) > 1:
+                self._extra_reference_counts[blob.key] = count - 1
+            elif not count:
+                del self.blobs[blob.key]
                 self.history.release_generations[blob.key] = self.generation
 
     def set_namespace(self, namespace: str, unix_time: float, is_store_exclusive: bool) -> None:

@@ -482,20 +482,22 @@ class Scheduler:
 
     def _can_start(self, measurements: Measurements) -> bool:
         """Hold back until the first answers show the density and the caps."""
-        # A task that has fetched its range may be waiting for the very gap that would be held back.
-        tasks = (lease.task for lease in self.leases.values() if lease.status.is_fetching)
+        is_data = measurements is self.sizer.data
+        is_measured = (
+            measurements.find_nearest(0) is not None if is_data else measurements.finished_count >= 8
+        )
+        if is_measured:
+            return True
         if any(
             lease.status.remaining_calls >= MIN_SPLIT_CALLS
             for lease in self.leases.values()
             if self.sizer.get_measurements(lease.task.event_mask) is measurements
         ):
             return True  # That task would be split instead, and its upper half held back too.
-        if measurements is self.sizer.data:
-            if measurements.find_nearest(0) is not None:
-                return True
+        # A task that has fetched its range may be waiting for the very gap that would be held back.
+        tasks = (lease.task for lease in self.leases.values() if lease.status.is_fetching)
+        if is_data:
             return sum(1 for task in tasks if task.event_mask) < UNMEASURED_TASK_LIMIT
-        if measurements.finished_count >= 8:
-            return True
         running_count = sum(1 for task in tasks if task.child_mask and not task.event_mask)
         min_count = self.sizer.discovery_task_count if measurements.finished_count else 1
         min_count = max(min_count, 1 if self.sizer.has_known_limit else FIRST_DISCOVERY_TASK_COUNT)

@@ -13,18 +13,23 @@ Rules:
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.storage.object_store.replicated.messages import Inventory
-from chainfill.storage.object_store.replicated.placement import build_copysets
+from chainfill.storage.object_store.replicated.placement import build_copysets, count_domains
 
 MAX_TRANSFERS_PER_TARGET = 8
 """They run at once, and each holds its object in the target's memory."""
 MAX_TRANSFERS_PER_HOLDER = 16
 """Counted for every holder of an object, of which one is the source."""
+MAX_TARGET_SEARCHES = 2048
+"""In one round. Each compares all nodes, and after the loss of a zone every object lacks a copy."""
 MIN_DISK_SHARE = 0.8
 """A disk with less than this share of the mean gets copies from those above the mean."""
+
+_get_disk_id = attrgetter("disk_id")
 
 
 @dataclass(frozen=True)
@@ -69,9 +74,12 @@ class ReplicationPlanner:
         self._plan = ReplicationPlan()
         self._copysets = set(map(frozenset, build_copysets(view.nodes, copy_count)))
         self._active = [node for node in view.nodes if not node.is_draining]
-        self._presumed = [
-            node for node in self._active if node not in view.inventories and node not in view.given_up_nodes
-        ]
+        self._presumed = {
+            node.disk_id: node
+            for node in self._active
+            if node not in view.inventories and node not in view.given_up_nodes
+        }
+        self._search_count = 0
         self._free_bytes = {
             node: view.inventories[node].status.free_bytes
             for node in self._active
@@ -79,7 +87,9 @@ class ReplicationPlanner:
         }
         self._transfer_counts: Counter[StorageNode] = Counter()
         self._source_counts: Counter[StorageNode] = Counter()
-        self._used_bytes: Counter[int] = Counter()
+        self._busy_source_ids: set[int] = set()
+        """The disks with `MAX_TRANSFERS_PER_HOLDER`."""
+        self._used_bytes: defaultdict[int, int] = defaultdict(int)
         for blob in blobs:
             for disk_id in blob.disk_ids:
                 self._used_bytes[disk_id] += blob.size
@@ -111,7 +121,9 @@ class ReplicationPlanner:
             )
         )
         for blob in incomplete:
-            self._plan_repair(blob)
+            self._plan.under_replicated_count += len(self._list_confirmed(blob)) < self._copy_count
+            if len(incomplete) <= MAX_TARGET_SEARCHES or self._may_search(blob):
+                self._plan_repair(blob)
         if self._needed_bytes:
             self._plan_evictions(complete)
         if may_rebalance and not incomplete and not self._presumed and self._free_bytes:
@@ -129,14 +141,13 @@ class ReplicationPlanner:
     def _plan_repair(self, blob: ObjectBlob) -> None:
         confirmed = self._list_confirmed(blob)
         kept = [node for node in confirmed if not node.is_draining]
-        kept += [node for node in self._presumed if node.disk_id in blob.disk_ids]
+        kept += [self._presumed[disk_id] for disk_id in blob.disk_ids if disk_id in self._presumed]
         targets: list[StorageNode] = []
         while len(kept + targets) < self._copy_count and (
             target := self._choose_target(blob, kept + targets, self._free_bytes)
         ):
             targets.append(target)
         if len(confirmed) < self._copy_count:
-            self._plan.under_replicated_count += 1
             expected = kept + targets if len(kept + targets) == self._copy_count else self._active
             self._plan.lagging_nodes.update(node.name for node in expected if node not in confirmed)
         if len(kept + targets) < self._copy_count and self._holders[blob.key]:
@@ -158,7 +169,7 @@ class ReplicationPlanner:
     def _plan_evictions(self, blobs: Iterable[ObjectBlob]) -> None:
         """Move copies off the full disks. A target keeps space for any missing copy, so none moves back."""
         excess_bytes = {node: size - self._free_bytes[node] for node, size in self._needed_bytes.items()}
-        for blob in filter(self._has_free_source, blobs):
+        for blob in filter(self._may_search, blobs):
             holders = self._list_confirmed(blob)
             sources = (node for node in holders if excess_bytes.get(node, 0) > 0)
             if (source := next(sources, None)) is None:
@@ -178,33 +189,50 @@ class ReplicationPlanner:
     def _plan_moves(self) -> None:
         """Spread the copies of each object over failure domains, and the bytes over disks."""
         used_bytes, nodes = self._used_bytes, list(self._free_bytes)
-        domain_count = min(self._copy_count, _count_domains(nodes))
-        mean_bytes = used_bytes.total() / len(nodes)
-        lowest_bytes = min(used_bytes[node.disk_id] for node in nodes)
-        for blob in filter(self._has_free_source, self._blobs):
+        domains = {node.disk_id: node.failure_domain for node in self._view.nodes}
+        domain_count = min(self._copy_count, count_domains(nodes))
+        mean_bytes = sum(used_bytes.values()) / len(nodes)
+        # Both have only the nodes that accept a further transfer.
+        emptiest = [node for node in nodes if used_bytes[node.disk_id] < MIN_DISK_SHARE * mean_bytes]
+        targets: defaultdict[str, list[StorageNode]] = defaultdict(list)
+        for node in nodes:
+            targets[node.failure_domain].append(node)
+        for blob in self._blobs:
+            if not emptiest and len(set(map(domains.get, blob.disk_ids))) >= domain_count:
+                continue
+            if not self._has_free_source(blob):
+                continue
             holders = sorted(self._list_confirmed(blob), key=lambda node: -used_bytes[node.disk_id])
-            is_spread = _count_domains(holders) >= domain_count
+            held_count = len({domains[node.disk_id] for node in holders})
             for source in holders:
-                source_bytes = used_bytes[source.disk_id]
-                max_target_bytes = min(MIN_DISK_SHARE * mean_bytes, source_bytes - blob.size)
-                if is_spread and (source_bytes <= mean_bytes or max_target_bytes <= lowest_bytes):
-                    break
-                kept = [node for node in holders if node is not source]
-                candidates = [
-                    node
-                    for node in nodes
-                    if self._transfer_counts[node] < MAX_TRANSFERS_PER_TARGET
-                    and (not is_spread or used_bytes[node.disk_id] < max_target_bytes)
-                    and _count_domains([*kept, node]) >= min(domain_count, _count_domains(holders) + 1)
-                ]
-                if target := self._choose_target(blob, kept, candidates):
+                kept, source_bytes = (
+                    [node for node in holders if node is not source],
+                    used_bytes[source.disk_id],
+                )
+                kept_domains = {domains[node.disk_id] for node in kept}
+                if held_count >= domain_count:
+                    max_bytes = min(MIN_DISK_SHARE * mean_bytes, source_bytes - blob.size)
+                    candidates = [
+                        node
+                        for node in (emptiest if source_bytes > mean_bytes else ())
+                        if used_bytes[node.disk_id] < max_bytes
+                        and len(kept_domains | {domains[node.disk_id]}) >= domain_count
+                    ]
+                else:
+                    others = targets.keys() - kept_domains if len(kept_domains) == held_count else ()
+                    candidates = [node for domain in sorted(others) for node in targets[domain]]
+                if candidates and (target := self._choose_target(blob, kept, candidates)):
                     self._add_transfer(blob, [target], kept)
                     used_bytes[source.disk_id] -= blob.size
+                    if self._transfer_counts[target] >= MAX_TRANSFERS_PER_TARGET:
+                        targets[target.failure_domain].remove(target)
+                        emptiest = [node for node in emptiest if node is not target]
                     break
 
     def _choose_target(
         self, blob: ObjectBlob, members: Sequence[StorageNode], candidates: Iterable[StorageNode]
     ) -> StorageNode | None:
+        self._search_count += 1
         holders, domains = self._holders[blob.key], [member.failure_domain for member in members]
         return min(
             (
@@ -224,7 +252,10 @@ class ReplicationPlanner:
         )
 
     def _has_free_source(self, blob: ObjectBlob) -> bool:
-        return all(self._source_counts[node] < MAX_TRANSFERS_PER_HOLDER for node in self._holders[blob.key])
+        return self._busy_source_ids.isdisjoint(map(_get_disk_id, self._holders[blob.key]))
+
+    def _may_search(self, blob: ObjectBlob) -> bool:
+        return self._search_count < MAX_TARGET_SEARCHES and self._has_free_source(blob)
 
     def _add_transfer(
         self, blob: ObjectBlob, targets: Sequence[StorageNode], kept: Sequence[StorageNode]
@@ -238,10 +269,11 @@ class ReplicationPlanner:
             self._free_bytes[node] -= blob.size
         if targets:
             self._source_counts.update(self._holders[blob.key])
+            self._busy_source_ids.update(
+                node.disk_id
+                for node in self._holders[blob.key]
+                if self._source_counts[node] >= MAX_TRANSFERS_PER_HOLDER
+            )
             source_ids = tuple(node.disk_id for node in self._holders[blob.key])
             ranked_ids = tuple(dict.fromkeys([*(node.disk_id for node in kept), *blob.disk_ids]))
             self._plan.transfers.append(Transfer(blob, tuple(targets), source_ids, ranked_ids))
-
-
-def _count_domains(nodes: Iterable[StorageNode]) -> int:
-    return len({node.failure_domain for node in nodes})
