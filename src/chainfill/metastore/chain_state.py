@@ -84,6 +84,7 @@ from chainfill.metastore.manifest import (
     SetUncheckedBlocks,
     SkipEpochs,
     StartLog,
+    TimestampPage,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
 from chainfill.metastore.shared_values import share_record_values
@@ -543,14 +544,12 @@ class ChainState:
                 self.end_block = block
             case SetFinalized(block_number, mode):
                 self.finalized_block, self.finality_mode = block_number, max(mode, self.finality_mode)
-            case (
-                RequireTimestamps()
-                | AddTimestamps()
-                | SaveTimestampPage()
-                | DiscardTimestamps()
-                | SetGenesisHash()
+            case RequireTimestamps() | AddTimestamps() | SaveTimestampPage(None) | SetGenesisHash():
+                self.timestamps = self.timestamps.apply_mutation(mutation)
+            case SaveTimestampPage(TimestampPage(first_block, last_block)) | DiscardTimestamps(
+                first_block, last_block
             ):
-                self._set_timestamps(self.timestamps.apply_mutation(mutation))
+                self._set_timestamps(self.timestamps.apply_mutation(mutation), first_block, last_block)
             case SaveDerivedPages() | DropTimelines():
                 self.derived = derived.apply_mutation(self.derived, mutation, self.objects)
             case PublishChanges(changes):
@@ -610,13 +609,12 @@ class ChainState:
         if self.get_first_incomplete_block() < previous_incomplete_block:
             self.feed = self.feed.append_changes([], self.finalized_block)
 
-    def _set_timestamps(self, timeline: TimestampTimeline) -> None:
-        if timeline.pages is not self.timestamps.pages:
-            old_pages, new_pages = set(self.timestamps.pages), set(timeline.pages)
-            for page in new_pages - old_pages:
-                self.objects.add_references(page)
-            for page in old_pages - new_pages:
-                self.objects.remove_references(page)
+    def _set_timestamps(self, timeline: TimestampTimeline, first_block: int, last_block: int) -> None:
+        """Only the pages that overlap the blocks may differ."""
+        for page in timeline.get_pages(first_block, last_block):
+            self.objects.add_references(page)
+        for page in self.timestamps.get_pages(first_block, last_block):
+            self.objects.remove_references(page)
         self.timestamps = timeline
 
     def _list_unsaved_rows(self) -> list[Change]:
@@ -729,7 +727,7 @@ class ChainState:
                     if (remainder := record.remove_sources(fingerprints)).sources:
                         self._add_record(remainder)
         if not self.records:
-            self._set_timestamps(self.timestamps.truncate(-1))
+            self._set_timestamps(self.timestamps.truncate(-1), 0, MAX_BLOCK)
 
     def _roll_back(self, rollback: Rollback) -> None:
         ancestor = rollback.ancestor_block
@@ -742,7 +740,7 @@ class ChainState:
                 if record.has_block_counts and record.first_block <= ancestor and rollback.ancestor_hash:
                     self._add_record(record.clip_blocks(BlockId(ancestor, rollback.ancestor_hash)))
         if rollback.ancestor_hash is not None:
-            self._set_timestamps(self.timestamps.truncate(ancestor))
+            self._set_timestamps(self.timestamps.truncate(ancestor), ancestor, MAX_BLOCK)
             self.header_chain.roll_back(BlockId(ancestor, rollback.ancestor_hash))
             assert self.backfill_end_block is not None and self.finalized_block is not None
             self.backfill_end_block = min(self.backfill_end_block, ancestor)

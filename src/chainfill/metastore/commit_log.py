@@ -136,9 +136,10 @@ class CommitLog:
         previous = await self._store.get(self._manifest_key)
         if previous is not None and self._decode_manifest(previous).sequence >= sequence:
             return
-        if is_compressed := len(payload) >= MIN_COMPRESSED_BYTES:
-            payload = await asyncio.to_thread(zlib.compress, payload, 1)
-        manifest, parts = self._split_checkpoint(sequence, leadership.term, payload, is_compressed)
+        stored = payload
+        if len(payload) >= MIN_COMPRESSED_BYTES:
+            stored = min(payload, await asyncio.to_thread(zlib.compress, payload, 1), key=len)
+        manifest, parts = self._split_checkpoint(sequence, leadership.term, stored, stored is not payload)
         # The manifest condition keeps a delayed write from restoring what a later checkpoint deleted.
         conditions = {self._manifest_key: previous}
         for key, part in parts:

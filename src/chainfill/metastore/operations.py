@@ -66,7 +66,7 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.metastore.refetched_rows import find_proposal_changes, find_row_changes
 from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_unused_fingerprints
-from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline
+from chainfill.metastore.timestamps import TimestampTimeline
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps
@@ -243,6 +243,8 @@ class CompactTimestamps:
     completed_range: tuple[int, int] | None
     record_ids: frozenset[str]
     """The records whose rows in `completed_range` all have their timestamps in `page`."""
+    remainders: tuple[TimestampPage, ...] = ()
+    """What lies beside `page` of the pages that it replaces."""
 
 
 @dataclass(frozen=True)
@@ -472,16 +474,16 @@ def _build_timestamp_mutations(state: ChainState, operation: TimestampOperation)
             return [
                 AddTimestamps(timestamps.to_bytes(), int(timestamps.blocks[0]) if is_derived else MAX_BLOCK)
             ]
-        case CompactTimestamps(_, page, completed_range):
-            return [SaveTimestampPage(page, completed_range)]
+        case CompactTimestamps(_, page, completed_range, _, remainders):
+            return [
+                SaveTimestampPage(page, completed_range),
+                *(SaveTimestampPage(item, None) for item in remainders),
+            ]
         case InvalidateTimestamps(first_block, last_block, are_wrong, drops_rule):
             if drops_rule:
                 first_block = state.timestamps.first_derived_block
                 are_wrong = first_block < MAX_BLOCK
-            page_range = (
-                first_block - first_block % PAGE_BLOCK_COUNT,
-                min(last_block - last_block % PAGE_BLOCK_COUNT + PAGE_BLOCK_COUNT - 1, MAX_BLOCK),
-            )
+            page_range = state.timestamps.align_to_pages(first_block, last_block)
             pending = BlockSet(
                 (max(record.first_block, page_range[0]), min(record.last_block, page_range[1]))
                 for record in list_untimed_records(state, *page_range)

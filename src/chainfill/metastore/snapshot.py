@@ -1,9 +1,10 @@
 """An immutable view of a chain's records, from which a response is read."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from heapq import merge
 from itertools import takewhile
 from operator import attrgetter
 
@@ -63,6 +64,19 @@ def find_records(
     if len(slices) == 1:
         return list(slices[0])
     return sorted((record for records in slices for record in records), key=_get_first_block)
+
+
+def iterate_records(
+    partitions: Mapping[PartitionKey, Sequence[ManifestEntry]], first_block: int, last_block: int
+) -> Iterator[ManifestEntry]:
+    """Like `find_records` for both kinds, for a caller that may stop early. `partitions` must not change."""
+    streams = (
+        map(records.__getitem__, range(bisect_left(records, first_block, key=_get_last_block), len(records)))
+        for kind in RecordKind
+        for key, records in partitions.items()
+        if key[0] is kind
+    )
+    return takewhile(lambda record: record.first_block <= last_block, merge(*streams, key=_get_first_block))
 
 
 def find_ancestor(rollbacks: Sequence[RollbackEntry], epoch: int) -> int | None:

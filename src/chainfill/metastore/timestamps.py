@@ -1,7 +1,7 @@
 """The timeline of the timestamps that a provider's logs lack. No I/O and no clock.
 
 Such rows are stored with timestamp 0, and never hold the watermark back. The leader commits fetched
-timestamps to the log, and later moves them to a page, which is one blob for an aligned range of blocks.
+timestamps to the log, and later moves them to a page, which is one blob for a range of whole *cells*.
 """
 
 from bisect import bisect_left, bisect_right
@@ -27,6 +27,14 @@ from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 
 PAGE_BLOCK_COUNT = 32_768
+"""Of a cell. A page has one cell where rows are dense, and any number where they are sparse."""
+
+
+def align_to_cells(first_block: int, last_block: int) -> tuple[int, int]:
+    return (
+        first_block - first_block % PAGE_BLOCK_COUNT,
+        min(last_block - last_block % PAGE_BLOCK_COUNT + PAGE_BLOCK_COUNT - 1, MAX_BLOCK),
+    )
 
 
 class TimestampTimeline(Struct, frozen=True):
@@ -70,6 +78,15 @@ class TimestampTimeline(Struct, frozen=True):
     def get_pages(self, first_block: int, last_block: int) -> tuple[TimestampPage, ...]:
         return self.pages[self._find_pages(first_block, last_block)]
 
+    def align_to_pages(self, first_block: int, last_block: int) -> tuple[int, int]:
+        """Return the smallest range of cells that contains the blocks and divides no page."""
+        first_block, last_block = align_to_cells(first_block, last_block)
+        if pages := self.get_pages(first_block, last_block):
+            return align_to_cells(
+                min(first_block, pages[0].first_block), max(last_block, pages[-1].last_block)
+            )
+        return first_block, last_block
+
     def get_neighbor_pages(self, unix_time: int) -> tuple[TimestampPage, ...]:
         """Return the pages with the last timestamp before `unix_time` and the first one from it on."""
         index = bisect_left(self.pages, unix_time, key=attrgetter("min_timestamp"))
@@ -79,9 +96,11 @@ class TimestampTimeline(Struct, frozen=True):
         self, first_block: int, last_block: int, times: Sequence[int] = ()
     ) -> "TimestampTimeline":
         """Keep only the timestamps of these blocks, and those that locate `times`."""
-        timeline = self if times else self._replace_recent(self.recent.slice_blocks(first_block, last_block))
+        if not times:
+            timeline = self._replace_recent(self.recent.slice_blocks(first_block, last_block))
+            return replace(timeline, pages=self.get_pages(first_block, last_block))
         pages = set(self.get_pages(first_block, last_block)).union(*map(self.get_neighbor_pages, times))
-        return replace(timeline, pages=tuple(sorted(pages, key=attrgetter("first_block"))))
+        return replace(self, pages=tuple(sorted(pages, key=attrgetter("first_block"))))
 
     def truncate(self, last_block: int) -> "TimestampTimeline":
         timeline = self.slice_blocks(0, last_block)

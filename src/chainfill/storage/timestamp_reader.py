@@ -40,13 +40,13 @@ class TimestampReader:
         timestamps = timeline.recent.get_timestamps(blocks)
         starts = blocks - blocks % PAGE_BLOCK_COUNT
         is_unknown = timestamps == UNKNOWN_TIMESTAMP
-        pages = [
+        pages = dict.fromkeys(
             page
             for start in np.unique(starts[is_unknown]).tolist()
             for page in timeline.get_pages(start, start)
-        ]
+        )
         for page, content in zip(pages, await gather_or_cancel(map(self.read_page, pages)), strict=True):
-            rows = is_unknown & (starts == page.first_block)
+            rows = is_unknown & (starts >= page.first_block) & (starts <= page.last_block)
             timestamps[rows] = content.get_timestamps(blocks[rows])
         return timestamps
 

@@ -3,14 +3,21 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Callable, Iterator
-from itertools import count, islice
+from collections.abc import AsyncIterator, Callable
+from itertools import count
 
 import numpy as np
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.timestamps.fetcher import TimestampFetcher
 from chainfill.coordinator.timestamps.genesis_check import GenesisCheck
+from chainfill.coordinator.timestamps.page_ranges import (
+    BlockRange,
+    choose_recent_range,
+    find_pending_range,
+    is_dense,
+    limit_timestamp_count,
+)
 from chainfill.coordinator.timestamps.rules import choose_search_headers, get_slot_ms
 from chainfill.metastore.manifest import Blob, InlineBlob, ManifestEntry, ObjectBlob, TimestampPage
 from chainfill.metastore.object_keys import build_object_key
@@ -18,7 +25,7 @@ from chainfill.metastore.operations import CompactTimestamps, InvalidateTimestam
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.timestamp_requests import TimestampRequest, receive_timestamp_requests
-from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
+from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, align_to_cells
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps, Integers
 from chainfill.rpc.client import ChainClient
@@ -39,8 +46,8 @@ CONCURRENT_DERIVED_PAGES = 8
 STEP_HEADER_COUNT = 4096
 """Without a rule, the frontier advances after this many headers."""
 MAX_INLINE_PAGE_BYTES = 4 << 10
-MIN_DENSE_ROWS_PER_BLOCK = 0.125
-"""From this density on, deriving all blocks of a page costs less than reading which ones have rows."""
+MAX_REPLACED_ROW_COUNT = 1 << 22
+"""A damaged page of several cells is discarded if they have more rows, as after a dense source was added."""
 MAX_RECENT_COUNT = 2 * PAGE_BLOCK_COUNT
 REPAIR_STEP_HEADER_COUNT = 256
 CONCURRENT_REPAIR_READS = 4
@@ -172,15 +179,6 @@ class TimestampDriver:
             known if known.is_ordered else BlockTimestamps(), request.from_time, request.to_time
         )
 
-    def _iterate_pending_pages(self) -> Iterator[int]:
-        """Yield the first block of each page that has pending blocks."""
-        next_block = 0
-        for first_block, last_block in self._state.timestamps.pending_ranges:
-            next_block = max(next_block, first_block - first_block % PAGE_BLOCK_COUNT)
-            while next_block <= last_block:
-                yield next_block
-                next_block += PAGE_BLOCK_COUNT
-
     async def _wait_for_backfill(self) -> None:
         """Return once the watermark has reached a head that was reported after the workers' backlog ended.
 
@@ -204,24 +202,36 @@ class TimestampDriver:
             if self._state.timestamps.pending_ranges:
                 await self._wait_for_backfill()
                 await self._genesis_check.wait_for_result()
-            page_count = CONCURRENT_DERIVED_PAGES if self._fetcher.eras else 1
-            if not (page_starts := list(islice(self._iterate_pending_pages(), page_count))):
+            if not (pending_ranges := self._state.timestamps.pending_ranges):
                 self._untimed_blocks.clear()
                 await asyncio.sleep(POLL_SECONDS)
                 continue
+            first_block = align_to_cells(*pending_ranges[0])[0]
             cached = self._untimed_blocks.items()
-            self._untimed_blocks = {key: blocks for key, blocks in cached if (blocks >= page_starts[0]).any()}
+            self._untimed_blocks = {key: blocks for key, blocks in cached if (blocks >= first_block).any()}
             async with self._guard_reads():
-                await gather_or_cancel(map(self._complete_page, page_starts))
-            if next(self._iterate_pending_pages(), None) == page_starts[0]:
+                page_count = CONCURRENT_DERIVED_PAGES if self._fetcher.eras else 1
+                await gather_or_cancel(map(self._complete_page, await self._choose_pages(page_count)))
+            if self._state.timestamps.pending_ranges[:1] == pending_ranges[:1]:
                 await asyncio.sleep(POLL_SECONDS)
 
-    async def _complete_page(self, page_start: int) -> None:
-        page_range = page_start, page_start + PAGE_BLOCK_COUNT - 1
+    async def _choose_pages(self, count: int) -> list[BlockRange]:
+        """Return the ranges of the first pages with pending blocks."""
+        ranges: list[BlockRange] = []
+        while len(ranges) < count and (
+            page_range := find_pending_range(self._state, ranges[-1][1] + 1 if ranges else 0)
+        ):
+            if page_range[1] - page_range[0] >= PAGE_BLOCK_COUNT:
+                records = list_untimed_records(self._state, *page_range)
+                page_range = limit_timestamp_count(
+                    page_range, await self._list_needed_blocks(records, page_range)
+                )
+            ranges.append(page_range)
+        return ranges
+
+    async def _complete_page(self, page_range: BlockRange) -> None:
         records = list_untimed_records(self._state, *page_range)
-        blocks = await self._list_needed_blocks(
-            records, page_start, min(page_range[1], self._state.backfill_end_block or 0)
-        )
+        blocks = await self._list_needed_blocks(records, page_range)
         step_blocks = blocks
         if not self._fetcher.eras:
             step_blocks = np.setdiff1d(blocks, (await self._fetcher.read_known(blocks)).blocks)[
@@ -229,25 +239,27 @@ class TimestampDriver:
             ]
         await self._fetcher.resolve_blocks(step_blocks, is_urgent=False)
         await self._fetcher.wait_for_commit()
-        await self._save_page(page_start, records, blocks)
+        await self._save_page(page_range, records, blocks)
 
-    async def _list_needed_blocks(
-        self, records: list[ManifestEntry], first_block: int, last_block: int
-    ) -> Integers:
+    async def _list_needed_blocks(self, records: list[ManifestEntry], page_range: BlockRange) -> Integers:
         """Return a superset of the blocks in the range in which a row of `records` has no timestamp."""
-        blocks = np.empty(0, np.int64)
-        has_slots = False
+        parts, has_slots = [np.empty(0, np.int64)], False
+        end_block = min(page_range[1], self._state.backfill_end_block or 0)
         for record in records:
-            covered = np.arange(max(first_block, record.first_block), min(last_block, record.last_block) + 1)
-            density = record.row_count / (record.last_block + 1 - record.first_block)
-            is_dense = len(covered) and density >= MIN_DENSE_ROWS_PER_BLOCK
-            if is_dense and not has_slots and any(era.slot_ms for era in self._fetcher.eras):
-                header = await self._fetcher.fetch_headers(covered[:1].tolist(), is_urgent=False)
+            first_block, last_block = (
+                max(page_range[0], record.first_block),
+                min(end_block, record.last_block),
+            )
+            may_derive = first_block <= last_block and is_dense(record)
+            if may_derive and not has_slots and any(era.slot_ms for era in self._fetcher.eras):
+                header = await self._fetcher.fetch_headers([first_block], is_urgent=False)
                 has_slots = get_slot_ms(self._fetcher.eras, int(header.timestamps[0])) > 0
-            if not (is_dense and has_slots):
-                covered = covered[np.isin(covered, await self._read_untimed_blocks(record))]
-            blocks = np.union1d(blocks, covered)
-        return blocks
+            if may_derive and has_slots:
+                parts.append(np.arange(first_block, last_block + 1))
+            else:
+                blocks = await self._read_untimed_blocks(record)
+                parts.append(blocks[(blocks >= first_block) & (blocks <= last_block)])
+        return np.unique(np.concatenate(parts))
 
     async def _read_untimed_blocks(self, record: ManifestEntry) -> Integers:
         assert record.logs is not None
@@ -263,14 +275,13 @@ class TimestampDriver:
         while True:
             blocks = self._state.timestamps.recent.blocks
             if len(blocks) > MAX_RECENT_COUNT:
-                indexes, counts = np.unique(blocks // PAGE_BLOCK_COUNT, return_counts=True)
                 async with self._guard_reads():
-                    await self._save_page(int(indexes[counts.argmax()]) * PAGE_BLOCK_COUNT)
+                    await self._save_page(choose_recent_range(self._state.timestamps))
             await asyncio.sleep(POLL_SECONDS if len(blocks) > MAX_RECENT_COUNT else RETRY_SECONDS)
 
     async def _save_page(
         self,
-        page_start: int,
+        page_range: BlockRange,
         records: list[ManifestEntry] | None = None,
         needed_blocks: Integers | None = None,
         is_replacement: bool = False,
@@ -279,45 +290,56 @@ class TimestampDriver:
 
         A replacement is built without the stored page, and saved only if it is complete.
         """
-        timeline, page_range = self._state.timestamps, (page_start, page_start + PAGE_BLOCK_COUNT - 1)
+        timeline, (page_start, page_end) = self._state.timestamps, page_range
+        outer_start, outer_end = timeline.align_to_pages(*page_range)
         if is_replacement:
             assert needed_blocks is not None
             content = timeline.recent.slice_blocks(*page_range)
-            if not np.isin(needed_blocks, content.blocks).all():
+            if (outer_start, outer_end) != page_range or not np.isin(needed_blocks, content.blocks).all():
                 return
         else:
-            content = await self._reader.read_range(timeline, *page_range)
-        page = None
-        if len(content.blocks):
-            data = await asyncio.to_thread(content.to_bytes)
-            blob: Blob = InlineBlob(data)
-            if len(data) > MAX_INLINE_PAGE_BYTES:
-                objects = self._state.objects
-                key = build_object_key(objects.namespace, objects.generation, create_id(), "timestamps")
-                blob = await self._blobs.put_bytes(key, data)
-            bounds = int(content.timestamps.min()), int(content.timestamps.max())
-            page = TimestampPage(*page_range, blob, *bounds, content.is_ordered)
+            content = await self._reader.read_range(timeline, outer_start, outer_end)
+        page = await self._write_page(content, page_range)
+        sides = [(outer_start, page_start - 1), (page_end + 1, outer_end)] if page else []
+        remainders = tuple(filter(None, [await self._write_page(content, blocks) for blocks in sides]))
         completed_range = None
         if needed_blocks is not None:
-            first_missing = int(np.setdiff1d(needed_blocks, content.blocks).min(initial=page_range[1] + 1))
+            first_missing = int(np.setdiff1d(needed_blocks, content.blocks).min(initial=page_end + 1))
             completed_range = (page_start, first_missing - 1) if first_missing > page_start else None
         record_ids = frozenset(record.id for record in records or ())
-        operation = CompactTimestamps(timeline, page, completed_range, record_ids)
+        operation = CompactTimestamps(timeline, page, completed_range, record_ids, remainders)
         # The cancellation of a replacement must not interrupt a commit.
         await asyncio.shield(self._tasks.create_task(self._committer.commit_operation(operation)))
+
+    async def _write_page(self, content: BlockTimestamps, page_range: BlockRange) -> TimestampPage | None:
+        """Return None if `content` has no block in `page_range`."""
+        content = content.slice_blocks(*page_range)
+        if not len(content.blocks):
+            return None
+        data = await asyncio.to_thread(content.to_bytes)
+        blob: Blob = InlineBlob(data)
+        if len(data) > MAX_INLINE_PAGE_BYTES:
+            objects = self._state.objects
+            key = build_object_key(objects.namespace, objects.generation, create_id(), "timestamps")
+            blob = await self._blobs.put_bytes(key, data)
+        bounds = int(content.timestamps.min()), int(content.timestamps.max())
+        return TimestampPage(*page_range, blob, *bounds, content.is_ordered)
 
     async def _replace_page(self, object_key: str) -> None:
         """Fetch the timestamps of a damaged page again. It stays in the timeline until all have arrived."""
         while pages := self._find_pages(object_key):
             async with self._replacement_lock, self._guard_reads():
-                first_block = pages[0].first_block
-                last_block = min(first_block + PAGE_BLOCK_COUNT - 1, self._state.backfill_end_block or 0)
-                records = list_untimed_records(self._state, first_block, first_block + PAGE_BLOCK_COUNT - 1)
-                blocks = await self._list_needed_blocks(records, first_block, last_block)
+                page_range = align_to_cells(pages[0].first_block, pages[0].last_block)
+                records = list_untimed_records(self._state, *page_range)
+                is_wide = page_range[1] - page_range[0] >= PAGE_BLOCK_COUNT
+                if is_wide and sum(record.row_count for record in records) > MAX_REPLACED_ROW_COUNT:
+                    await asyncio.shield(self._tasks.create_task(self.discard_lost_page(object_key)))
+                    continue
+                blocks = await self._list_needed_blocks(records, page_range)
                 missing_blocks = np.setdiff1d(blocks, self._state.timestamps.recent.blocks)
                 await self._fetcher.fetch_headers(missing_blocks.tolist(), is_urgent=False)
                 await self._fetcher.wait_for_commit()
-                await self._save_page(first_block, records, blocks, is_replacement=True)
+                await self._save_page(page_range, records, blocks, is_replacement=True)
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _repair_timestamps(self, request: RepairRequest) -> None:
@@ -334,7 +356,7 @@ class TimestampDriver:
 
     async def _has_wrong_timestamp(self, first_block: int, last_block: int) -> bool:
         while first_block <= last_block:
-            end_block = min(last_block, first_block - first_block % PAGE_BLOCK_COUNT + PAGE_BLOCK_COUNT - 1)
+            end_block = min(last_block, self._state.timestamps.align_to_pages(first_block, first_block)[1])
             async with self._guard_reads():
                 stored = await self._reader.read_range(self._state.timestamps, first_block, end_block)
                 for start in range(0, len(stored.blocks), REPAIR_STEP_HEADER_COUNT):

@@ -1,6 +1,5 @@
 """The preconditions of the operations on the timestamp timeline."""
 
-from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.operations import AppendTimestamps, CompactTimestamps, list_untimed_records
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 from chainfill.metastore.preconditions.records import check_object
@@ -26,9 +25,11 @@ def check_compact(entry: PendingEntry, compact: CompactTimestamps) -> Rejection 
         return Rejection("the range has a new record without timestamps")
     if page is None:
         return None
-    source, current = (
-        item.slice_blocks(page.first_block, page.last_block) for item in (compact.source, state.timestamps)
-    )
+    pages = page, *compact.remainders
+    blocks = min(item.first_block for item in pages), max(item.last_block for item in pages)
+    source, current = (item.slice_blocks(*blocks) for item in (compact.source, state.timestamps))
     if (source.pages, source.recent_data) != (current.pages, current.recent_data):
         return Rejection("the timestamps of the page have changed")
-    return check_object(entry, page.blob) if isinstance(page.blob, ObjectBlob) else None
+    return next(
+        filter(None, (check_object(entry, blob) for item in pages for blob in item.object_blobs)), None
+    )

@@ -1,10 +1,10 @@
 """Which stored records a verification task needs, and how many blocks fit in one. No I/O and no clock."""
 
-from heapq import merge
 from operator import attrgetter
 
 from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
+from chainfill.metastore.snapshot import iterate_records
 from chainfill.model.config.model import ChainDefinition
 
 DEFAULT_ROW_COUNT = 1 << 20
@@ -24,8 +24,7 @@ def select_records(
     records: list[ManifestEntry] = []
     row_count = byte_count = 0
     row_limit = min(max(row_limit, DEFAULT_ROW_COUNT), MAX_ROW_COUNT)
-    streams = (state.get_records(kind, first_block, last_block) for kind in RecordKind)
-    for record in merge(*streams, key=_get_first_block):
+    for record in iterate_records(state.partitions, first_block, last_block):
         if fingerprints.isdisjoint(record.sources):
             continue
         is_full = row_count >= row_limit or len(records) >= MAX_RECORD_COUNT or byte_count >= MAX_INLINE_BYTES
