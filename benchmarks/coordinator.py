@@ -32,6 +32,7 @@ from benchmarks.simulated_cluster import (
     run_workers,
 )
 from chainfill.api.server import run_api
+from chainfill.coordinator.scheduling.task_sizer import TASK_CALLS
 from chainfill.metastore.assurance import RECHECKED_MARK
 from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.coordinators import read_table
@@ -102,6 +103,7 @@ class Measurement:
         options = self._options
         paced_seconds = RAMP_SECONDS + options.seconds + FAILOVER_SECONDS
         paced_event_count = options.calls_per_second * EVENTS_PER_CALL * paced_seconds
+        paced_event_count += 2 * options.workers * TASKS_PER_WORKER * TASK_CALLS * EVENTS_PER_CALL
         await self._wait_for_state(lambda: self._count_events() >= EVENT_COUNT - paced_event_count)
         self._pace_calls()
         await asyncio.sleep(RAMP_SECONDS)

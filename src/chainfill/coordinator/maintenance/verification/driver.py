@@ -5,9 +5,14 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from typing import NamedTuple
 
 from chainfill.coordinator.committer import CommitCallback, Committer
-from chainfill.coordinator.maintenance.verification.planner import VerificationLoad, VerificationPlanner
+from chainfill.coordinator.maintenance.verification.planner import (
+    VerificationLease,
+    VerificationLoad,
+    VerificationPlanner,
+)
 from chainfill.coordinator.maintenance.verification.warnings import build_warning, explain_stall
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.operations import Operation
@@ -23,8 +28,26 @@ logger = logging.getLogger(__name__)
 PROMOTION_SECONDS = 1.0
 IDLE_SECONDS = 5.0
 """Between promotions, and between updates of the progress, while the planner has no work."""
+MAX_BATCH_REPORT_COUNT = 100
+"""Their operations fit one log entry, with any number of sources."""
+BATCH_INTERVAL_SECONDS_PER_TASK = 0.0004
+"""The promotions after each batch visit the blocks of every running task."""
 
 FindMismatch = Callable[[Sequence[ReferenceLog], bool], Awaitable[str | None]]
+
+
+class _CheckedReport(NamedTuple):
+    lease: VerificationLease
+    report: VerificationReport
+    callback: CommitCallback
+
+
+def _is_confirmation(report: VerificationReport) -> bool:
+    """Tell whether `report` has few operations, none of which can void another report."""
+    has_findings = (
+        report.wrong_blocks or report.repaired_blocks or report.disputed_blocks or report.undecided_blocks
+    )
+    return not (has_findings or report.unconfirmed_ranges) and len(report.proven_ranges) <= 1
 
 
 class VerificationDriver:
@@ -50,12 +73,14 @@ class VerificationDriver:
         self._idle_progress: tuple[float, VerificationProgress] | None = None
         """With the time at which it expires."""
         self._reports: asyncio.Queue[tuple[VerificationReport, CommitCallback]] = asyncio.Queue()
+        self._confirmations: asyncio.Queue[_CheckedReport] = asyncio.Queue()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._promote_blocks())
+            group.create_task(self._commit_confirmations())
             while True:
-                group.create_task(self._handle_report(*await self._reports.get()))
+                group.create_task(self._check_report(*await self._reports.get()))
 
     def observe_load(self, worker_count: int) -> None:
         permits, name = self._permits, self._name
@@ -93,35 +118,58 @@ class VerificationDriver:
             await asyncio.sleep(IDLE_SECONDS if self.planner.is_idle else PROMOTION_SECONDS)
             await self._committer.commit(self.planner.decide_promotions)
 
-    async def _handle_report(self, report: VerificationReport, callback: CommitCallback) -> None:
-        callback(await self._commit_report(report))
-
-    async def _commit_report(self, report: VerificationReport) -> str | None:
-        planner = self.planner
-        if (lease := planner.leases.get(report.task_id)) is None:
-            return "the task has lost its lease"
+    async def _check_report(self, report: VerificationReport, callback: CommitCallback) -> None:
+        if (lease := self.planner.leases.get(report.task_id)) is None:
+            callback("the task has lost its lease")
+            return
         references = [block.reference for block in report.wrong_blocks]
         is_urgent = bool(references) or not lease.task.is_background
         if (report.compared_blocks or references) and (
             reason := await self._find_mismatch(references, is_urgent)
         ):
-            return reason
-        decision: list[Operation] | None = []
+            callback(reason)
+        elif _is_confirmation(report):
+            self._confirmations.put_nowait(_CheckedReport(lease, report, callback))
+        else:
+            await self._commit_reports([_CheckedReport(lease, report, callback)])
+
+    async def _commit_confirmations(self) -> None:
+        """They share log entries, since a thousand tasks send hundreds a second."""
+        queue = self._confirmations
+        while True:
+            batch = [await queue.get()]
+            batch += [queue.get_nowait() for _ in range(min(queue.qsize(), MAX_BATCH_REPORT_COUNT - 1))]
+            await self._commit_reports(batch)
+            if len(batch) < MAX_BATCH_REPORT_COUNT:
+                await asyncio.sleep(len(self.planner.leases) * BATCH_INTERVAL_SECONDS_PER_TASK)
+
+    async def _commit_reports(self, batch: list[_CheckedReport]) -> None:
+        planner = self.planner
+        decisions: list[list[Operation] | None] = []
 
         def decide_operations() -> list[Operation]:
-            nonlocal decision
-            decision = planner.decide_operations(lease, report)
-            return decision or []
+            decisions.extend(planner.decide_operations(lease, report) for lease, report, _ in batch)
+            return [operation for decision in decisions for operation in decision or ()]
 
-        if not await self._committer.commit(decide_operations) and decision != []:
-            lease.is_void = True
-            return "the blocks have changed since they were compared"
-        planner.record_report(lease, report)
-        self._idle_progress = None
-        self._log_report(report)
-        if report.compared_blocks:
+        is_rejected = not await self._committer.commit(decide_operations) and any(decisions)
+        if is_rejected and len(batch) > 1:
+            for item in batch:
+                await self._commit_reports([item])
+            return
+        accepted = []
+        for item, decision in zip(batch, decisions, strict=True):
+            if is_rejected or decision is None:
+                item.lease.is_void = True
+                item.callback("the blocks have changed since they were compared")
+            else:
+                planner.record_report(item.lease, item.report)
+                self._idle_progress = None
+                self._log_report(item.report)
+                accepted.append(item)
+        if any(item.report.compared_blocks for item in accepted):
             await self._committer.commit(planner.decide_promotions)
-        return None
+        for item in accepted:
+            item.callback(None)
 
     def _log_report(self, report: VerificationReport) -> None:
         if numbers := sorted(block.reference.block_number for block in report.wrong_blocks):
