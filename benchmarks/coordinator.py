@@ -110,7 +110,7 @@ class Measurement:
         await self._measure_load("backfill")
         await self._measure_failover()
         self._call_seconds.value = 0
-        await self._wait_for_state(lambda: self._get_watermark() >= BLOCK_COUNT - 1)
+        await self._wait_for_state(lambda: self._get_watermark() >= self._replica.state.backfill_end_block)
         self._pace_calls()
         record_count = len(self._replica.state.records)
         print_row("records", f"{record_count} for {self._count_events() / 1e9:.1f} billion events")

@@ -5,7 +5,14 @@ import pytest
 
 from chainfill.metastore import commit_log
 from chainfill.metastore.checksums import remove_checksum
-from chainfill.metastore.commit_log import MAX_PAYLOAD_BYTES, PART_BYTES, CommitLog, LogTail, list_log_names
+from chainfill.metastore.commit_log import (
+    MAX_PAYLOAD_BYTES,
+    MIN_COMPRESSED_BYTES,
+    PART_BYTES,
+    CommitLog,
+    LogTail,
+    list_log_names,
+)
 from chainfill.metastore.election import NotLeaderError, acquire_leadership
 from chainfill.metastore.store import OutcomeUnknownError
 
@@ -136,3 +143,12 @@ async def test_followers_stay_consistent_during_checkpoints(log, leadership, oth
             assert state == get_state(sequence)
 
     await asyncio.wait_for(asyncio.gather(write(), follow(False), follow(True)), 60)
+
+
+async def test_large_checkpoint_is_compressed_in_the_store_but_not_in_a_backup(log, leadership, store):
+    payload = bytes(MIN_COMPRESSED_BYTES)
+    await append_entries(log, leadership, 1, 12)
+    await log.write_checkpoint(leadership, 10, payload)
+    assert await log.read(0) == LogTail(payload, 10, list_entries(11, 12))
+    assert len(await store.get_prefix("log/chain-1/part/")) == 1
+    assert b"".join(value for key, value in (await log.export_items()).items() if "/part/" in key) == payload
