@@ -16,6 +16,7 @@ from chainfill.coordinator.timestamps.page_ranges import (
     choose_recent_range,
     find_pending_range,
     is_dense,
+    is_wide,
     limit_timestamp_count,
 )
 from chainfill.coordinator.timestamps.rules import choose_search_headers, get_slot_ms
@@ -45,6 +46,9 @@ CONCURRENT_DERIVED_PAGES = 8
 """Under a rule a page takes many round trips and few calls."""
 STEP_HEADER_COUNT = 4096
 """Without a rule, the frontier advances after this many headers."""
+FIRST_WIDE_PAGE_TIMEOUT_SECONDS = 2.0
+"""What has arrived is then saved, so a header that is not served holds the frontier only at its own block.
+The timeout doubles each time, until it exceeds what the provider needs for a page."""
 MAX_INLINE_PAGE_BYTES = 4 << 10
 MAX_REPLACED_ROW_COUNT = 1 << 22
 """A damaged page of several cells is discarded if they have more rows, as after a dense source was added."""
@@ -76,6 +80,7 @@ class TimestampDriver:
         self._genesis_check = GenesisCheck(replica.state, committer, client)
         self._untimed_blocks: dict[str, Integers] = {}
         """By record id, for the records of the current pages."""
+        self._wide_page_timeout = FIRST_WIDE_PAGE_TIMEOUT_SECONDS
         self._read_lock = asyncio.Lock()
         self._replacement_lock = asyncio.Lock()
         self._requested_blocks: set[int] = set()
@@ -221,7 +226,7 @@ class TimestampDriver:
         while len(ranges) < count and (
             page_range := find_pending_range(self._state, ranges[-1][1] + 1 if ranges else 0)
         ):
-            if page_range[1] - page_range[0] >= PAGE_BLOCK_COUNT:
+            if is_wide(page_range):
                 records = list_untimed_records(self._state, *page_range)
                 page_range = limit_timestamp_count(
                     page_range, await self._list_needed_blocks(records, page_range)
@@ -237,7 +242,12 @@ class TimestampDriver:
             step_blocks = np.setdiff1d(blocks, (await self._fetcher.read_known(blocks)).blocks)[
                 :STEP_HEADER_COUNT
             ]
-        await self._fetcher.resolve_blocks(step_blocks, is_urgent=False)
+        timeout = self._wide_page_timeout
+        try:
+            async with asyncio.timeout(timeout if is_wide(page_range) else None):
+                await self._fetcher.resolve_blocks(step_blocks, is_urgent=False)
+        except TimeoutError:
+            self._wide_page_timeout = 2 * timeout
         await self._fetcher.wait_for_commit()
         await self._save_page(page_range, records, blocks)
 
@@ -331,8 +341,8 @@ class TimestampDriver:
             async with self._replacement_lock, self._guard_reads():
                 page_range = align_to_cells(pages[0].first_block, pages[0].last_block)
                 records = list_untimed_records(self._state, *page_range)
-                is_wide = page_range[1] - page_range[0] >= PAGE_BLOCK_COUNT
-                if is_wide and sum(record.row_count for record in records) > MAX_REPLACED_ROW_COUNT:
+                row_count = sum(record.row_count for record in records)
+                if is_wide(page_range) and row_count > MAX_REPLACED_ROW_COUNT:
                     await asyncio.shield(self._tasks.create_task(self.discard_lost_page(object_key)))
                     continue
                 blocks = await self._list_needed_blocks(records, page_range)

@@ -3,7 +3,7 @@
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry
 from chainfill.metastore.snapshot import iterate_records
-from chainfill.metastore.timestamps import TimestampTimeline, align_to_cells
+from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline, align_to_cells
 from chainfill.model.logs.block_timestamps import Integers
 
 WIDE_PAGE_TIMESTAMP_COUNT = 4096
@@ -16,6 +16,10 @@ BlockRange = tuple[int, int]
 
 def is_dense(record: ManifestEntry) -> bool:
     return record.row_count >= MIN_DENSE_ROWS_PER_BLOCK * (record.last_block + 1 - record.first_block)
+
+
+def is_wide(page_range: BlockRange) -> bool:
+    return page_range[1] - page_range[0] >= PAGE_BLOCK_COUNT
 
 
 def _end_before(page_range: BlockRange, block_number: int) -> BlockRange:
