@@ -26,7 +26,8 @@ from chainfill.model.config.derived import CallDefinition, TransactionField
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.model.logs.batch import PackedLogs
 from chainfill.rpc.endpoints.findings import ReferenceLog
-from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Permit, PermitRequest
+from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, ExchangeReport, Permit, PermitRequest
+from chainfill.rpc.endpoints.report_merging import is_mergeable, merge_reports
 from chainfill.rpc.execution_errors import ExecutionError
 
 WORKER_PATH = "/v1/worker"
@@ -518,9 +519,19 @@ class Channel(Generic[Incoming]):
         self._writer.cancel()
 
     def _enqueue_message(self, message: Struct) -> None:
-        """A status supersedes the unsent one of the same task."""
-        key = message.task_id if isinstance(message, TaskStatus) else next(self._message_numbers)
-        self._outbox.pop(key, None)
+        """A status supersedes the unsent one of its task, and a routine report joins that of its prefetch."""
+        key: Hashable
+        match message:
+            case TaskStatus(key):
+                self._outbox.pop(key, None)
+            case ReportCall(ExchangeReport() as report) if is_mergeable(report):
+                key = report.permit_id, report.outcome
+                # It keeps the earlier position, so it still precedes the commit requests of its blocks.
+                if isinstance(earlier := self._outbox.get(key), ReportCall):
+                    assert isinstance(earlier.report, ExchangeReport)
+                    message = ReportCall(merge_reports(earlier.report, report))
+            case _:
+                key = next(self._message_numbers)
         self._outbox[key] = message
 
     def _take_frame(self) -> bytes:

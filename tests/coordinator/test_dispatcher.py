@@ -191,7 +191,7 @@ async def test_task_that_hangs_before_its_first_estimate_is_split_for_an_idle_wo
 
 async def test_omission_revokes_the_prefetched_permits_of_other_workers(leader):
     holder = leader.connect_worker(AcquirePermit(0, PermitRequest("test", 0, prefetch_count=5)))
-    assert (await holder.wait_for_message(GrantPermit)).permit.prefetched_ids
+    assert (await holder.wait_for_message(GrantPermit)).permit.prefetch_count
     assert holder.list_messages(RevokePrefetchedPermits) == []
 
     reporter = leader.connect_worker(ReportCall(ObservationReport("test", 0, (Omission(),))))

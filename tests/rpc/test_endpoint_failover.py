@@ -72,9 +72,9 @@ def test_prefetched_permits_count_toward_the_next_sample():
     permit_count = sample_count = 0
     while permit_count < 10 * PERMITS_PER_SAMPLE:
         permit = driver.acquire(is_log_query=True, prefetch_count=30)
-        assert permit.prefetched_ids
+        assert permit.prefetch_count
         sample_count += permit.is_sampled
-        for permit_id in [permit.permit_id, *permit.prefetched_ids]:
+        for permit_id in [permit.permit_id, *[permit.prefetch_id] * permit.prefetch_count]:
             permit_count += 1
             driver.report(permit_id=permit_id, call_count=1, query=QueryShape(0, 9))
     assert sample_count >= 9

@@ -261,20 +261,20 @@ def raise_rate(driver):
 
 def test_spares_are_granted_only_at_a_high_rate_with_no_known_limit():
     driver = Driver(build_chain())
-    assert driver.acquire(prefetch_count=5).prefetched_ids == []
+    assert driver.acquire(prefetch_count=5).prefetch_count == 0
     raise_rate(driver)
     permit = driver.acquire(prefetch_count=5)
-    assert len({permit.permit_id, *permit.prefetched_ids}) == 6
-    permit.permit_id = permit.prefetched_ids[0]
+    assert permit.prefetch_count == 5
+    permit.permit_id = permit.prefetch_id
     driver.finish(permit, Outcome.RATE_LIMITED, refused_count=1, retry_after=1)
-    assert driver.acquire(prefetch_count=5).prefetched_ids == []
+    assert driver.acquire(prefetch_count=5).prefetch_count == 0
 
 
 def test_endpoint_with_pruned_history_grants_no_spares():
     driver = Driver(build_chain())
     raise_rate(driver)
     driver.finish_probe(build_pruning_report(5000))
-    assert driver.acquire(6000, prefetch_count=5).prefetched_ids == []
+    assert driver.acquire(6000, prefetch_count=5).prefetch_count == 0
 
 
 def test_next_leader_does_not_repeat_the_slow_start():

@@ -12,13 +12,13 @@ from chainfill.rpc.endpoints.permits import (
 from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
 
 
-def build_permit(*prefetched_ids):
-    return Permit(99, 0, 1, EndpointLimits(), prefetched_ids=list(prefetched_ids))
+def build_permit(prefetch_count=0):
+    return Permit(99, 0, 1, EndpointLimits(), prefetch_count=prefetch_count, prefetch_id=100)
 
 
-def build_permits(*permit_ids):
+def build_permits(prefetch_count):
     permits = PrefetchedPermits()
-    permits.add(PermitRequest("a", 0), build_permit(*permit_ids), 0)
+    permits.add(PermitRequest("a", 0), build_permit(prefetch_count), 0)
     return permits
 
 
@@ -38,12 +38,12 @@ def test_only_one_open_request_asks_for_permits():
 
 
 def test_each_permit_is_used_or_refunded_once():
-    permits = build_permits(1, 2, 3)
+    permits = build_permits(3)
     used = permits.take(PermitRequest("a", 500), 0.1)
     assert permits.release(0.2) == []
     assert permits.take(PermitRequest("a", 500), permits.lifetime_seconds + 0.1) is None
     refunds = permits.release(permits.lifetime_seconds + 0.1)
-    assert sorted([used.permit_id, *(report.permit_id for report in refunds)]) == [1, 2, 3]
+    assert [used.permit_id, *(report.permit_id for report in refunds)] == [100] * 3
     assert {(report.outcome, report.call_count) for report in refunds} == {(Outcome.CANCELLED, 0)}
 
 
@@ -70,3 +70,46 @@ def test_rejections_and_contradictions_outdate_the_permits_of_their_chain():
     assert permits.release(0, "b") == []
     assert len(permits.release(0, "a")) == 1
     assert permits.take(PermitRequest("a", 0), 0) is None
+
+
+def test_steady_calls_rarely_ask_the_leader_and_none_waits_for_the_request_of_another():
+    permits, open_requests, request_times = PrefetchedPermits(), [], []
+    for now in (index / 100 for index in range(1_000)):
+        permits.release(now)
+        while open_requests and now - open_requests[0][0] >= 0.1:
+            _, request = open_requests.pop(0)
+            permits.add(request, build_permit(request.prefetch_count), now)
+        if permits.take(request := PermitRequest("a", 0), now) is None:
+            open_requests.append((now, request))
+            request_times.append((now, request.prefetch_count))
+    steady_counts = [count for now, count in request_times if now >= 2]
+    assert 0 < len(steady_counts) <= 12
+    assert 0 not in steady_counts
+
+
+def test_a_cancelled_request_does_not_block_the_next_refill():
+    permits, requests = PrefetchedPermits(), [PermitRequest("a", 0) for _ in range(2)]
+    permits.take(requests[0], 0)
+    permits.end_request(requests[0])
+    permits.take(requests[1], 0)
+    assert requests[1].prefetch_count == 1
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_outdated"),
+    [
+        ({"outcome": Outcome.TOO_MANY_RESULTS, "stated_limit": 10_000}, False),
+        ({"outcome": Outcome.TOO_MANY_RESULTS, "stated_limit": 5_000}, True),
+        ({"outcome": Outcome.TOO_MANY_RESULTS}, True),
+        ({"outcome": Outcome.TOO_MANY_RESULTS, "stated_limit": 10_000, "refused_count": 1}, True),
+        ({"outcome": Outcome.TOO_MANY_RESULTS, "stated_limit": 10_000, "has_unrequested_logs": True}, True),
+        ({"outcome": Outcome.CANCELLED, "latency": 0.3}, False),
+        ({"outcome": Outcome.CANCELLED, "latency": 10}, True),
+        ({"outcome": Outcome.CANCELLED, "failed_count": 1}, True),
+        ({"outcome": Outcome.RANGE_TOO_WIDE}, True),
+    ],
+)
+def test_only_a_failure_that_the_limits_predict_keeps_the_permits(fields, is_outdated):
+    report = ExchangeReport("a", 0, call_count=1, **fields)
+    assert build_permits(1).are_outdated_by(report) is is_outdated
+    assert PrefetchedPermits().are_outdated_by(report)

@@ -50,7 +50,7 @@ from chainfill.protocol import (
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER
 from chainfill.worker.coordinator_connection import WATCH_SECONDS, CoordinatorConnection
-from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
+from chainfill.worker.prefetched_permits import PrefetchedPermits
 from chainfill.worker.unsaved_findings import UnsavedFindings
 
 PERMIT_DELAY_SECONDS = 0.05
@@ -148,11 +148,12 @@ class LeaderLink:
             raise
         finally:
             del self._permit_requests[request_id]
+            self._prefetched_permits.end_request(request)
         return permit
 
     def report(self, report: CallReport) -> None:
         self.unsaved_findings[report.chain].add_report(report, time.monotonic())
-        if lowers_limits(report):
+        if self._prefetched_permits.are_outdated_by(report):
             self._release_prefetched_permits(report.chain)
             self.send(ReportCall(report))  # The other workers must learn of it at once.
         else:

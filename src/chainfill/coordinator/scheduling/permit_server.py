@@ -58,6 +58,6 @@ class PermitServer:
 
     def _send_permit(self, request_id: int, permit: Permit) -> None:
         _, request = self._requests.pop(request_id)
-        if permit.prefetched_ids:
+        if permit.prefetch_count:
             self._prefetch_epochs.setdefault(request.chain, self._permits.get_limits_epoch(request.chain))
         self._send_message(GrantPermit(request_id, permit))

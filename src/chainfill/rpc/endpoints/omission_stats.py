@@ -143,7 +143,7 @@ class EndpointOmissionStats:
 
     def record_responses(self, report: ExchangeReport, now: float) -> None:
         if report.log_count:
-            self._record_nonempty_responses(1)
+            self._record_nonempty_responses(report.permit_count)
         self.has_sent_unrequested_logs |= report.has_unrequested_logs
         self._empty_count += report.is_empty
         if (log := report.lowest_reference_log) is not None:

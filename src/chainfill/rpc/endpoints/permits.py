@@ -131,8 +131,10 @@ class Permit(Struct, omit_defaults=True):
     """The probe tests whether they still hold."""
     is_sampled: bool = False
     """The holder compares its response with a sample of the blocks."""
-    prefetched_ids: list[int] = []
+    prefetch_count: int = 0
     """Further permits for one call each, on any blocks. See `PrefetchedPermits`."""
+    prefetch_id: int = 0
+    """The `permit_id` of all of those."""
     pause_seconds: float = 0.0
     """If positive, no call is allowed: the endpoint has asked for this pause, and another one is ready."""
     is_count_binding: bool = False
@@ -185,6 +187,8 @@ class ExchangeReport(Struct, omit_defaults=True, tag=0):
     missing_block: int | None = None
     """A block below the head that a backend did not have."""
     needs_probe: bool = False
+    permit_count: int = 1
+    """More after `merge_reports`."""
 
 
 class ProbeReport(Struct, omit_defaults=True, tag=1):

@@ -63,7 +63,10 @@ class _Lease(NamedTuple):
     state: EndpointState
     grant: Grant
     weight: float
+    """Of each permit."""
     purpose: CallPurpose
+    permit_count: int = 1
+    """Those that have not been reported yet."""
 
 
 def _has_chain_prefix(saved_key: str, prefix: str) -> bool:
@@ -187,11 +190,18 @@ class EndpointPool:
         state.record_responses(report, now)
         chain.log_timeouts.record_report(report, state.endpoint.label, now)
         if (lease := self._leases.get(report.permit_id)) is not None and lease.state is state:
-            del self._leases[report.permit_id]
-            state.in_flight_count -= 1
+            permit_count = min(report.permit_count, lease.permit_count)
+            if permit_count < lease.permit_count:
+                self._leases[report.permit_id] = lease._replace(
+                    permit_count=lease.permit_count - permit_count
+                )
+            else:
+                del self._leases[report.permit_id]
+            state.in_flight_count -= permit_count
             for method, call_count in report.method_counts.items():
                 state.call_counts[method, lease.purpose] += call_count
-            state.limiter.adjust(report.call_count * state.get_mean_rate_weight(report) - lease.weight)
+            used_weight = report.call_count * state.get_mean_rate_weight(report)
+            state.limiter.adjust(used_weight - permit_count * lease.weight)
             state.record_exchange(report, lease.grant, now)
             state.update_pause(now)
         else:
@@ -398,7 +408,8 @@ class EndpointPool:
             lambda key: now - self._leases[key].grant.time > PERMIT_LIFETIME, self._leases
         )
         for ticket in list(expired):
-            self._leases.pop(ticket).state.in_flight_count -= 1
+            lease = self._leases.pop(ticket)
+            lease.state.in_flight_count -= lease.permit_count
 
     def _select_endpoints(self, chain: ChainEndpoints, request: PermitRequest, now: float) -> int:
         eligible = healthy = unsuitable = 0
@@ -472,14 +483,14 @@ class EndpointPool:
         request = self._remove(chain, ticket)
         state = chain.endpoints[endpoint_index]
         call_count, call_weight = state.limit_call_count(request), state.get_rate_weight(request.method)
-        prefetched_ids = list(
-            itertools.islice(self._tickets, self._count_prefetched_permits(chain, state, request))
-        )
-        grant = state.grant(call_count + len(prefetched_ids), key.is_head, key.is_pinned, now, call_weight)
-        state.in_flight_count += len(prefetched_ids)
-        state.trust.admission.record_prefetched_permits(len(prefetched_ids))
+        prefetch_count, prefetch_id = self._count_prefetched_permits(chain, state, request), 0
+        grant = state.grant(call_count + prefetch_count, key.is_head, key.is_pinned, now, call_weight)
+        state.in_flight_count += prefetch_count
+        state.trust.admission.record_prefetched_permits(prefetch_count)
         purpose = request.get_purpose()
-        self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, call_weight, purpose)))
+        if prefetch_count:
+            prefetch_id = next(self._tickets)
+            self._leases[prefetch_id] = _Lease(state, grant, call_weight, purpose, prefetch_count)
         self._leases[ticket] = _Lease(state, grant, call_count * call_weight, purpose)
         if key.is_log_query and not key.is_background:
             chain.log_timeouts.record_grant(ticket, state.endpoint.label, now)
@@ -500,7 +511,8 @@ class EndpointPool:
             limits,
             is_sampled=key.is_log_query
             and state.trust.admission.grant_sample(request.last_block, state.trust.head_block or 0),
-            prefetched_ids=prefetched_ids,
+            prefetch_count=prefetch_count,
+            prefetch_id=prefetch_id,
             is_count_binding=state.limiter.window.has_limit,
             purpose=purpose,
         )
