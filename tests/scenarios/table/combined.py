@@ -2,7 +2,9 @@
 
 from tests.scenarios.chain import Chain, Scattered
 from tests.scenarios.faults import (
+    Alter,
     Backend,
+    Delay,
     During,
     EditLogs,
     Error,
@@ -44,6 +46,18 @@ ROWS = [
         Chain(20_000, own=Scattered(10), other=Scattered(10)),
         10_000,
         endpoint_options={"max_requests_per_second": 200},
+    ),
+    build_row(
+        "malformed_logs_of_other_contracts_in_a_repeated_scan",
+        [
+            cap_range(100),
+            Reply(Error("too many addresses"), Route.LOGS, lambda call: len(call.addresses) > 1),
+            Alter(lambda log, _: log.address.endswith("d0d0") and log.row % 20 == 0, {"data": "0x1"}),
+            Delay(0.5, Route.RANGE),
+        ],
+        Chain(3_000, own=Scattered(3), child=Scattered(3), has_other_topics=False),
+        2_000,
+        timeout_seconds=60,
     ),
     build_row(
         "one_topic_for_each_filter_and_empty_responses",

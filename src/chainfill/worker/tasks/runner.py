@@ -351,7 +351,8 @@ class TaskRunner:
 
     async def _request_commit(self, frontiers: dict[int, int], record: ManifestEntry) -> None:
         """`frontiers` maps the last block of each range to the frontier that filtered it."""
-        await self._count_check.confirm_blocks(record.last_block)
+        with self._log_scope.activate():  # A task outside of that scope may have flushed the sink.
+            await self._count_check.confirm_blocks(record.last_block)
         task = self.task
         # A range that was filtered too early caps the frontier of the whole record.
         short = [
