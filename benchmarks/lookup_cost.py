@@ -63,6 +63,7 @@ def parse_options():
     add("--scale", type=float, default=0.02, help="of the full chain; 0.02 is 40 million events")
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
     add("--workers", type=int, default=8)
+    add("--cache-gib", type=float, help="of each node of a cluster; a small one holds few key-ordered copies")
     add("--kinds", nargs="*", choices=KINDS, default=KINDS)
     add("--seconds", type=float, default=2, help="of each measurement")
     add("--connections", type=int, default=16)
@@ -92,6 +93,7 @@ def start_cluster(options, stack, directory, config_path, port):
     holders = {f"holder{index}": port + 2 + index for index in range(options.holders)}
     common = ["node", config_path, "--secret-file", secret_path, "--peers", f"leader=127.0.0.1:{port + 1}"]
     common += ["--storage-peers", ",".join(f"{name}=127.0.0.1:{port}" for name, port in holders.items())]
+    common += ["--cache-gib", options.cache_gib] if options.cache_gib else []
 
     def start(name, node_port, *arguments, cores=()):
         start_node(stack, directory, name, [*common, "--name", name, "--port", node_port, *arguments], cores)
