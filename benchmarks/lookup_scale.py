@@ -30,6 +30,7 @@ from chainfill.metastore.manifest import ManifestEntry, RecordKind, RowCount
 from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import build_event_filter
+from chainfill.query.holders import lookup_client
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.positions import ScanRange
@@ -96,9 +97,10 @@ async def write_segments(settings, source, count):
 
 def serve_holders(settings, count, connection):
     async def serve():
-        service = LookupService(settings, open_object_store(settings.objects))
+        objects = open_object_store(settings.objects)
+        services = [LookupService(settings, objects) for _ in range(count)]
         async with contextlib.AsyncExitStack() as stack:
-            connection.send([await stack.enter_async_context(service.serve()) for _ in range(count)])
+            connection.send([await stack.enter_async_context(service.serve()) for service in services])
             await asyncio.to_thread(connection.recv)
 
     warm_up()
@@ -212,7 +214,7 @@ async def measure_cluster(directory, source, records, logs, holder_count, lookup
     reader = SegmentReader(open_blobs(holder_settings, 1 << 40))
     await build_index(LookupClient(reader, None), "all", ALL_INDEX_SHARDS, snapshot)
     await asyncio.sleep(2 * RUN_REFRESH_SECONDS)
-    await benchmark.time_lookups("", lookup_count // 4)
+    await benchmark.time_lookups("", lookup_count)
     await benchmark.time_lookups("indexed", lookup_count)
 
     start_time, event_filter = (
@@ -254,6 +256,7 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbelow(1 << 30), help="default: a fresh one")
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    lookup_client.MIN_HEDGE_SECONDS = 60  # The holders take turns on one core.
     warm_up()
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(run_benchmark(options, Path(directory)))

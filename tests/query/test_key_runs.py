@@ -288,6 +288,15 @@ def test_each_shard_has_two_holders_in_different_zones_and_a_new_node_moves_few(
     assert 1 not in jobs.assign_shards([msgspec.structs.replace(nodes[0], is_draining=True)], "node0")
 
 
+async def test_run_that_exceeds_the_budget_is_built_again_only_once_there_is_room(chain, entries):
+    run_builder = create_builder(chain, blobs=BlobStore(chain.objects, chain.directory / "cache", 50_000))
+    assert [await run_builder.build_run() for _ in range(100)][-5:] == [False] * 5
+    assert not run_builder.directory.runs
+    run_builder._node.blobs = chain.blobs
+    await finish_runs(chain, run_builder)
+    assert min(run.info.sources[0].first_block for run in run_builder.directory.runs.values()) == 0
+
+
 @pytest.fixture
 async def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(HedgeDelay, "get_seconds", lambda *_: 60)

@@ -128,6 +128,8 @@ class RunBuilder:
         self._deletion_times: dict[int, float] = {}
         self._retry_times: dict[int, float] = {}
         """By the checksum of an object that could not be read."""
+        self._new_run_bytes = 0
+        """Of the largest so far. Without room for another, it would be deleted and built again forever."""
         self._is_building = False
         self._stopped = threading.Event()
 
@@ -161,7 +163,8 @@ class RunBuilder:
             return False
         now = time.monotonic()
         self._retry_times = {checksum: due for checksum, due in self._retry_times.items() if due > now}
-        is_full = sum(self._node.used_bytes.values()) >= BACKLOG_SHARE * self._node.get_budget()
+        used_bytes, budget = sum(self._node.used_bytes.values()), self._node.get_budget()
+        is_full = used_bytes >= min(BACKLOG_SHARE * budget, budget - self._new_run_bytes)
         for extents in inventory.partitions:
             covered_blocks = (extent.first_block for extent in extents if extent.run)
             min_block = next(covered_blocks, MAX_BLOCK + 1) if is_full else 0
@@ -213,9 +216,9 @@ class RunBuilder:
                 logger.debug("cannot add an object to the key runs: %s", error)
                 self._retry_times[blob.checksum] = time.monotonic() + RETRY_SECONDS
         if contents:
-            await self._write_run(
-                self._node.build_executor, append_records, shards, [item for item, _ in contents]
-            )
+            read_records = [item for item, _ in contents]
+            size = await self._write_run(self._node.build_executor, append_records, shards, read_records)
+            self._new_run_bytes = max(self._new_run_bytes, size)
 
     async def _write_run(
         self,
@@ -223,9 +226,12 @@ class RunBuilder:
         append: Callable[[RunWriter], None],
         shards: bytes,
         records: Sequence[ManifestEntry],
-    ) -> None:
+    ) -> int:
+        """Return its size."""
         write = partial(self.directory.write_run, append, shards, _list_sources(records))
-        self._node.blobs.cache.record_write(await asyncio.get_running_loop().run_in_executor(executor, write))
+        size = await asyncio.get_running_loop().run_in_executor(executor, write)
+        self._node.blobs.cache.record_write(size)
+        return size
 
     def _take_inventory(self) -> _Inventory | None:
         """Also delete the runs that are unused, or beyond the budget."""

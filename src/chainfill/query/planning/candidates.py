@@ -17,7 +17,7 @@ from chainfill.storage.reader import SegmentReader
 ROWS_PER_OCCURRENCE = 1.2
 """The first estimate for an indexed key. A transaction often has several logs with it."""
 MAX_ROUND_GROWTH = 128
-MAX_ROUND_SEGMENTS = 16_384
+MAX_ROUND_SEGMENTS = 4096
 
 
 class _Density:

@@ -30,7 +30,7 @@ from chainfill.storage.key_runs.search import KeyQuery
 
 READ_COST = 256
 """Work is counted in decoded rows. Reading a row group, or one segment's index, counts as this many."""
-MAX_CONCURRENT_PROBES = 8
+MAX_CONCURRENT_PROBES = 4
 """Holders probe concurrently, so those of this many count once. A lookup is then seldom cut short while the
 shard indexes are being built, and its cost does not grow with the cluster."""
 MAX_UNFILTERED_ROWS = 256
