@@ -209,7 +209,7 @@ async def measure_cluster(directory, source, records, logs, holder_count, lookup
     await build_index(LookupClient(SegmentReader(builder_blobs), holders), "holder0", shards, snapshot)
     builder_us, holder_us = 1e6 * (benchmark.read_cpu_seconds() - before) / len(records)
     print(
-        f"  building {shards.count(1)} shards, per segment: builder {builder_us:.0f} us, holders {holder_us:.0f} us"
+        f"  building {shards.count(1)} shards: builder {builder_us:.0f}, holders {holder_us:.0f} us a segment"
     )
     reader = SegmentReader(open_blobs(holder_settings, 1 << 40))
     await build_index(LookupClient(reader, None), "all", ALL_INDEX_SHARDS, snapshot)
@@ -226,9 +226,7 @@ async def measure_cluster(directory, source, records, logs, holder_count, lookup
         await scanner.read_page(
             replace(snapshot, partitions=partitions), event_filter, ScanRange(0, snapshot.watermark), 1
         )
-    print(
-        f"  first lookup after the newest segment has changed: server {100 * (time.process_time() - start_time):.2f} ms"
-    )
+    print(f"  first lookup after a commit: server {100 * (time.process_time() - start_time):.2f} ms")
     scanner.close()
     connection.send(None)
     process.join()
