@@ -163,7 +163,7 @@ def verify_chain(indexer, timeline, process_count, timeout):
     """Return the number of events through the block that was the watermark at the finish."""
     chain = timeline.simulator
     last_block = min(timeline.status["watermark"], indexer.wait_for_paused_head(chain)["watermark"])
-    # Timestamps may follow the events. Version 0.1.0 reports no frontier, since there they never do.
+    # Timestamps may follow the events. Format 1 reports no frontier, since there they never do.
     indexer.wait_for_status(
         lambda status: (status.get("timestamp_frontier", last_block) or 0) >= last_block,
         f"timestamp_frontier {last_block}",

@@ -73,7 +73,7 @@ class ReplicatedLocation:
     socket_nodes: tuple[str, ...] = ()
     zone: str = ""
     garage: S3Location | None = None
-    """Where Garage runs on the nodes in which release 0.1.0 has left segments."""
+    """Where Garage runs on the nodes in which format 1 has left segments."""
     has_garage_files: bool = False
 
 

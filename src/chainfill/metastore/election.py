@@ -39,7 +39,7 @@ class Leader(msgspec.Struct, frozen=True):
     node: str
     term: int
     tls_url: str = ""
-    """chainfill 0.1.0 requires a field `url`, so its processes can neither follow nor replace this leader."""
+    """Protocol version 1 requires a field `url`, so it can neither follow nor replace this leader."""
     protocol_version: int = 1
     has_resigned: bool = False
 
@@ -56,7 +56,7 @@ class Leadership:
 
 
 def encode_resignation(record: bytes | None) -> bytes:
-    """Return a record that ends the leadership of `record`, and that chainfill 0.1.0 cannot take over."""
+    """Return a record that ends the leadership of `record`, and that protocol version 1 cannot take over."""
     leader = Leader("", 0) if record is None else _leader_decoder.decode(record)
     return msgspec.json.encode(msgspec.structs.replace(leader, has_resigned=True))
 

@@ -102,7 +102,7 @@ def _bind_legacy_endpoints(
 def _infer_previous_file(
     secret: str, digest: bytes, stored: StoredConfig, chains: dict[str, ChainConfig]
 ) -> dict[str, ChainConfig]:
-    """If `digest` is not that of `chains`, the file was edited, and 0.1.0 would have published it."""
+    """If `digest` is not that of `chains`, the file was edited, and format 1 would have published it."""
     fields = ("url", "label", "max_requests_per_second", "account")
     legacy_file = {
         name: {

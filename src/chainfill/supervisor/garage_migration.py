@@ -1,4 +1,4 @@
-"""Runs the Garage node that release 0.1.0 left in a data directory, until its segments are migrated.
+"""Runs the Garage node that format 1 left in a data directory, until its segments are migrated.
 
 Nothing is written to it. The leader treats an object without a placement as one that lacks all its copies,
 and the storage node that makes the first one reads it from Garage. So a crash at any point loses nothing.
