@@ -220,7 +220,10 @@ def test_rate_limit_cancels_a_task_under_a_range_cap_unless_it_has_made_many_cal
             Task(str(block), "test", DEFINITION.version, 0, block, block + 999, 0b111)
         )
     remaining_calls = (2_999 - scanned_block) / 10
-    scheduler.update_task(TaskStatus("2000", 2_050, 2_999, remaining_calls, scanned_block=scanned_block))
+    call_count = (scanned_block + 1 - 2_000) // 10
+    scheduler.update_task(
+        TaskStatus("2000", 2_050, 2_999, remaining_calls, scanned_block=scanned_block, call_count=call_count)
+    )
     scheduler.sizer.is_limit_new = True
     assert scheduler.find_excess_tasks(range_cap=10) == ["2000"] * is_cancelled
 
@@ -260,11 +263,20 @@ def create_rate_limited_task(last_block=900_000, idle_rate=0):
     return scheduler
 
 
-def report_density(scheduler, next_block, calls_per_block):
-    last_block = scheduler.leases["all"].task.last_block
-    remaining_calls = calls_per_block * (last_block + 1 - next_block)
+def report_density(scheduler, next_block, calls_per_block, call_count=None):
+    """Without `call_count`, all blocks since the last report have had that density."""
+    previous = scheduler.leases["all"].status
+    if call_count is None:
+        call_count = int(calls_per_block * (next_block - previous.next_block))
     scheduler.update_task(
-        TaskStatus("all", next_block, last_block, remaining_calls, scanned_block=next_block - 1)
+        TaskStatus(
+            "all",
+            next_block,
+            previous.last_block,
+            calls_per_block * (previous.last_block + 1 - next_block),
+            scanned_block=next_block - 1,
+            call_count=previous.call_count + call_count,
+        )
     )
 
 
@@ -285,6 +297,33 @@ def test_lasting_density_but_no_burst_makes_a_task_oversized_under_a_rate_limit(
     assert scheduler.choose_oversized_tasks() == ["all"] * is_split
 
 
+def test_burst_after_empty_blocks_shortens_neither_its_task_nor_later_ones():
+    scheduler = create_rate_limited_task(200_000)
+    report_density(scheduler, 100_000, 1.0, call_count=3)
+    assert scheduler.choose_oversized_tasks() == []
+    assert scheduler.sizer.data.mean_density.get_value() == pytest.approx(0.005, rel=0.05)
+
+
+def test_task_that_starts_in_a_burst_is_not_oversized_before_it_has_made_its_calls():
+    _, scheduler = create_scheduler()
+    assert scheduler.adopt_task(Task("all", "test", DEFINITION.version, 0, 0, 900_000, 0b111, 0b110))
+    scheduler.sizer.observe_load(BackfillLoad(True, True, 4, 1, 900_000), 0)
+    report_density(scheduler, 100, 1.0)
+    assert scheduler.choose_oversized_tasks() == []
+    report_density(scheduler, 2_000, 1.0)
+    assert scheduler.choose_oversized_tasks() == ["all"]
+
+
+@pytest.mark.parametrize(("range_cap", "is_split"), [(None, False), (100, True)])
+def test_finished_stream_is_replaced_without_waiting_for_unused_calls(range_cap, is_split):
+    scheduler = create_rate_limited_task()
+    scheduler.sizer.observe_load(BackfillLoad(True, True, 4, 1, 900_000, range_cap=range_cap), 2)
+    assert scheduler.adopt_task(Task("other", "test", DEFINITION.version, 0, 900_001, 900_100, 0b111))
+    assert scheduler.choose_splits(4, True) == []
+    scheduler.update_task(TaskStatus("other", 900_101, 900_100, scanned_block=900_100, call_count=1))
+    assert scheduler.choose_splits(4, True) == ["all"] * is_split
+
+
 @pytest.mark.parametrize(("next_block", "is_split"), [(60_000, True), (150_000, False)])
 def test_task_is_oversized_if_too_many_bytes_would_wait_for_the_frontier(next_block, is_split):
     scheduler = create_rate_limited_task(200_000)
@@ -296,5 +335,5 @@ def test_long_task_without_a_status_is_split_before_a_short_one():
     _, scheduler = create_scheduler()
     for name, first_block, last_block in ("short", 0, 9_999), ("long", 10_000, 900_000):
         assert scheduler.adopt_task(Task(name, "test", DEFINITION.version, 0, first_block, last_block, 0b111))
-    scheduler.update_task(TaskStatus("short", 5_000, 9_999, remaining_calls=20, scanned_block=4_999))
+    scheduler.update_task(TaskStatus("short", 5_000, 9_999, 20, scanned_block=4_999, call_count=20))
     assert scheduler.choose_splits(2, True) == ["long"]

@@ -243,12 +243,16 @@ class Scheduler:
             lease.is_splitting, lease.stall_time = False, None
         if status.scanned_block > lease.status.scanned_block:
             lease.stall_time = None
-        has_scanned = lease.status.scanned_block < status.scanned_block < status.last_block
-        if has_scanned and status.remaining_calls and _sends_calls(lease.task):
-            block_count = status.scanned_block - max(lease.status.scanned_block, lease.task.first_block - 1)
-            call_count = block_count * status.remaining_calls / (status.last_block - status.scanned_block)
+        if _sends_calls(lease.task):
+            # The task's own estimate follows each burst, and would apply it to the empty blocks before it.
+            block_count = max(
+                0, status.scanned_block - max(lease.status.scanned_block, lease.task.first_block - 1)
+            )
+            call_count = status.call_count - lease.status.call_count
             lease.mean_density.add(call_count, block_count)
             self.sizer.get_measurements(lease.task.event_mask).mean_density.add(call_count, block_count)
+            if lease.status.is_fetching and not status.is_fetching:
+                self.sizer.record_end(status)
         lease.status = status
         if status.hint is not None:
             self.sizer.get_measurements(lease.task.event_mask).add(status)

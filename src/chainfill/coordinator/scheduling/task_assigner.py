@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.scheduling.scheduler import Lease
 from chainfill.coordinator.scheduling.sessions import IdleQueue, WorkerSession
-from chainfill.coordinator.scheduling.task_sizer import BackfillLoad
+from chainfill.coordinator.scheduling.task_sizer import MAX_UNGATED_TASK_BYTES, BackfillLoad
 from chainfill.metastore.manifest import RecordKind
 from chainfill.protocol import AssignTask, CancelTask, CommitRequest, ShedTasks, SplitTask, Task, TaskStatus
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
@@ -24,6 +24,8 @@ MAX_CHILD_RECORDS_PER_TICK = 10_000
 MAX_WAITING_PERMITS = 3
 """With more requests than this in the permit queue, the rate is the limit and more tasks gain nothing."""
 WAITING_BYTES_PER_WORKER = 256 << 20
+MIN_WAITING_BYTES = 2 * MAX_UNGATED_TASK_BYTES
+"""On disk. It takes several long tasks to fill a rate limit, however few workers run them."""
 
 
 class TaskAssigner:
@@ -235,7 +237,9 @@ class TaskAssigner:
         for _ in range(new_count):
             if (session := self.idle_sessions.peek()) is None:
                 return False
-            task = self.chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))
+            task = self.chain.lease_task(
+                max(WAITING_BYTES_PER_WORKER * len(self._sessions), MIN_WAITING_BYTES)
+            )
             if task is None:
                 if is_growth_due and self._permits.has_spare_rate(self.chain.name):
                     self._growth_time = now

@@ -83,6 +83,8 @@ class MeanDensity:
 
     def get_value(self, prior: float = 0.0) -> float:
         """Return `prior` if nothing is measured. If positive, it counts as `PRIOR_DENSITY_CALLS`."""
+        if not self.block_count:
+            return prior
         prior_calls, prior_blocks = (PRIOR_DENSITY_CALLS, PRIOR_DENSITY_CALLS / prior) if prior else (0, 0.0)
         return (self.call_count + prior_calls) / max(1.0, self.block_count + prior_blocks)
 
@@ -182,7 +184,7 @@ class TaskSizer:
         """Return the end of a task from `first_block`, in a backfill that ends at `last_block`."""
         span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
         nearest = measurements.find_nearest(first_block)
-        density = measurements.mean_density.get_value() or 1 / (self._range_cap or math.inf)
+        density = measurements.mean_density.get_value(1 / (self._range_cap or math.inf))
         if self.has_known_limit and density:
             span = min(span, max(1, int(self._get_task_calls(nearest or TaskStatus("", 0, 0)) / density)))
         elif nearest is not None and nearest.calls_per_block > 0:
@@ -202,10 +204,14 @@ class TaskSizer:
         min_calls = max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.is_rate_limited else 0)
         return status.remaining_calls >= min_calls
 
+    def record_end(self, status: TaskStatus) -> None:
+        """Under a range cap a task is one stream, whose share of the rate stays unused until a split."""
+        if self.has_known_limit and self._range_cap is not None:
+            self.idle_calls = max(self.idle_calls, self._estimate_split_calls(status))
+
     def take_idle_calls(self, status: TaskStatus, remaining_calls: float) -> bool:
         """Return whether the unused calls pay for a split of the task, and if so charge it to them."""
-        split_calls = SPLIT_CALLS + SPLIT_CALLS_PER_FILTER * status.calls_per_task
-        split_calls += SPLIT_CHECK_CALLS * (self._range_cap is not None)
+        split_calls = self._estimate_split_calls(status)
         if remaining_calls < split_calls * (1 if self._range_cap is None else 2):
             return False
         # The halves of a short task use little of the rate, so only a rate that stays idle justifies them.
@@ -226,13 +232,20 @@ class TaskSizer:
         return has_many_blocks if is_unmeasured else status.remaining_calls > self._get_task_calls(status)
 
     def is_oversized(self, task: Task, status: TaskStatus, remaining_calls: float) -> bool:
-        max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(status)
+        task_calls = self._get_task_calls(status)
+        max_calls = MAX_TASK_OVERSIZE * task_calls
         fetched_share = (status.next_block - task.first_block) / (task.last_block + 1 - task.first_block)
         if task.pending_discovery_mask and not self.has_known_limit:
             max_calls = min(max_calls, self.task_scale * MAX_UNGATED_TASK_CALLS)
         elif status.waiting_bytes > max(0.25, fetched_share) * MAX_UNGATED_TASK_BYTES:
-            max_calls = TASK_CALLS
-        return remaining_calls > max_calls and not task.replaces
+            return remaining_calls > TASK_CALLS and not task.replaces
+        # Where calls are scarce, a task that starts in a burst must not be halved again and again.
+        is_premature = self.has_known_limit and status.call_count < task_calls
+        return remaining_calls > max_calls and not (task.replaces or is_premature)
+
+    def _estimate_split_calls(self, status: TaskStatus) -> float:
+        check_calls = SPLIT_CHECK_CALLS * (self._range_cap is not None)
+        return SPLIT_CALLS + SPLIT_CALLS_PER_FILTER * status.calls_per_task + check_calls
 
     def _get_task_calls(self, nearest: TaskStatus) -> float:
         call_count = self.task_scale * max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task)
