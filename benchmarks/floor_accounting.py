@@ -149,7 +149,8 @@ async def run_backfill(arguments, seed, options, directory):
             async with session.request(method, url, **request_options) as response:
                 return await response.json()
 
-        url, port = str(server.make_url("")), PortRange().first_port
+        ports = PortRange()
+        url, port = str(server.make_url("")), ports.first_port
         control_url = f"{url}/control/sim"
         head_block = (await request_json(control_url))["head_block"]
         floor_calls = (await request_json(f"{control_url}/floor", params={"to_block": head_block}))["calls"]
