@@ -179,14 +179,14 @@ async def test_block_with_a_round_count_and_no_earlier_log_needs_no_receipts(rou
 
 
 async def test_block_that_cannot_be_proven_whole_has_a_stall_reason(monkeypatch):
-    def record_report(*arguments, **fields):
-        if "has no receipts" in (fields.get("stall_reason") or ""):
+    def record_report(client, stall):
+        if "has no receipts" in (stall.reason or ""):
             has_reason.set()
-        report(*arguments, **fields)
+        report(client, stall)
 
-    has_reason, report = asyncio.Event(), ChainClient.report
+    has_reason, report = asyncio.Event(), ChainClient.report_stall
     monkeypatch.setattr("chainfill.rpc.stall_tracker.STALL_SECONDS", 0.5)
-    monkeypatch.setattr(ChainClient, "report", record_report)
+    monkeypatch.setattr(ChainClient, "report_stall", record_report)
     node = create_node_with_round_block(110, range(20, 441, 20), 10)
     async with open_client(node) as (client, _), asyncio.timeout(20), asyncio.TaskGroup() as tasks:
         task = tasks.create_task(fetch_logs(client, 0, 400))

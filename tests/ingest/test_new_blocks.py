@@ -169,7 +169,7 @@ async def test_chain_whose_roots_have_changed_goes_on_with_the_setting_that_its_
             await read_blocks(400)
         profile = provider.client.get_head_client(0).limits.profile
     async with open_chain(CHAIN, change_roots, receipts_root=False) as (provider, read_blocks):
-        provider.client.report(ObservedProfile(profile))
+        provider.client.report(0, ObservedProfile(profile))
         read = await read_blocks(398, 3)
     assert (len(read.logs), read.level) == (4, AssuranceLevel.FETCHED)
 

@@ -70,14 +70,14 @@ def check_ranges(network, ranges, last_block=LAST_BLOCK):
 async def read_until_stall(network, monkeypatch):
     monkeypatch.setattr(stall_tracker, "STALL_SECONDS", 0)
     ranges, reasons = [], asyncio.Queue()
-    report = network.client.report
+    report = network.client.report_stall
 
-    def record_report(*arguments, **findings):
-        report(*arguments, **findings)
-        if findings.get("stall_reason"):
-            reasons.put_nowait(findings["stall_reason"])
+    def record_report(stall):
+        report(stall)
+        if stall.reason:
+            reasons.put_nowait(stall.reason)
 
-    monkeypatch.setattr(network.client, "report", record_report)
+    monkeypatch.setattr(network.client, "report_stall", record_report)
     task = asyncio.create_task(collect_ranges(create_source(network), ranges))
     reason = await asyncio.wait_for(reasons.get(), 60)
     task.cancel()
