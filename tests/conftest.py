@@ -1,5 +1,6 @@
 """Fixtures shared by all test packages."""
 
+import gc
 import random
 import shutil
 from contextlib import closing
@@ -24,6 +25,17 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "slow: starts a process or takes seconds, so --quick leaves it out")
     if config.getoption("quick"):
         config.pluginmanager.register(QuickTier())
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """Collection creates millions of lasting objects. Each pass of the garbage collector would visit them."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -168,6 +168,7 @@ async def test_slow_downloaders_hold_no_slot_and_get_their_whole_export(
         writer.close()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("query", ["format=ndjson&to_block=40", "limit=10000&to_block=100"])
 async def test_steady_reader_may_take_longer_than_the_write_timeout(
     deployment, dense_leader, monkeypatch, query

@@ -15,6 +15,7 @@ async def test_hash_of_a_recent_finalized_block_is_answered(server, number):
     assert by_hash.get("result") == by_number["result"]
 
 
+@pytest.mark.slow
 async def test_hash_of_another_branch_is_refused(server):
     fields = {**SWAP_FILTER, "fromBlock": None}
     assert "error" in await get_logs(server, **fields, blockHash=format_hex(get_block_hash(90, 1)))

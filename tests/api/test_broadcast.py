@@ -93,6 +93,7 @@ async def test_member_without_events_resumes_with_the_rollback_of_its_skipped_bl
     await resumed.read_until("rollback", ancestor_block=112)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("module", "name", "limit"),
     [

@@ -20,6 +20,8 @@ from tests.api.deployment import find_bulk_service
 from tests.api.scripted_leader import build_config
 from tests.harness.waiting import wait_until_async
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(autouse=True)
 def use_readers_after_one_batch(monkeypatch):

@@ -49,6 +49,7 @@ async def test_limit_on_unread_pages_applies_to_requests_that_are_already_open(
         writer.close()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("route", ["events", "rpc"])
 async def test_client_reads_two_large_pages_at_a_time(deployment, leader, monkeypatch, route):
     monkeypatch.setattr(scanner, "LARGE_PAGE_DATA_BYTES", 16 << 10)
@@ -93,6 +94,7 @@ async def test_stream_messages_have_limited_data(server, leader, monkeypatch, ma
     assert max(len(message.data.get("events", ())) for message in subscriber.messages) == 3
 
 
+@pytest.mark.slow
 async def test_stream_waits_while_its_client_has_too_much_unread(deployment, leader, monkeypatch):
     monkeypatch.setattr(access, "MAX_UNSENT_BYTES_PER_CLIENT", 1 << 20)
     leader.swaps_per_pool = 150
@@ -115,6 +117,7 @@ async def test_streams_that_connect_together_are_not_counted_as_requests(server,
     await asyncio.gather(*(server.subscribe() for _ in range(50)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "content",
     [b"", b"GET / HT", SQL_HEAD, SQL_HEAD + SQL_EXPORT, build_request("to_block=110&limit=200") * 100],
@@ -149,6 +152,7 @@ class BulkSender(asyncio.Protocol):
         self.is_disconnected.set()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("read_bytes", "min_timeout_count"), [(0, 1), (40 << 20, 10)])
 def test_client_has_the_time_to_read_its_receive_buffer(monkeypatch, read_bytes, min_timeout_count):
     """At 10 KB/s, a sixteenth of a buffer of 32 MiB takes 7 timeouts. uvloop is the loop of a real server."""

@@ -8,6 +8,7 @@ def load_config(origin):
     return build_config(f'[api]\npublic = true\ncors_origins = ["{origin}"]\n')
 
 
+@pytest.mark.slow
 async def test_origin_from_an_address_bar_can_read_the_range_of_a_sql_export(deployment):
     server = await deployment.start_server(load_config("https://App.example:443/"))
     body = {"query": "SELECT 1", "format": "csv"}

@@ -16,9 +16,10 @@ from tests.api.scripted_leader import POOL_NAME, get_block_hash
 
 BROWSER_PATH = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None)
 
-pytestmark = pytest.mark.skipif(
-    BROWSER_PATH is None and not os.environ.get("CI"), reason="Chromium is not on PATH"
-)
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(BROWSER_PATH is None and not os.environ.get("CI"), reason="Chromium is not on PATH"),
+]
 expect.set_options(timeout=30_000)
 
 

@@ -157,6 +157,7 @@ async def test_range_past_a_gap_is_refused_until_the_gap_closes(deployment, lead
     assert (page["events"], page["to_block"]) == (leader.list_events(), 100)
 
 
+@pytest.mark.slow
 async def test_unconfirmed_blocks_are_refused_and_finalized_ones_stay_readable(server, leader):
     subscriber = await server.subscribe(from_block=109)
     leader.is_reporting = False
@@ -231,6 +232,7 @@ async def test_pages_keep_their_to_block_and_poll_cursor_follows_the_chain(serve
     assert await server.list_items("events", cursor=error["resume_cursor"]) == leader.list_events(105)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("order", ["asc", "desc"])
 async def test_export_that_a_reorg_overtakes_never_mixes_branches(deployment, leader, order):
     """The export is larger than the socket buffers, so the server is blocked in it during the reorg."""

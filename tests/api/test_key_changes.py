@@ -135,6 +135,7 @@ async def test_process_that_cannot_read_sqlite_refuses(deployment, server, monke
     await server.get_error("events", 503, to_block=9)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_key", [True, False])
 async def test_open_requests_end_with_their_access(deployment, leader, has_key):
     leader.swaps_per_pool = 400

@@ -139,6 +139,7 @@ async def test_reorg_below_the_kept_earlier_logs_ends_the_watch(servers, leader,
     assert list_block_numbers(client.removed) == [110, 110, 109, 109]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 async def test_clients_follow_random_reorgs_and_repairs(servers, leader, monkeypatch, seed):
     monkeypatch.setattr(filters, "MAX_POLL_BYTES", 1)
@@ -280,6 +281,7 @@ async def test_to_block_bounds_the_logs(servers, leader, client_type):
     await finalized.wait_for_logs(list_logs(leader, 101, 103))
 
 
+@pytest.mark.slow
 @with_both_clients
 async def test_bad_criteria_are_refused(servers, client_type):
     for fields in [
@@ -329,6 +331,7 @@ async def test_concurrent_polls_return_each_log_once(servers, leader, monkeypatc
     await client.wait_for_logs(list_logs(leader, 10))
 
 
+@pytest.mark.slow
 async def test_poll_is_refused_while_the_sent_logs_are_not_confirmed(servers, leader, monkeypatch):
     client = await FilterClient.create(servers, SWAPS | {"fromBlock": hex(108)})
     await client.wait_for_logs(list_logs(leader, 108))
@@ -343,6 +346,7 @@ async def test_poll_is_refused_while_the_sent_logs_are_not_confirmed(servers, le
     await client.wait_for_logs(list_logs(leader, 108))
 
 
+@pytest.mark.slow
 async def test_calls_with_which_viem_starts_work_while_the_head_is_stale(servers, leader, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(replica, "MAX_REPORT_AGE_SECONDS", 0)
@@ -483,6 +487,7 @@ async def test_socket_poll_that_may_have_timed_out_consumes_no_logs(servers, lea
     assert await client.call("eth_getFilterChanges", filter_id) == list_logs(leader, 109)
 
 
+@pytest.mark.slow
 async def test_socket_poll_that_has_waited_for_a_slot_consumes_no_logs(servers, leader, monkeypatch):
     monkeypatch.setattr(websocket, "MAX_CONCURRENT_MESSAGES", 1)
     client = await SocketClient.connect(servers[0])

@@ -11,6 +11,7 @@ from chainfill.metastore.progress import PROGRESS_KEY, Progress
 from tests.harness.waiting import wait_until_async
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("clock_offset", [-3600, 3600])
 async def test_leader_is_reported_exactly_while_it_publishes(deployment, server, monkeypatch, clock_offset):
     monkeypatch.setattr(progress_cache, "MAX_AGE_SECONDS", 4)

@@ -103,6 +103,7 @@ async def test_repair_of_finalized_events_counts_for_the_alert(server, leader):
         assert 'chainfill_error_rollbacks{chain="test"} 1.0' in await response.text()
 
 
+@pytest.mark.slow
 async def test_stream_above_a_lowered_watermark_is_stale_without_a_confirmation(server, leader):
     subscriber = await server.subscribe(from_block=70)
     await subscriber.read_until("heartbeat", to_block=110, stale=False)

@@ -68,6 +68,7 @@ async def get_logs(server, **fields):
     return await server.get("rpc", method="POST", body=body)
 
 
+@pytest.mark.slow
 async def test_web3_reads_and_decodes_logs(server, leader):
     def read_chain():
         web3 = Web3(Web3.HTTPProvider(f"{server.chain_url}/rpc"))
@@ -85,6 +86,7 @@ async def test_web3_reads_and_decodes_logs(server, leader):
     assert await asyncio.to_thread(read_chain) == (77, 110, list_expected_swaps(leader))
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not (shutil.which("node") or os.environ.get("CI")), reason="viem needs Node.js")
 async def test_viem_reads_and_decodes_logs(server, leader):
     modules_directory = await asyncio.to_thread(install_npm_packages)
@@ -99,6 +101,7 @@ async def test_viem_reads_and_decodes_logs(server, leader):
     assert result == {"chainId": 77, "blockNumber": 110, "rows": list_expected_swaps(leader)}
 
 
+@pytest.mark.slow
 async def test_uncovered_filters_are_errors(server):
     swap, created = format_hex(SWAP_TOPIC), format_hex(CREATED_TOPIC)
     for fields in [
@@ -134,6 +137,7 @@ def test_wildcard_source_covers_only_the_topic_counts_that_it_declares():
         check_transfers(fungible, 3)
 
 
+@pytest.mark.slow
 async def test_block_hash_and_tags(server, leader):
     fields = {**SWAP_FILTER, "fromBlock": None}
     block_hash = format_hex(get_block_hash(109, 0))
@@ -149,6 +153,7 @@ async def test_block_hash_and_tags(server, leader):
     assert "error" in await get_logs(server, **fields, blockHash=block_hash)
 
 
+@pytest.mark.slow
 async def test_tags_are_refused_during_a_backfill(deployment, leader):
     await leader.save_blocks(0, 50)
     server = await deployment.start_server()

@@ -26,6 +26,8 @@ from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import format_hex
 from tests.query.sql.local_engine import LocalEngine
 
+pytestmark = pytest.mark.slow
+
 MAX_UINT256 = 2**256 - 1
 ENDLESS_QUERY = "SELECT max(hash(i)) FROM range(1000000000000000) AS r(i)"
 

@@ -15,6 +15,8 @@ from tests.api.test_sql import fetch_error, fetch_rows, list_swaps, post_query
 from tests.cli.test_export import run_command
 from tests.model.logs.builders import format_hex
 
+pytestmark = pytest.mark.slow
+
 
 async def download_result(server, query, **fields):
     async with server.request("/v1/sql", "POST", body={"query": query, **fields}) as response:

@@ -68,6 +68,7 @@ async def test_new_server_is_stale_until_it_has_a_confirmation(deployment, serve
     await resumed.read_until("heartbeat", to_block=110, stale=False)
 
 
+@pytest.mark.slow
 async def test_cut_off_server_is_stale_even_if_its_watermark_is_finalized(deployment, leader, monkeypatch):
     await leader.save_blocks(0, 100)
     subscriber = await (await deployment.start_server()).subscribe(from_block=90)

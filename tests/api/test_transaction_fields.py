@@ -22,6 +22,8 @@ from tests.api import scripted_leader
 from tests.api.deployment import Deployment
 from tests.api.test_openapi import check_response
 
+pytestmark = pytest.mark.slow
+
 SENDERS = [bytes([value]) * 20 for value in range(0xA1, 0xA6)]
 SOURCE_FIELDS = {"Factory": ("gas_used",), "Pool": TRANSACTION_FIELDS}
 SOURCES = "Factory", "Pool", "Token"

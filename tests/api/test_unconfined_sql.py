@@ -1,11 +1,14 @@
 """A server that cannot confine SQL runs it only while it serves nobody but its own machine."""
 
+import pytest
+
 from chainfill.api.auth import keys
 from tests.api.test_access import build_headers, wait_for_response
 
 QUERY = "SELECT count(*) > 0 FROM Pool_Swap WHERE log_index > 0"
 
 
+@pytest.mark.slow
 async def test_sql_without_libseccomp_is_refused_once_there_are_keys(
     deployment, server, tmp_path, monkeypatch
 ):

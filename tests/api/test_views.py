@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from chainfill.metastore import manifest as records
 from chainfill.query.views.placement import place_views
 from tests.api.scripted_leader import POOL_A, POOL_B, POOL_C, WALLETS, build_config
@@ -114,6 +116,7 @@ async def check_new_blocks_and_reorg(server, leader):
     )
 
 
+@pytest.mark.slow
 async def test_view_equals_its_events_in_every_interface(deployment, leader):
     config = place_views(build_config(format_views(trades=TRADES)))
     await leader.propose_config(config)

@@ -33,6 +33,7 @@ def read_csv(path):
         return list(csv.DictReader(file))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("partition_rows", [3, 100_000], ids=["many partitions", "one partition"])
 async def test_every_format_holds_the_exact_events(server, leader, tmp_path, monkeypatch, partition_rows):
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", partition_rows)
@@ -109,6 +110,7 @@ async def test_file_is_complete_when_it_gets_its_name(server, tmp_path):
     assert first_size == path.stat().st_size > 0
 
 
+@pytest.mark.slow
 async def test_sql_prints_a_table_or_the_refusal(server):
     query = "SELECT block_number AS block, amount FROM Pool_Swap LIMIT 1"
     result = await run_command(server.url, "sql", query, "--to-block", 20)
@@ -127,6 +129,7 @@ def test_table_shows_control_characters_as_escapes():
     assert format_table(result).splitlines()[2:] == ['"\\u001b[2J\\u009b"', "NULL"]
 
 
+@pytest.mark.slow
 async def test_query_result_is_exact_in_every_format(server, leader, tmp_path):
     query = """
         SELECT sum(amount) AS net, count(*) AS n, count(*) > 0 AS n, DATE '2024-05-01' AS day,
@@ -150,6 +153,7 @@ async def test_query_result_is_exact_in_every_format(server, leader, tmp_path):
     assert [(tmp_path / f"none.{suffix}").read_text() for suffix in ("csv", "ndjson")] == ["a\n", ""]
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("server")
 async def test_query_result_may_exceed_the_limits_on_rows_and_memory(deployment, leader, tmp_path):
     server = await deployment.start_server(build_config("[api]\nsql_memory_mib = 64\nsql_threads = 2"))
@@ -159,6 +163,7 @@ async def test_query_result_may_exceed_the_limits_on_rows_and_memory(deployment,
     assert (len(rows), rows.nbytes > 96 << 20) == (5000 * len(leader.list_events(sources=["Pool"])), True)
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not has_landlock(), reason="the kernel has no Landlock")
 async def test_sort_that_exceeds_the_memory_limit_spills_and_leaves_no_file(deployment, tmp_path):
     async def has_no_spill_file():
@@ -173,6 +178,7 @@ async def test_sort_that_exceeds_the_memory_limit_spills_and_leaves_no_file(depl
     await wait_until_async(has_no_spill_file, timeout=60)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("suffix", ["parquet", "csv", "ndjson"])
 async def test_query_that_fails_after_many_rows_leaves_no_file(server, tmp_path, suffix):
     (directory := tmp_path / "output").mkdir()
@@ -184,6 +190,7 @@ async def test_query_that_fails_after_many_rows_leaves_no_file(server, tmp_path,
     assert not list(directory.iterdir())
 
 
+@pytest.mark.slow
 async def test_reorg_after_the_first_rows_gives_the_result_of_the_new_branch(server, leader, tmp_path):
     async def has_received_rows():
         return any(path.stat().st_size for path in tmp_path.glob(".chainfill-export-*/*"))

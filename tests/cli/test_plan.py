@@ -10,6 +10,8 @@ from chainfill.rpc.endpoints import rate_limiter
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.simulator import Simulator
 
+pytestmark = pytest.mark.slow
+
 CHAIN = {"chain.block_count": 400_000, "chain.event_count": 150_000, "chain.block_time": 0}
 
 

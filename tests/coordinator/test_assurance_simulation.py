@@ -14,6 +14,8 @@ from chainfill.model.assurance import AssuranceLevel
 from tests.coordinator.operator_model import FINGERPRINTS, OperatedWorld
 from tests.coordinator.test_simulation import merge_short_runs, run_steps  # noqa: F401
 
+pytestmark = pytest.mark.slow
+
 SEED_COUNT = 25
 
 

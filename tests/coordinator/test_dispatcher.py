@@ -208,6 +208,7 @@ async def test_busy_worker_learns_that_the_cluster_has_grown(leader):
     assert (await first.wait_for_message(LeaderHeartbeat)).worker_count == 2
 
 
+@pytest.mark.slow
 async def test_worker_whose_frame_waits_for_an_overloaded_leader_is_not_silent(leader, monkeypatch):
     monkeypatch.setattr(dispatcher, "LEASE_GRACE_SECONDS", 0)
     monkeypatch.setattr(leader.permits, "report", lambda _, _node: time.sleep(0.002))

@@ -20,6 +20,8 @@ from chainfill.testbed.waiting import wait_until
 from tests.harness.waiting import wait_until_async
 from tests.metastore.test_election import send_heartbeats
 
+pytestmark = pytest.mark.slow
+
 OLD_RECORD = {LEADER_KEY: msgspec.json.encode(Leader("old", 7, protocol_version=3))}
 
 

@@ -27,6 +27,7 @@ class FinalitySimulation(ShownReorgSimulation):
         super().check_reads()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("endpoints", "splits_batches"),
     [([[0], ["stopped"]], False), ([[0, "stopped"]], False), ([[0, "stopped"]], True)],

@@ -278,6 +278,7 @@ def test_broken_link_is_not_accepted_if_the_backend_with_the_head_has_another_pa
         assert poller.is_refused(0, [*old, new[-1]], seconds=1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fork_length", [FINALITY_DEPTH + RETAINED_HASH_COUNT - 1, 0])
 def test_tip_is_finalized_only_if_it_links_past_the_head_of_any_stopped_backend(poller, fork_length):
     """Each read by number goes to the stopped backend if that has the block, also within a batch."""

@@ -208,6 +208,7 @@ SCENARIOS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_no_abandoned_block_is_readable_and_latest_mostly_is(name):
     shares = []
@@ -270,6 +271,7 @@ def test_endpoint_stays_silent_across_short_terms_until_it_answers():
     assert all(source.is_awaited for source in simulation.leader.follower.sources)
 
 
+@pytest.mark.slow
 def test_catch_up_behind_a_provider_that_is_barely_faster_than_the_chain_becomes_readable():
     """A block costs two calls, so 5 blocks a second leave 4 calls for the polls and the catch-up.
 

@@ -34,6 +34,7 @@ async def test_fetches_that_started_during_an_exclusion_are_discarded_before_the
     assert events == [("discard", OTHER_HASH), ("discard", STORED_HASH), ("commit", STORED_HASH)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("is_rolled_back", "expected_count"), [(True, 1), (False, PASSES_AFTER_MISMATCH)])
 async def test_one_pass_ends_an_exclusion_only_if_a_rollback_explains_it(is_rolled_back, expected_count):
     header, is_committed = Mock(hash=OTHER_HASH), asyncio.Event()

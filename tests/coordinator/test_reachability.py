@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import closing
 
+import pytest
 from msgspec.structs import replace
 
 from chainfill.coordinator.scheduling.permit_server import PermitServer
@@ -41,6 +42,7 @@ def test_node_is_cut_off_until_one_of_its_calls_is_answered():
     assert not nodes.is_cut_off("a")
 
 
+@pytest.mark.slow
 async def test_worker_whose_calls_fail_is_probed_and_loses_its_task(leader, monkeypatch):  # noqa: F811
     monkeypatch.setattr(reachability, "SUSPICION_SECONDS", 0.0)
     monkeypatch.setattr(reachability, "CUT_OFF_SECONDS", 0.1)
@@ -59,6 +61,7 @@ async def test_worker_whose_calls_fail_is_probed_and_loses_its_task(leader, monk
             await asyncio.sleep(0.05)
 
 
+@pytest.mark.slow
 async def test_other_nodes_are_probed_while_a_worker_is_suspect(leader, monkeypatch):  # noqa: F811
     """During a backfill, the leader's own calls are too rare to show that the provider answers."""
     monkeypatch.setattr(reachability, "SUSPICION_SECONDS", 0.0)

@@ -38,6 +38,7 @@ async def test_every_timestamp_of_a_large_record_is_compared(state, blobs, retim
     assert first_blocks == ([] if retimed_block is None else [retimed_block])
 
 
+@pytest.mark.slow
 async def test_confirmed_loss_ends_the_backoff_of_a_repair(state, blobs, tmp_path, monkeypatch):  # noqa: F811
     async def is_retried():
         return "low" in list_target_ids(tracker)

@@ -6,7 +6,7 @@ import pytest
 
 from tests.coordinator.test_head_simulation import SCENARIOS, TICK_SECONDS, Scenario, Simulation
 
-pytestmark = pytest.mark.usefixtures("virtual_time")
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("virtual_time")]
 
 SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", 2))
 

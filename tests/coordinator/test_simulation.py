@@ -10,6 +10,8 @@ from chainfill.coordinator.maintenance import compaction
 from chainfill.metastore.preconditions import records, sources
 from tests.coordinator.operator_model import OperatedWorld
 
+pytestmark = pytest.mark.slow
+
 STEP_COUNT = 300
 LIVE_STEP_COUNT = 100
 """These follow the first catch-up, since few seeds have a rollback during their backfill."""

@@ -93,6 +93,7 @@ def run_seed(seed):
     assert poller.is_on(poller.blocks)
 
 
+@pytest.mark.slow
 def test_no_poll_confirms_a_block_that_the_healthy_endpoint_has_left():
     for seed in range(SEED_COUNT):
         run_seed(seed)

@@ -170,6 +170,7 @@ def test_status_names_the_blocks_that_a_weak_endpoint_has_not_read(speed):
     assert build_warning(world.state, world.planner, world.chain.endpoints) is None
 
 
+@pytest.mark.slow
 def test_dead_endpoint_costs_ever_fewer_tasks():
     world = World([FAST, DEAD])
     world.run_for(5_000)

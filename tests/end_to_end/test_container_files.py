@@ -14,6 +14,7 @@ import sysconfig
 import tomllib
 from pathlib import Path
 
+import pytest
 import yaml
 
 from chainfill.testbed.api_client import ApiClient
@@ -43,6 +44,7 @@ def list_files(directory):
     return {path.relative_to(directory) for path in paths}
 
 
+@pytest.mark.slow
 def test_dockerfile_installs_every_file_of_the_package(tmp_path):
     context = re.findall(r"^!(.*)", (ROOT / "deploy" / "Dockerfile.dockerignore").read_text(), re.MULTILINE)
     for *sources, target in map(shlex.split, list_arguments("COPY")):

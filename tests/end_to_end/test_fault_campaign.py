@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.slow
+
 CHAIN = {"chain.block_count": 2_000, "chain.event_count": 5_000, "chain.block_time": 0.2}
 UNDETECTABLE_OMISSION = {"log_faults": [{"sources": ["V3Pool"], "share": 0.01}]}
 

@@ -63,6 +63,7 @@ async def test_honest_endpoint_of_a_busy_chain_is_admitted_with_at_most_60_calls
         assert 10 < describe_endpoint(permits).audit_call_count <= 60
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("task_count", [1, 12])
 async def test_checks_of_an_honest_bursty_chain_cost_only_the_probe_and_its_gaps(task_count):
     """Each burst ends in a gap that looks like a hole, and every task starts with the same new shape."""
@@ -145,6 +146,7 @@ async def test_workaround_expires_only_once_its_fault_has_ended(monkeypatch):
             await fetch_logs(client, 0, 99)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 async def test_omissions_of_wide_queries_are_found_below_a_far_denser_head(seed):
     node = FaultyNode(15, 15, seed, head_block=LAST_BLOCK)

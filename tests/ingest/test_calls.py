@@ -269,6 +269,7 @@ async def test_each_call_reads_the_state_of_its_block_in_a_batch(hash_support):
     assert max(node.batch_sizes) > 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hash_support", ["supported", "error", "ignored"])
 @pytest.mark.parametrize("options", ["", 'at = "latest"'])
 async def test_node_on_another_branch_gives_no_result(hash_support, options):

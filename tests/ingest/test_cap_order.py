@@ -50,6 +50,7 @@ def create_capped_node(result_cap, capped_share):
     return node
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("result_cap", "capped_share"), [(199, 1), (333, 1), (500, 1), (500, 0.5)])
 async def test_cap_that_drops_inner_logs_loses_no_event(result_cap, capped_share):
     await check_backfill(create_capped_node(result_cap, capped_share))
@@ -64,6 +65,7 @@ async def test_complete_responses_with_suspect_counts_need_no_receipts(logs_per_
     await check_backfill(node)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("result_cap", [199, 500])
 async def test_cap_that_drops_only_inner_logs_loses_no_event(result_cap):
     node = FaultyNode(0.5, head_block=LAST_BLOCK)
@@ -160,6 +162,7 @@ def create_node_with_round_block(round_block, other_blocks, max_range):
     return node
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("round_block", "max_range"),
     [
@@ -205,6 +208,7 @@ async def test_head_range_loses_no_inner_log_while_receipts_are_suspended(result
     assert list_batch_keys(logs) == node.list_keys(20, 31)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("logs_per_block", "max_range", "max_calls_per_range"), [(1, 100, 2), (50, 20, 4.25)]
 )

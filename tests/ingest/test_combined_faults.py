@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 
+import pytest
+
 from chainfill.rpc.endpoints.observations import HeadBlock, NonemptyResponses, Omission
 from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import FaultyNode, fetch_logs, refuse
@@ -22,6 +24,7 @@ async def test_gap_among_pruned_headers_is_checked_by_a_log_that_a_lagging_backe
         assert list_batch_keys(await fetch_logs(client, 501, 3_000)) == node.list_keys(501, 3_000)
 
 
+@pytest.mark.slow
 async def test_pruning_errors_of_some_backends_discard_no_other_confirmations():
     node = FaultyNode(10)
     node.blocks, node.max_range = [8, *range(29_000, 30_000, 10)], 500

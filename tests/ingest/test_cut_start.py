@@ -63,6 +63,7 @@ async def test_block_of_an_endpoint_that_omits_logs_is_compared_with_its_receipt
             assert await fetch_keys(client, 0, 19) == provider.list_keys(0, 19)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("added_count", [4, 1_000])
 @pytest.mark.parametrize("max_range", [2, 3, 4])
 async def test_cut_in_the_middle_block_of_a_narrow_range_loses_no_log(max_range, added_count):
@@ -77,6 +78,7 @@ async def test_cut_in_the_middle_block_of_a_narrow_range_loses_no_log(max_range,
         assert await fetch_keys(client, 0, 149) == provider.list_keys(0, 149)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("max_range", [3, 4, 10])
 async def test_cut_start_that_begins_later_below_an_earlier_count_loses_no_log(max_range):
     def cut_start(logs, first_block, _):

@@ -40,6 +40,7 @@ async def check_fetch(node, last_block, **options):
         return permits.export_state()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_state_roots", [False, True])
 async def test_first_fetch_of_a_short_chain_has_a_block_that_range_queries_omit(has_state_roots):
     node = create_node(50, SHORT_LAST_BLOCK, has_state_roots)
@@ -48,6 +49,7 @@ async def test_first_fetch_of_a_short_chain_has_a_block_that_range_queries_omit(
     await check_fetch(node, SHORT_LAST_BLOCK)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("own_spacing", "last_block", "has_state_roots", "rate", "max_call_count"),
     [

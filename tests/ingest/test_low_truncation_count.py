@@ -17,6 +17,7 @@ async def check_backfill(node, *observations):
         assert list_batch_keys(await fetch_logs(client, 0, HEAD_BLOCK)) == node.list_keys(0, HEAD_BLOCK)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("truncation_count", "logs_per_block"), [(9, 1), (12, 3), (12, 5), (20, 7)])
 async def test_forward_query_that_may_be_cut_is_not_repeated_forever(truncation_count, logs_per_block):
     node = FaultyNode(5_000)

@@ -112,6 +112,7 @@ def ignore_topic_conditions(node):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("event_spacing", [4, 400])
 @pytest.mark.parametrize(
     ("has_receipts", "ignores_topics"),

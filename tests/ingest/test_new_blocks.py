@@ -107,6 +107,7 @@ async def test_long_read_is_divided_by_its_transactions_and_runs_in_threads(monk
     assert (len(read.logs), read.logs, read.level) == (100, expected.logs, PROVEN)
 
 
+@pytest.mark.slow
 async def test_stale_bloom_hides_no_log_on_a_known_chain():
     async with open_chain(ETHEREUM, replace_blooms(1, lambda call: call.block == 398)) as (_, read_blocks):
         assert [len((await read_blocks(number)).logs) for number in range(300, 400, 2)] == [2] * 50

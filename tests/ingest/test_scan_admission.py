@@ -11,6 +11,8 @@ from chainfill.rpc.log_filter import LogFilter
 from tests.ingest.faulty_node import FaultyNode, get_block, get_index, get_range
 from tests.rpc.fake_provider import EVENT, open_client
 
+pytestmark = pytest.mark.slow
+
 LAST_BLOCK = 300
 SCAN = LogFilter((EVENT.topic0,), None)
 

@@ -15,6 +15,8 @@ from tests.ingest.fake_backfill import (
 from tests.ingest.faulty_node import FaultyNode, get_block, get_range, run_backfill
 from tests.rpc.fake_provider import FakeProvider, RefusalError, list_batch_keys, open_client
 
+pytestmark = pytest.mark.slow
+
 MAX_RANGE = 100
 RANGE_COUNT = HEAD_BLOCK // MAX_RANGE
 

@@ -60,6 +60,7 @@ async def is_exact_after_fault(fault, share, logs_per_range, seed):
         )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("logs_per_range", [0.3, 3])
 @pytest.mark.parametrize("fault", ["lag", "empty", "pruning", "index lag"])
 async def test_first_faults_of_some_backends_lose_no_log(fault, logs_per_range):
@@ -68,6 +69,7 @@ async def test_first_faults_of_some_backends_lose_no_log(fault, logs_per_range):
     ] == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("logs_per_range", [0.3, 3])
 @pytest.mark.parametrize("fault", ["lag", "empty", "pruning", "index lag"])
 async def test_fault_of_all_backends_is_waited_out(fault, logs_per_range):
@@ -128,6 +130,7 @@ async def test_empty_answers_do_not_override_refusals_for_too_many_results():
         assert await fetch_keys(client, 1_000, 1_999) == provider.list_keys(1_000, 1_999)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("message", ["query timeout exceeded", "query returned more than 20 results"])
 @pytest.mark.parametrize("dense_block", [1_530, 1_900])
 async def test_refusal_of_a_later_query_of_a_batch_discards_its_confirmations(dense_block, message):
@@ -180,6 +183,7 @@ async def test_repeated_response_at_a_new_hidden_cap_is_no_confirmation(kept_row
         )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("unrequested_count", [0, 1])
 async def test_unrequested_logs_of_both_ends_do_not_span_an_omitted_range(unrequested_count):
     def omit_inner_blocks(logs, first_block, last_block):

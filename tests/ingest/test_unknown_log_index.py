@@ -71,6 +71,7 @@ async def test_colliding_logs_of_a_possible_child_are_omitted_until_the_children
         scope.check_children(child_sets)
 
 
+@pytest.mark.slow
 async def test_colliding_logs_of_a_known_child_are_not_omitted():
     child_sets = {CHILD_SOURCE.fingerprint: ChildSet()}
     child_sets[CHILD_SOURCE.fingerprint].add(pack_addresses([EMITTER]), np.array([1]))

@@ -42,6 +42,7 @@ def create_provider(log_count, seed):
     return FakeProvider(blocks, HEAD_BLOCK, seed)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("max_range", [None, 3_000])
 @pytest.mark.parametrize("log_count", [40, 3_000])
 @pytest.mark.parametrize(
@@ -61,6 +62,7 @@ async def test_partial_responses_leave_no_gap(fault, log_count, max_range, seed=
     await check_backfill(provider)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("fault", "log_count", "seed"),
     [
@@ -75,6 +77,7 @@ async def test_an_endpoint_is_not_trusted_after_a_few_correct_answers(fault, log
     await test_partial_responses_leave_no_gap(fault, log_count, 3_000, seed)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("log_count", [40, 3_000])
 @pytest.mark.parametrize("lag", [3_000, 45_000])
 async def test_batches_split_among_lagging_backends_leave_no_gap(lag, log_count, seed=1):
@@ -116,6 +119,7 @@ async def test_no_request_overlaps_the_pruned_history_below_the_start_block():
     assert keys == provider.list_keys(20_000, 39_999)
 
 
+@pytest.mark.slow
 async def test_a_range_that_always_fails_is_named_without_the_api_key_and_resumes():
     provider = create_provider(3_000, seed=1)
 

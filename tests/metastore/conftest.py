@@ -13,7 +13,9 @@ def etcd_location(module_testbed):
     return NodeCluster(module_testbed, peer_count=1).start().peers[0].stores.metadata
 
 
-@pytest.fixture(params=["sqlite", pytest.param("etcd", marks=pytest.mark.xdist_group("etcd"))])
+@pytest.fixture(
+    params=["sqlite", pytest.param("etcd", marks=[pytest.mark.slow, pytest.mark.xdist_group("etcd")])]
+)
 def create_location(request, tmp_path):
     """Returns the location of a new, empty store of each kind."""
     if request.param == "sqlite":

@@ -1,5 +1,7 @@
 from types import SimpleNamespace
 
+import pytest
+
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.stored_config import apply_config
 from chainfill.model.config.model import ChainConfig, Config, Endpoint
@@ -7,6 +9,7 @@ from chainfill.runtime.redaction import redact_text
 from tests.rpc.fake_provider import DEFINITION
 
 
+@pytest.mark.slow
 async def test_secrets_of_an_applied_config_are_removed_from_the_log(store):
     endpoint = Endpoint(
         "https://host/applied-path", "host", headers=(("Authorization", "Bearer applied-token"),)

@@ -18,6 +18,7 @@ def find_ancestor(feed, position, last_block):
     return change and change.ancestor_block
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(30))
 def test_ancestor_is_never_above_the_first_changed_block(monkeypatch, seed):
     monkeypatch.setattr(change_feed, "MAX_UNFINALIZED_ENTRIES", 5)

@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 
+import pytest
+
 from chainfill.metastore.election import (
     HEARTBEAT_INTERVAL_SECONDS,
     HEARTBEAT_KEY,
@@ -28,6 +30,7 @@ async def resign_leadership(store, leadership):
     await store.transact(leadership.conditions, {LEADER_KEY: record})
 
 
+@pytest.mark.slow
 async def test_standby_takes_over_only_after_heartbeats_stop(store, other_store):
     assert await get_leader(store) is None
     first = await acquire_leadership(store, "a", "url-a")

@@ -59,6 +59,7 @@ async def test_transaction_applies_all_or_nothing(store, conditions, expected):
     assert dict(await store.get_range("a", "z")) == (after if expected else before)
 
 
+@pytest.mark.slow
 async def test_processes_do_not_lose_increments(store, location):
     await store.transact({}, {"counter": b"0"})
 

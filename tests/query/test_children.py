@@ -89,6 +89,7 @@ async def store_creations(chain, logs, announcements, source_index, record_block
         )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seed", "max_data_bytes"), [(0, 1 << 20), (1, 1 << 20), (2, 1 << 20), (3, 300)])
 async def test_pages_list_each_first_creation_once(tmp_path, monkeypatch, seed, max_data_bytes):
     monkeypatch.setattr("chainfill.query.children.MAX_PAGE_DATA_BYTES", max_data_bytes)

@@ -52,6 +52,8 @@ from tests.model.config.test_parts import (
 from tests.model.logs.builders import format_hex
 from tests.query.stored_chain import StoredChain
 
+pytestmark = pytest.mark.slow
+
 STEP_COUNT = 25
 QUERIES = [
     (RecordKind.EVENTS, {}),

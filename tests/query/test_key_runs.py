@@ -106,6 +106,7 @@ async def read_address(chain, address):
     return await chain.read_logs(build_event_filter(DEFINITION, addresses=[format_hex(address)]), ALL_BLOCKS)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout_name", ["one partition", "overlapping partitions"])
 async def test_answers_are_equal_before_during_and_after_the_build(
     tmp_path, entries, monkeypatch, layout_name
@@ -150,6 +151,7 @@ async def test_lookup_reads_no_segment(chain, entries):
     assert chain.objects.read_count == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("change", ["replace", "empty", "clip"])
 async def test_changed_record_is_not_answered_from_its_run(chain, entries, change):
     await finish_runs(chain, run_builder := create_builder(chain))
@@ -209,6 +211,7 @@ async def test_all_shapes_of_rows_are_kept_or_left_to_the_segments(tmp_path):
         assert await read_address(chain, bytes([index]) * 20) == build_batch(logs[index::50])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_open", [False, True])
 async def test_damaged_run_changes_no_answer_and_is_rebuilt(chain, entries, is_open):
     await finish_runs(chain, run_builder := create_builder(chain))
@@ -325,6 +328,7 @@ async def assert_one_request_answers(cluster, chain, entries):
     assert [type(reply) for reply in replies if isinstance(reply, KeyReply | LookupReply)] == [KeyReply]
 
 
+@pytest.mark.slow
 async def test_holders_of_few_shards_cover_only_the_newest_rows(cluster, entries, monkeypatch):
     monkeypatch.setattr(jobs, "MIN_SHARD_SHARE", 1)
     monkeypatch.setattr(jobs, "WINDOW_ROWS", len(select_logs(entries, 400, LAST_BLOCK)))
@@ -335,6 +339,7 @@ async def test_holders_of_few_shards_cover_only_the_newest_rows(cluster, entries
     await assert_lookups_match(chain, [entry.log for entry in entries], Random(9), 30)
 
 
+@pytest.mark.slow
 async def test_lookup_has_one_holder_also_after_a_node_is_lost(cluster, entries, monkeypatch):
     chain = await add_segments(cluster.create_chain(DEFINITION, LAST_BLOCK), entries)
     random, logs = Random(8), [entry.log for entry in entries]

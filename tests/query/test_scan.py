@@ -207,6 +207,7 @@ def generate_query(random, entries):
     return options, tests
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("layout", "is_merged", "is_remote", "page_budget"),
     [
@@ -305,6 +306,7 @@ async def test_segments_are_merged_as_they_are_committed_out_of_order(tmp_path, 
     assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK, True), 99) == build_batch(logs[::-1])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("key", "values", "is_match"),
     [
@@ -350,6 +352,7 @@ async def test_unindexed_filter_stops_at_the_budget(chain, monkeypatch):
     assert not any(map(len, pages))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "damage",
     [

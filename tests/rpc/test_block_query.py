@@ -67,6 +67,7 @@ async def test_failure_of_one_poll_does_not_switch_an_overlapping_poll_to_hash_f
         assert await overlapping_poll == provider.list_keys(50, 55)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("share", [0.4, 1])
 @pytest.mark.parametrize(
     "evidence", ["bloom", "block receipts", "transaction receipts", "transactions", "none"]
@@ -95,6 +96,7 @@ async def test_block_whose_logs_are_not_indexed_yet_is_read_from_its_receipts():
         assert await fetch_keys(client, [last]) == provider.list_keys(150, 150)
 
 
+@pytest.mark.slow
 async def test_endpoint_that_answers_null_for_all_receipts_serves_a_block_without_logs():
     provider = FakeProvider([], head_block=100)
     get_result, format_header = provider._get_result, provider._format_header

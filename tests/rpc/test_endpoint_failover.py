@@ -167,6 +167,7 @@ async def open_chains_with_hanging_receipts(hanging_count):
             yield client, chains
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hanging_count", [1, 2])
 async def test_hanging_receipts_are_hedged_before_the_confirmation_expires(hanging_count):
     async with open_chains_with_hanging_receipts(hanging_count) as (client, _), asyncio.timeout(4):
@@ -174,6 +175,7 @@ async def test_hanging_receipts_are_hedged_before_the_confirmation_expires(hangi
     assert logs.block_number.tolist() == [70]
 
 
+@pytest.mark.slow
 async def test_hanging_read_of_a_replaced_block_is_aborted():
     async with open_chains_with_hanging_receipts(1) as (client, chains), asyncio.timeout(8):
         headers = await client.get_headers([70], 0)
@@ -186,6 +188,7 @@ async def test_hanging_read_of_a_replaced_block_is_aborted():
             await read
 
 
+@pytest.mark.slow
 async def test_admission_of_the_only_archive_waits_for_its_retry_after():
     async def refuse_one_admission_call(request):
         is_refused = "eth_getLogs" in await request.text() and next(log_request_counts) == 3

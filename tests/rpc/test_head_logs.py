@@ -64,6 +64,7 @@ async def test_long_quiet_range_takes_a_few_calls():
     assert provider.method_counts["eth_getLogs"] <= 5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_blooms", [True, False])
 @pytest.mark.parametrize("own_count", [30, 3_000])
 @pytest.mark.parametrize("fault", FAULTS)

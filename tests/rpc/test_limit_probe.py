@@ -84,6 +84,7 @@ async def fetch_head_keys(client, first_block, last_block):
                 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("status", "message"), ERRORS)
 @pytest.mark.parametrize("field", LIMITS)
 async def test_a_backfill_learns_the_limit_and_no_other(field, status, message):
@@ -105,6 +106,7 @@ async def test_the_head_learns_the_limit_without_receipts(field, status, message
         assert get_learned_limits(permits) == {field: LIMITS[field]}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("status", "message"), [*ERRORS[:3], (200, "method eth_getLogs in batch triggered rate limit")]
 )
@@ -117,6 +119,7 @@ async def test_batches_stop_where_only_those_with_logs_are_refused(status, messa
         assert get_learned_limits(permits) == {"max_batch_size": 1}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("status", "message"), ERRORS[:3])
 async def test_a_block_whose_logs_always_fail_is_read_from_receipts(status, message):
     own_address = f"0x{SOURCE.addresses[0].hex()}"
@@ -130,6 +133,7 @@ async def test_a_block_whose_logs_always_fail_is_read_from_receipts(status, mess
         assert get_learned_limits(permits) == {}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("status", "message"), ERRORS[:3])
 async def test_an_outage_leaves_the_limits_unchanged(status, message):
     refusals = iter([])

@@ -295,6 +295,7 @@ def test_threads_parse_concurrently():
         assert all(executor.map(parse_repeatedly, range(3)))
 
 
+@pytest.mark.slow
 def test_fuzz_against_json():
     random = Random(1)
     outcomes = []
@@ -305,6 +306,7 @@ def test_fuzz_against_json():
     assert 0.1 < sum(outcomes) / len(outcomes) < 0.9
 
 
+@pytest.mark.slow
 def test_fuzz_with_bounds_checks_on_the_baseline_instruction_set(tmp_path, pytestconfig):
     environment = {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path)}
     program = (

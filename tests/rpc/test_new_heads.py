@@ -120,6 +120,7 @@ def test_invalid_websocket_url_is_refused_without_its_path(url):
     assert "SECRET" not in str(raised.value)
 
 
+@pytest.mark.slow
 async def test_simulator_announces_the_headers_that_it_serves():
     sizes = ["--set=chain.block_count=300", "--set=chain.event_count=3000", "--set=chain.child_count=20"]
     with start_simulator(*sizes, "--set=chain.block_time=0.05", "--set=chain.reorg_interval=0") as simulator:
@@ -129,6 +130,7 @@ async def test_simulator_announces_the_headers_that_it_serves():
     assert [f"0x{header.hash.hex()}" for header in headers] == expected
 
 
+@pytest.mark.slow
 async def test_anvil_announces_its_blocks(tmp_path):
     with contextlib.closing(Anvil(tmp_path)) as anvil:
         anvil.wait_until_ready()

@@ -283,6 +283,7 @@ async def test_a_silent_body_times_out(monkeypatch, budget_bytes):
     assert error.value.failure.outcome is Outcome.TIMEOUT
 
 
+@pytest.mark.slow
 async def test_neither_a_slow_body_nor_waiting_for_the_budget_times_out(monkeypatch):
     monkeypatch.setattr(transport_module, "BODY_IDLE_TIMEOUT", 1.0)
     monkeypatch.setattr(transport_module, "RECEIVE_BUDGET_BYTES", 500_000)

@@ -23,6 +23,7 @@ print((size - psutil.Process().memory_info().rss) / (1 << 20))
 """
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="needs glibc")
 @pytest.mark.parametrize(("max_resident_bytes", "released_mebibytes"), [(1 << 30, 0), (32 << 20, 32)])
 def test_gaps_are_released_only_above_the_limit(max_resident_bytes, released_mebibytes):

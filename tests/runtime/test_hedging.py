@@ -54,6 +54,7 @@ async def test_failure_of_the_second_request_does_not_end_the_first(monkeypatch)
     assert has_failed.is_set()
 
 
+@pytest.mark.slow
 async def test_hanging_requests_do_not_raise_the_hedge_delay():
     hedger = Hedger()
     async with asyncio.timeout(20):

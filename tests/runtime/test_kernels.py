@@ -10,6 +10,8 @@ import pytest
 
 from chainfill.runtime import jit
 
+pytestmark = pytest.mark.slow
+
 MODULES = {
     "__init__.py": "",
     "constants.py": "FACTOR = 2\n",

@@ -38,6 +38,7 @@ def runner():
         yield process
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("case", list(select_cases()))
 def test_scenario_has_an_expected_outcome(runner, case):
     print(case, file=runner.stdin, flush=True)

@@ -202,6 +202,7 @@ def test_smallest_chains_are_consistent(block_count, child_count):
     assert compute_floor(scope, ProviderSettings()).calls == 1
 
 
+@pytest.mark.slow
 def test_simulator_imports_nothing_from_the_indexer():
     code = "import sys, chainfill.simulator.cluster, chainfill.simulator.command; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()

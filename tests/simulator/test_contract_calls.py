@@ -1,6 +1,9 @@
+import pytest
 from eth_hash.auto import keccak
 
 from tests.simulator.support import build_call
+
+pytestmark = pytest.mark.slow
 
 DECIMALS, SYMBOL, GET_RESERVES = "0x313ce567", "0x95d89b41", "0x0902f1ac"
 

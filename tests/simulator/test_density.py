@@ -120,6 +120,7 @@ def test_timestamp_schedules():
     assert irregular.mean() == pytest.approx(2, rel=0.05)
 
 
+@pytest.mark.slow
 def test_logs_headers_and_truth_share_the_schedule():
     with start_simulator("--profile=tiny,irregular-timestamps") as simulator:
         expected = [block["timestamp"] for block in simulator.control("/blocks")["blocks"]]

@@ -10,6 +10,8 @@ import pytest
 from chainfill.testbed.waiting import wait_until
 from tests.simulator.support import build_call, build_logs_call
 
+pytestmark = pytest.mark.slow
+
 FIRST_BLOCK, LAST_BLOCK = 2800, 2900
 LOGS_CALL = build_logs_call(FIRST_BLOCK, LAST_BLOCK)
 

@@ -11,6 +11,8 @@ from eth_hash.auto import keccak
 from chainfill.simulator.digest import digest_events
 from tests.simulator.support import start_simulator
 
+pytestmark = pytest.mark.slow
+
 
 def parse_signature(signature):
     name, parameters = re.fullmatch(r"event (\w+)\((.*)\)", signature).groups()

@@ -12,6 +12,8 @@ from eth_hash.auto import keccak
 from chainfill.simulator.digest import digest_events
 from tests.simulator.support import build_call, build_logs_call, start_simulator
 
+pytestmark = pytest.mark.slow
+
 FIRST_BLOCK, LAST_BLOCK = 2800, 2900
 
 

@@ -13,6 +13,8 @@ import pytest
 from tests.harness.anvil import install_npm_packages
 from tests.simulator.support import start_simulator
 
+pytestmark = pytest.mark.slow
+
 DATASET = "/portal/1/datasets/sim"
 LOG_FIELDS = ("logIndex", "transactionIndex", "transactionHash", "address", "data", "topics")
 FIELDS = {

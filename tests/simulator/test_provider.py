@@ -14,6 +14,8 @@ from chainfill.simulator.dialects import DEFAULT_ERRORS, DIALECTS, RefusalError
 from chainfill.testbed.waiting import wait_until
 from tests.simulator.support import COMMAND, build_call, build_logs_call, start_simulator
 
+pytestmark = pytest.mark.slow
+
 HEAD_CALL = build_call("eth_blockNumber")
 
 

@@ -6,6 +6,8 @@ import pytest
 from chainfill.testbed.waiting import wait_until
 from tests.simulator.support import build_call, start_simulator
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(("depth", "length"), [(1, 2), (20, 20), (30, 5), (157, 158)])
 def test_reorg_replaces_exactly_the_blocks_above_the_ancestor(simulator, depth, length):

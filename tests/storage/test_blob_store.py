@@ -20,6 +20,8 @@ from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import build_batch
 from tests.storage.builders import encode_segment, generate_sorted_logs, list_row_groups
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(scope="module")
 def logs():

@@ -125,6 +125,7 @@ def list_memfds(index, definition):
     ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("address_count", [60, 600, 5_000])
 async def test_indexes_agree_with_the_history_through_rollbacks_and_cancellations(tmp_path, address_count):
     history = History(address_count, address_count)

@@ -72,6 +72,7 @@ async def test_copies_on_drained_disks_are_no_majority(cluster, has_earlier_roun
     assert check_majority(cluster.catalog, blob) is None
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_cancelled", [False, True])
 async def test_drain_of_an_empty_disk_waits_until_the_leader_excludes_it(cluster, monkeypatch, is_cancelled):
     monkeypatch.setattr(storage_nodes, "MAX_MEMBERSHIP_AGE_SECONDS", 0)
@@ -155,6 +156,7 @@ async def run_until_idle(cluster):
     return await cluster.run_until_stable()
 
 
+@pytest.mark.slow
 async def test_node_that_fails_during_its_drain_is_awaited_until_the_drain_is_repeated(cluster):
     async def has_acknowledged():
         return (await cluster.get_node("a")).has_acknowledged_drain
@@ -174,6 +176,7 @@ async def test_node_that_fails_during_its_drain_is_awaited_until_the_drain_is_re
         await cluster.objects.read_whole_blob(blob)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("node_state", ["empty", "has_unrecorded_copy", "stopped"])
 async def test_segment_without_recorded_copies_blocks_only_a_node_that_may_hold_it(
     cluster, monkeypatch, node_state

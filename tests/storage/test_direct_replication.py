@@ -259,6 +259,7 @@ async def test_leader_of_another_etcd_prefix_deletes_no_copy(cluster):
     assert await cluster.objects.client.read_copy(node, blob.key, 0, blob.size) == cluster.contents[blob.key]
 
 
+@pytest.mark.slow
 async def test_paused_readers_neither_exceed_the_send_budget_nor_block_others(cluster, monkeypatch):
     monkeypatch.setattr(copy_sender, "BUDGET_BYTES", 2 * copy_sender.BLOCK_BYTES)
     await cluster.start_node("d")
@@ -300,6 +301,7 @@ async def test_added_nodes_get_a_share_and_drained_ones_lose_theirs(cluster):
     assert [await cluster.objects.read_whole_blob(blob) for blob in blobs] == list(cluster.contents.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("activity", ["repair", "drain", "rebalance"])
 @pytest.mark.parametrize("last_request", ["fetch_copy", "delete_copies"])
 async def test_next_leader_completes_the_work_of_one_that_died(cluster, monkeypatch, activity, last_request):

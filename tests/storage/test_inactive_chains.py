@@ -48,6 +48,7 @@ async def wait_for_holders(cluster, expected_names):
     await wait_until_async(has_expected_holders, f"copies on {expected_names!r}", timeout=20)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_drained", [False, True])
 async def test_prune_waits_for_a_stopped_node_until_it_returns_or_is_drained(cluster, is_drained):
     async def is_finished():

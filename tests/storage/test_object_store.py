@@ -14,6 +14,8 @@ from chainfill.storage import CorruptObjectError, MissingObjectError, ObjectStor
 from chainfill.storage.object_store import s3 as s3_store
 from chainfill.storage.object_store.factory import open_object_store
 
+pytestmark = pytest.mark.slow
+
 
 async def test_put_then_get(objects, prefix):
     data = Random(1).randbytes(5_000_000)

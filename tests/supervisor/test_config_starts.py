@@ -181,6 +181,7 @@ async def check_case(config_steps, directory, steps, expected):
     assert not any(b".invalid" in value for value in [warning.encode(), *dict(items).values()])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("steps", "expected"), EDIT_CASES.values(), ids=EDIT_CASES)
 async def test_each_kind_of_edit(config_steps, tmp_path, steps, expected):
     for old, new in [*EDITS, *map(reversed, EDITS)]:

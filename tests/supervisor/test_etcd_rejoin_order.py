@@ -126,6 +126,7 @@ def get_client_url(member):
     return f"https://{member._plan.peer.get_address(Service.ETCD_CLIENT)}"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("peer_count", [4, 5, 7])
 async def test_voters_with_old_or_empty_disks_rejoin_and_lose_no_commit(tmp_path, monkeypatch, peer_count):
     rejoin_count = 0

@@ -12,6 +12,8 @@ from chainfill.supervisor.etcd_server import start_etcd
 from chainfill.supervisor.plans import CommonOptions, plan_local_cluster
 from tests.supervisor.nodes import NodeCluster
 
+pytestmark = pytest.mark.slow
+
 SKIP_SAN = "peer-skip-client-san-verification"
 
 

@@ -110,6 +110,7 @@ class ModelledCluster:
         return [member.position for member in self.members.values() if member.is_serving]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("member_count", "recent_count"), [(3, 1), (5, 1), (5, 2), (7, 1)])
 async def test_concurrent_lagging_members_form_a_quorum(tmp_path, monkeypatch, member_count, recent_count):
     positions = [OUTDATED_POSITION] * (member_count - recent_count) + [RECENT_POSITION] * recent_count

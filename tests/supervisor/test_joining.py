@@ -167,6 +167,7 @@ async def test_only_a_coordinator_gives_a_restored_store_another_secret(config_s
     await asyncio.wait_for(waiting, 30)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("puts", "expected_message"),
     [

@@ -4,6 +4,10 @@ import os
 import subprocess
 import sys
 
+import pytest
+
+pytestmark = pytest.mark.slow
+
 LOAD_FROM_CACHE = """
 from chainfill.runtime.jit import forbid_compilation
 from chainfill.query import warm_up as query_warm_up

@@ -86,6 +86,7 @@ def test_secret_is_required_and_independent_of_the_editor(plan_node, tmp_path):
     assert read_secret(tmp_path / "secret", None) == SECRET
 
 
+@pytest.mark.slow
 def test_help_imports_no_heavy_package():
     program = "import sys, chainfill.cli.main; print(*sys.modules)"
     modules = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True).stdout.split()

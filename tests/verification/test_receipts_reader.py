@@ -52,6 +52,7 @@ def check_proven(network, blocks):
     assert [row for block in blocks for row in list_rows(block.logs)] == expected
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "reply", [Error("x"), GETH_PRUNED, Error("response too large"), None, [], HttpStatus(403)]
 )
@@ -158,6 +159,7 @@ async def test_other_log_hashes_are_a_trait_only_if_recent_blocks_have_them(pred
         assert list_verdict_types(await read_blocks(network)) == {verdict}
 
 
+@pytest.mark.slow
 async def test_blocks_of_anvil_are_proven(tmp_path):
     with closing(Anvil(tmp_path)) as anvil:
         anvil.wait_until_ready()

@@ -62,6 +62,7 @@ def test_every_offset_in_a_keccak_block():
         check_block(Block([1], data_sizes=[size]))
 
 
+@pytest.mark.slow
 def test_on_the_baseline_instruction_set_with_bounds_checks(tmp_path, pytestconfig):
     environment = {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path)}
     program = (

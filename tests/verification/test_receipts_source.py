@@ -118,18 +118,21 @@ FAULTS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", FAULTS)
 async def test_faults_that_one_endpoint_can_overcome(name):
     async with open_network(CHAIN, [FAULTS[name]]) as network:
         check_ranges(network, await collect_ranges(create_source(network)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [NO_RECEIPTS, Omit(is_damaged, Route.DATA), lose_logs(is_damaged)])
 async def test_fails_over_to_an_endpoint_that_proves_the_block(fault):
     async with open_network(CHAIN, [fault], [fault], []) as network:
         check_ranges(network, await collect_ranges(create_source(network)))
 
 
+@pytest.mark.slow
 async def test_stalls_at_the_first_block_that_no_endpoint_proves(monkeypatch):
     async with open_network(CHAIN, [Omit(is_damaged, Route.DATA)]) as network:
         ranges, reason = await read_until_stall(network, monkeypatch)
@@ -137,6 +140,7 @@ async def test_stalls_at_the_first_block_that_no_endpoint_proves(monkeypatch):
         assert f"blocks {DAMAGED_BLOCK}-" in reason and "receiptsRoot" in reason and "rpc_urls" in reason
 
 
+@pytest.mark.slow
 async def test_chain_without_a_root_is_fetched_but_never_proven(monkeypatch):
     async with open_network(CHAIN, has_root=False) as network:
         ranges = await collect_ranges(create_source(network, AssuranceLevel.FETCHED))
@@ -153,6 +157,7 @@ async def test_chain_whose_recent_blocks_are_empty_is_proven():
         check_ranges(network, await collect_ranges(create_source(network)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("chain_id", [POLYGON, 424_242])
 @pytest.mark.parametrize(
     "faults",

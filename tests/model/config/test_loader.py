@@ -245,6 +245,7 @@ def test_changes_name_each_chain_source_and_key_but_no_url(load):
     assert list(describe_changes(old_chains, old_chains)) == []
 
 
+@pytest.mark.slow
 def test_import_loads_no_heavy_library():
     code = "import sys, chainfill.model.config; "
     code += "print({'numba', 'numpy', 'pyarrow', 'eth_abi'} & set(sys.modules))"

@@ -157,6 +157,7 @@ class IndexedChain(StoredChain):
         }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seed", "other_offset"), [(seed, 0 if seed < 6 else 10) for seed in range(9)])
 @pytest.mark.parametrize("narrows_addresses", [True, False], ids=["format_3", "format_2"])
 async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(
@@ -230,6 +231,7 @@ def list_matches(sources, logs):
     return {name: find_rows(name) for name in sources}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 async def test_block_ranges_give_exact_answers_and_report_each_difference(tmp_path, seed):
     random, sources = Random(seed), create_sources()
@@ -351,6 +353,7 @@ async def test_counting_reads_only_shared_logs_and_only_once(tmp_path):
     assert [await count_reads(), await count_reads()] == [3, 0]
 
 
+@pytest.mark.slow
 async def test_more_additions_than_mask_bits_never_fetch_the_largest_part_again(tmp_path):
     source = {"events": ["Ping()"], "addresses": CONTRACTS[:10], "start_block": 0}
     logs = generate_logs(Random(1))

@@ -50,6 +50,7 @@ def get_position(log):
     return Position(log.block_number, 0, log.log_index)
 
 
+@pytest.mark.slow
 async def test_partitions_hold_each_row_of_the_range_once_and_in_order(tmp_path, task, logs, monkeypatch):
     monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 100)
     random, readers = Random(2), LocalReaders(tmp_path)

@@ -99,6 +99,7 @@ async def assert_exports_all_logs(cluster, chain, entries):
     assert list_log_indexes(partitions) == [entry.log.log_index for entry in entries]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("layout", "is_merged", "page_budget", "hedge_seconds"),
     [
@@ -139,6 +140,7 @@ async def test_unmerged_indexes_are_probed_in_few_requests_per_holder(cluster, c
     assert not cluster.has_downloads()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["pause", "stop", "erase", "corrupt"])
 async def test_two_failed_holders_change_no_answer(cluster, chain, entries, fault):
     await assert_finds_transaction(chain, entries, entries[-1].log.transaction_hash)
@@ -175,6 +177,7 @@ async def test_paused_holder_gets_no_further_lookup_until_it_answers(cluster, ch
         await asyncio.sleep(0.01)
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("no_hedges")
 async def test_holder_reads_what_its_page_cache_lacks_from_its_own_disk(cluster, chain, entries):
     await cluster.build_shard_indexes(chain)
@@ -194,6 +197,7 @@ async def test_segments_are_downloaded_when_no_holder_scans(cluster, chain, entr
     assert cluster.has_downloads()
 
 
+@pytest.mark.slow
 async def test_holders_ignore_a_client_without_a_certificate(cluster, chain, entries, monkeypatch):
     cluster.holders.tls_context = ssl.create_default_context(cafile=cluster.settings.tls.ca_file)
     cluster._local_runner._holders.tls_context = cluster.holders.tls_context
@@ -205,6 +209,7 @@ async def test_holders_ignore_a_client_without_a_certificate(cluster, chain, ent
     assert not any(server.replies or server._runner._run_task.called for server in cluster.servers.values())
 
 
+@pytest.mark.slow
 async def test_segment_without_a_reachable_copy_fails_the_scan(cluster, chain, entries):
     key = chain.snapshot.get_records(RecordKind.EVENTS)[17].logs.key
     last_name, *names = [name for name in cluster.servers if (cluster.directory / name / key).exists()]
@@ -229,6 +234,7 @@ async def test_overloaded_holders_refuse_the_lookup_without_a_download(cluster, 
     assert not cluster.has_downloads()
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("no_hedges")
 async def test_groups_cover_the_range_once_and_each_is_read_from_one_disk(cluster, chain, entries):
     by_node = await cluster.readers.split_by_holder(create_task(chain, ScanRange(33, 570)), 3000)

@@ -119,6 +119,7 @@ def engine():
         yield engine
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_generated_queries_equal_postgres(engine, postgres, seed):
     random = Random(seed)

@@ -16,6 +16,8 @@ from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.identifiers import quote_identifier
 from tests.query.sql.local_engine import LocalEngine
 
+pytestmark = pytest.mark.slow
+
 REFUSED = object()
 ARGUMENT_LISTS = ["a", "a, b", "a, 2", "2, a", "a, 0.5", "a, b, a"]
 LIST_ARGUMENT_LISTS = ["l", "l, b", "b, l", "l, l", "l, 2"]

@@ -5,6 +5,8 @@ import socket
 import subprocess
 import sys
 
+import pytest
+
 from tests.query.sql.local_engine import has_landlock
 
 SCRIPT = """
@@ -55,6 +57,7 @@ is_confined.set()
 """
 
 
+@pytest.mark.slow
 def test_every_thread_of_a_confined_process_can_only_compute(tmp_path, monkeypatch):
     def list_allowed_operations(mode):
         command = [sys.executable, "-c", SCRIPT, str(listener.getsockname()[1]), str(process.pid), mode]

@@ -126,6 +126,7 @@ def run_both_plans(chains, tmp_path, monkeypatch):
         yield run
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_plans_agree_on_generated_queries(run_both_plans, seed):
     random = Random(seed)
@@ -134,6 +135,7 @@ def test_plans_agree_on_generated_queries(run_both_plans, seed):
     assert sum(bool(actual.rows) for actual, _ in outcomes) > len(outcomes) / 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "query",
     [
@@ -188,6 +190,7 @@ def test_node_merges_its_results_and_lost_ones_are_computed_again(run_both_plans
     assert merged.byte_count < repeated.byte_count / 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("predicate", ["true", "block_number BETWEEN 90 AND 100", "amount IS NULL", "false"])
 def test_each_aggregate_merges_parts_that_have_no_row_or_only_nulls(run_both_plans, predicate):
     aggregates = ", ".join(f"{aggregate} FILTER ({predicate})" for aggregate in AGGREGATES)
@@ -248,6 +251,7 @@ def test_predicate_on_a_group_key_reaches_the_index(run_both_plans):
     ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "query",
     [

@@ -73,6 +73,7 @@ async def store_swaps(directory, definition, row_count):
     return chain, values
 
 
+@pytest.mark.slow
 async def test_divided_scan_returns_every_row_once_and_in_order(tmp_path, run_query, monkeypatch):
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
     monkeypatch.setattr(TableEncoder, "partition_bytes", 1)
@@ -162,6 +163,7 @@ async def bridge_chain(tmp_path):
     return chain
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("column", ["sender", "memo"])
 @pytest.mark.parametrize(
     "query",
@@ -402,6 +404,7 @@ def test_duckdb_reads_every_type_as_eth_abi_decodes_it():
             assert "too short" in last[0] and set(last[1:]) == {None}
 
 
+@pytest.mark.slow
 async def test_each_column_alone_has_the_values_that_it_has_among_all(tmp_path, run_query):
     definition = parse_definition("""
         [sources.Plain]

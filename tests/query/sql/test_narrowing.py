@@ -200,6 +200,7 @@ def list_encodings(outcome):
     return {name for scan in outcome.scans for item in scan.inputs for name in item.encodings}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_plans_agree_on_generated_queries(run_both_plans, seed):
     random, counts = Random(seed), Counter()
@@ -208,6 +209,7 @@ def test_plans_agree_on_generated_queries(run_both_plans, seed):
     assert counts["a"] > 3 and counts["owner"] + counts["address"] + counts["other"] > 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("table", TABLES[:4])
 def test_every_column_of_every_log_is_decoded_alike(run_both_plans, table):
     columns = f"{COLUMNS}, transaction_index, block_hash, chain, finalized, decode_error"
@@ -215,6 +217,7 @@ def test_every_column_of_every_log_is_decoded_alike(run_both_plans, table):
     assert list_encodings(actual) == {"address", "owner", "other", "a", "b"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("items", "expected_encodings"),
     [

@@ -67,6 +67,7 @@ def run_query(chains, monkeypatch):
         yield run
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("template", TEMPLATES)
 def test_cached_and_direct_plans_equal_the_plain_one(run_query, monkeypatch, template):
     values = RandomValues(Random(template))

@@ -109,6 +109,7 @@ def test_bad_name_is_refused(views, reason):
         build_config(SOURCES + format_views(**views))
 
 
+@pytest.mark.slow
 def test_view_is_on_each_chain_that_has_its_tables(tmp_path):
     views = {"both": f"{COUNT} a_swap; -- All.", "pings": f"{COUNT} B_Ping", "named": f"{COUNT} two.A_Swap"}
     (path := tmp_path / "config.toml").write_text(SOURCES + format_views(**views))

@@ -285,6 +285,7 @@ async def run_history(path, seed, name, step_count=16):
         await node.maintain_files(random)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 @pytest.mark.parametrize("name", VIEWS)
 async def test_view_equals_its_sql_through_any_history(tmp_path, name, seed):
@@ -297,6 +298,7 @@ async def test_history_detects_a_layer_that_outlives_its_events(tmp_path, monkey
         await run_history(tmp_path, 0, "kinds", step_count=100)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(2 * SEED_COUNT))
 async def test_view_equals_its_sql_through_config_changes(tmp_path, seed):
     """Each fetch of this provider returns other logs, so a source that is fetched again has other rows."""
@@ -329,6 +331,7 @@ async def test_view_equals_its_sql_through_config_changes(tmp_path, seed):
         await node.maintain_files(random)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("name", "column"), [("candles", "pool"), ("balances", "holder")])
 async def test_filtered_read_of_an_old_block_computes_only_its_groups(tmp_path, monkeypatch, name, column):
     monkeypatch.setattr(maintained_view, "LARGE_BUILD_ROWS", 1)
