@@ -61,6 +61,14 @@ async def test_a_needed_invalid_log_fails_the_call(key, value):
         assert result.failure.message.endswith(f"has no valid {key}")
 
 
+@pytest.mark.parametrize("form", [{}, {"blockTimestamp": "1700000000"}], ids=["regular", "irregular"])
+async def test_unneeded_log_without_a_transaction_index_displaces_no_other_log(form):
+    log = Log(17, 0, 0, ADDRESS, (EVENT.topic0,))
+    logs = [format_log(log) | form, format_log(log) | OTHER_ADDRESS | {"transactionIndex": None}]
+    result = await call_provider(SCAN_CALL, logs)
+    assert result.failure is None and list(map(bytes, result.logs.address)) == [ADDRESS]
+
+
 async def test_an_invalid_log_of_a_possible_child_is_omitted_until_the_children_are_checked():
     child_source = msgspec.structs.replace(SOURCE, addresses=(), factories=(FactoryRule(0, EVENT, (0,)),))
     definition = msgspec.structs.replace(DEFINITION, sources=(SOURCE, child_source))

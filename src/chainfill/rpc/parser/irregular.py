@@ -73,7 +73,9 @@ def _convert_elements(elements: Iterable[tuple[int, Any]]) -> tuple[list[dict[st
             if row.get("removed"):
                 continue
             if invalid_key is None:
-                rows.append(row | {"position": position})
+                indexes = row["transaction_index"], row["log_index"]
+                is_guessed = log.get("transactionIndex") is None or max(indexes) >= _INDEX_RANGE // 2
+                rows.append(row | {"position": position, "has_guessed_index": is_guessed})
                 if "data" not in log:
                     invalid_logs.append(_describe_log(row, "data")._replace(is_assumed_empty=True))
             else:
@@ -204,21 +206,28 @@ def _narrow_indexes(logs: LogBatch, rows: list[dict[str, Any]]) -> Iterator[Inva
 
 
 def _remove_collisions(logs: LogBatch, rows: list[dict[str, Any]]) -> Iterator[InvalidLog]:
-    """Yield the logs that share a position with a different one: an index such as -1 may mean "unknown"."""
+    """Yield the logs that share a position with a different one: an index such as -1 may mean "unknown".
+
+    Such an index, or an absent one, displaces no log whose indexes are stated.
+    """
     get_position = itemgetter("block_number", "transaction_index", "log_index")
-    contents = defaultdict(set)
+    contents, stated_contents = defaultdict(set), defaultdict(set)
     for row in rows:
-        contents[get_position(row)].add(
-            (row["transaction_hash"], row["address"], row["data"], *row["topics"])
-        )
+        content = row["transaction_hash"], row["address"], row["data"], *row["topics"]
+        contents[get_position(row)].add(content)
+        if not row["has_guessed_index"]:
+            stated_contents[get_position(row)].add(content)
     for index, position in enumerate(
         zip(logs.block_number.tolist(), logs.transaction_index.tolist(), logs.log_index.tolist(), strict=True)
     ):
         if position in contents:
             identity = logs.transaction_hash[index].tobytes(), logs.address[index].tobytes()
-            contents[position].add((*identity, logs.get_data(index), *logs.get_topics(index)))
+            content = *identity, logs.get_data(index), *logs.get_topics(index)
+            contents[position].add(content)
+            stated_contents[position].add(content)
     for row in rows:
-        if len(contents[get_position(row)]) > 1 and not row["removed"]:
+        rivals = contents if row["has_guessed_index"] else stated_contents
+        if len(rivals[get_position(row)]) > 1 and not row["removed"]:
             row["removed"] = True
             yield _describe_log(row, "logIndex")
 
