@@ -1,7 +1,7 @@
 """The provider fault campaign in virtual time, with the options of `provider_faults.py`.
 
-A run takes only its CPU time, and the machine's load does not change its outcome. With `--runs 1`, its log
-has every call.
+With `--runs 1`, the log has every call. The machine's load changes no timeout, but a call takes about
+1.5 ms of CPU time, so a batch is no faster than with real processes.
 
     python -m benchmarks.virtual_faults --runs 1 --seed 12345 --output-directory logs
 """

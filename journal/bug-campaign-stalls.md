@@ -67,7 +67,7 @@ below `start_block` as proof [lost events](bug-kept-contract-hides-pruning.md). 
 - Seed 335863010 has to stall, but its audit took 16 to over 40 s while 5% of its requests hung. The latency that sizes the hedge delay included the wait for the hedge,
   so each hanging request doubled the delay. Each attempt now reports its own. But the reason still took 12 to 29 s to appear, in three runs.
   The main cause is that a hedge's pruning error does not end the wait, so each hanging request takes its timeout of 3 to 10 s. Accepting that error would let a fast pruned backend
-  always beat a slow archive behind the same URL. The expected failure is `test_pruning_error_of_a_hedge_ends_the_wait_for_a_hanging_request`.
+  always beat a slow archive behind the same URL. The third such error [now ends the wait](verification-campaigns.md#the-stalls-traced).
 
 Rejected: calling every pause of 30 s a stall. An honest audit under a low rate limit takes longer.
 

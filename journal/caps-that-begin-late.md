@@ -41,6 +41,19 @@ that does not read these blocks again. The recheck repairs it (`caps/late_inner_
 
 Of many unexceeded responses with one count, three are repeated, since a constant log rate would otherwise double the calls. `chainfill verify` makes no repetitions.
 
+Forty rows traced it: a cap of 45 to 66 logs cuts 1, 2, 3 or 5 responses of about 70, in the order "inner" or "partition", and then rises or ends.
+
+| Indexer | Never wrong | Wrong reads, then repaired | Wrong after 12 s |
+|---|---|---|---|
+| 311ec84 | 11, of which 5 were stalled | | 29 |
+| Now, without the recheck | 30 | | 10 |
+| Now, with it | 31 | 9 | |
+| Now, beside an honest endpoint | 40 | | |
+
+Six of the ten had one cut response, three had two, and one had three, with 66 logs each. Each run lost logs of blocks that no other call had covered, except wide queries which the range cap had refused.
+With those logs removed from the chain, an honest provider answers alike, and any response can be the cut one. So the bound is a second read of each: twice the calls.
+In two runs the other cut response overlapped an earlier window of admission. Its witnesses are not kept, since the windows cover a negligible share of a real chain.
+
 ## Three other seeds
 
 | Seed | Cause | Test, which fails without the fix |

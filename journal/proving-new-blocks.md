@@ -68,6 +68,31 @@ They served wrong blocks that an endpoint could have told from right ones. All 1
 | Wait for ever | An endpoint that has stopped, or whose receipts hang, would stop a healthy one |
 | Scale the silence by the endpoint's latency | That of a hanging one is its timeout: the head trailed by 5 blocks, and an endpoint that suddenly took 3 s still counted as down |
 
+## Late and absent receipts
+
+The rule above refused nearly all reads of an honest pair whose second endpoint was always 8 s late, so such an endpoint was then awaited for only 2.5 s. That served a log which the prompt endpoint
+began to alter afterwards. The wrong guess was that only receipts can refute it: the late endpoint's `eth_getLogs` can, and was never asked. Two endpoints without receipts were not compared either.
+
+**A block without receipts is served only when every endpoint that answers has the same logs, or fewer and no receipts.** A slow endpoint gets a second read without receipts beside its whole one.
+The 2.5 s apply only once that has agreed. Rows of `late_evidence.py`, `log_is_…`, with seed 1:
+
+| The first endpoint has no receipts, and a log is | 311ec84 | With the 2.5 s bound | Now |
+|---|---|---|---|
+| Altered after 50 s of receipts that are 8 s late | Wrong | Repaired | Exact |
+| Altered after 50 s of headers that are 8 s late | Wrong | Wrong | Exact |
+| Altered beside receipts that hang | Wrong | Wrong | Refused |
+| Omitted, and the other has no receipts either | Exact | Repaired | Exact |
+| Altered while the other is down | Wrong | Repaired | Repaired |
+
+The price: beside an endpoint without receipts, one whose *headers* are over 4 s late refuses `latest` again. It has no evidence to compare before then.
+
+**What stays undecidable** is the last row. An honest endpoint without receipts, and one that alters a log's data, which no bloom covers, answer every call alike: one of a chain with that data, the other of a chain without.
+While the other endpoint is silent or lacks the block, it does so in both cases too. A finite wait is wrong for a longer outage, and an infinite one lets a stopped node end all reads. `required_assurance = "proven"` selects that.
+The first system log is the same pair, if the endpoint fails every query for 30 s.
+
+**A second wrong answer** showed in these rows. The recheck read the altering endpoint, the honest one took over 15 s for its receipts and was left out, and "the version that every answering endpoint serves"
+replaced proven logs. Without a proof, one endpoint now removes no stored log while another that has the block is absent. The block is refused until that one answers.
+
 ## Cost
 
 `python -m benchmarks.head_cost SCENARIO --seconds 30 --seed 7719`, one run each, side by side on a machine with a load of 30 to 40 on 32 cores:

@@ -28,6 +28,8 @@ Apart from the hashes, which chainfill does not recompute, they differ only in t
 takes a call that names b, and b can be any block: N calls in the worst case, and N/2 on average. With k such blocks it takes about N/k. A system log is in neither
 the bloom nor the root, so for kind 8 that call must be a query by hash. The block check makes these calls, after the watermark has passed.
 
+The same bound holds for a wrong `logIndex` in block b, and for a portal that omits its log.
+
 **Kind 9.** The same holds for the blocks above the last served log, while the index trails. Once it has caught up, the recheck needs only range queries.
 
 **Kinds 4, 5, 7 and 11** are exact in these rows, but by samples. A backend with the share p of the calls escapes n of them with the probability (1 - p)^n.

@@ -380,6 +380,13 @@ ROWS = [
         for name, own in (("beside_events", OWN_CHAIN.own), ("without_events", range(1, 304)))
     ),
     follow(
+        "first_system_log_is_omitted_at_first",
+        EXACT,
+        [for_6_seconds(Omit(lambda log, _: log.is_system))],
+        replace(OWN_CHAIN, system=[LATE_BLOCK]),
+        variants=WITH_ROOT,
+    ),
+    follow(
         "chain_with_a_known_id_has_system_logs",
         EXACT,
         [],
