@@ -8,6 +8,7 @@ digest, the number of children and every timed answer are compared with the simu
 
 import argparse
 import contextlib
+import os
 import random
 import re
 import secrets
@@ -21,12 +22,10 @@ from collections import Counter
 from pathlib import Path
 
 from chainfill.runtime.errors import ChainfillError
-from chainfill.testbed.http import request_json
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.resources import ResourceMonitor
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.verification import verify_blocks
-from chainfill.testbed.waiting import wait_until
 from chainfill.testbed.warm_up import compile_kernels
 
 REORG_DEPTH = 4
@@ -39,11 +38,10 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("--children", type=int, default=2_000_000)
-    add("--mode", choices=["run", "cluster"], default="cluster")
+    add("--mode", choices=["run", "cluster"], default="run")
     add("--workers", type=int, default=3)
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
     add("--set", action="append", default=[], metavar="KEY=JSON", help="simulator setting")
-    add("--argument", action="append", default=[], help="for the indexer's command")
     add("--executable", type=Path, help="the `chainfill` command to time; default: that of this checkout")
     add("--directory", type=Path, help="keep data and logs in this new directory")
     add("--timeout", type=float, default=3600, help="seconds")
@@ -141,16 +139,21 @@ def wait_for_head(indexer, chain, child_count, node_index=0):
 def measure_restarts(indexer, chain, count_children):
     """Each time is from the kill until a new block and all children are served."""
 
-    def get_leader_node():
-        return request_json(f"{indexer.api_urls[0]}/v1/cluster")["leader"]
+    def list_leaders():
+        name = re.findall(r"(\S+): Node \S+ leads term", indexer.log_path.read_text())[-1]
+        return [entry for entry in indexer.list_processes("coordinator") if entry["name"] == name]
 
-    for name, role in ("leader killed", "coordinator"), ("API process killed", "api"):
+    targets = {
+        "leader killed": list_leaders,
+        "API processes killed": lambda: indexer.list_processes("api"),
+    }
+    for name, list_targets in targets.items():
         seconds = []
         for _ in range(FAILOVER_COUNT):
-            time.sleep(15)  # The standby has loaded its children, and the supervisor's backoff has ended.
-            node = wait_until(get_leader_node, "a leader") if role == "coordinator" else None
+            time.sleep(12)  # The standby has loaded its children, and the supervisor's backoff has ended.
             start_time = time.perf_counter()
-            indexer.signal_processes(role, node or indexer.list_processes("api")[0]["node"])
+            for entry in list_targets():
+                os.kill(entry["pid"], signal.SIGKILL)
             chain.run_action("mine", blocks=2)
             seconds.append(wait_for_head(indexer, chain, count_children()) - start_time)
         print_row(name, ", ".join(f"{value:.2f} s" for value in seconds))
@@ -179,7 +182,6 @@ def run_benchmark(options, directory):
             directory,
             options.mode,
             options.workers,
-            arguments=options.argument,
             executable=options.executable,
         ) as indexer,
     ):

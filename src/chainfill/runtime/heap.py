@@ -6,8 +6,6 @@ import resource
 
 TRIM_RESIDENT_BYTES = 432 << 20
 """Leaves room under a worker's 512 MiB for what it allocates until the next check."""
-LIBRARY_BYTES = 192 << 20
-"""Shared pages beyond this size are the machine's child sets, which count for no single process."""
 TRIM_INTERVAL_BYTES = 4 << 20
 COLLECTION_INTERVAL_BYTES = 512 << 20
 """Python schedules its full collections by object count, and a few objects in a cycle can hold megabytes."""
@@ -30,8 +28,11 @@ class Heap:
 
         import psutil
 
+        from chainfill.runtime.shared_memory import count_shared_bytes
+
         self._untrimmed_bytes = self._uncollected_bytes = 0
         self._max_resident_bytes = max_resident_bytes
+        self._count_shared_bytes = count_shared_bytes
         self._process = psutil.Process()
         self._libc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
         if self._libc is not None:
@@ -57,7 +58,6 @@ class Heap:
         if (
             self._libc is not None
             and resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10 > self._max_resident_bytes
+            and self._process.memory_info().rss - self._count_shared_bytes() > self._max_resident_bytes
         ):
-            memory = self._process.memory_info()
-            if memory.rss - max(memory.shared - LIBRARY_BYTES, 0) > self._max_resident_bytes:
-                self._libc.malloc_trim(0)
+            self._libc.malloc_trim(0)

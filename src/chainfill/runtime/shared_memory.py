@@ -36,6 +36,14 @@ _F_ADD_SEALS, _F_GET_SEALS = 1033, 1034
 _SEAL_SHRINK_GROW_WRITE = 0xE
 _MAP_POPULATE = getattr(mmap, "MAP_POPULATE", 0)
 
+_held_sizes: dict[int, int] = {}
+"""By descriptor."""
+
+
+def count_shared_bytes() -> int:
+    """Return the part of this process's resident size that is in shared arrays."""
+    return sum(_held_sizes.copy().values())
+
 
 def _get_name(key: str) -> str:
     return f"chainfill-{key}"
@@ -58,6 +66,7 @@ def _create_memfd(key: str) -> int:
 
 
 def _release_memfd(descriptor: int, holder_path: Path) -> None:
+    del _held_sizes[descriptor]
     with suppress(OSError):
         holder_path.unlink()
         holder_path.parent.rmdir()
@@ -160,6 +169,7 @@ class SharedMemory:
         mapping = mmap.mmap(descriptor, size, mmap.MAP_PRIVATE | _MAP_POPULATE, mmap.PROT_READ)
         descriptor = os.dup(descriptor)
         holder_path = self._directory / key / f"{os.getpid()}-{descriptor}"
+        _held_sizes[descriptor] = size
         weakref.finalize(mapping, _release_memfd, descriptor, holder_path)
         self._mappings[key] = mapping
         try:

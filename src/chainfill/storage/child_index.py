@@ -13,6 +13,7 @@ from chainfill.model.matching.sealed_children import Creations
 from chainfill.model.matching.topic_counts import TopicCounts
 from chainfill.runtime.offloading import run_kernels
 from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.child_set_loader import ChildSetLoader
 
 CONCURRENT_READS = 16
@@ -113,8 +114,9 @@ class ChildIndex:
         """
         branch_epoch, errors = self.branch_epoch, []
         for batch in self._plan_batches(records):
-            reads = (self._read_children(record) for record, _ in batch)
-            results = await asyncio.gather(*reads, return_exceptions=True)
+            # The chunks of the previous batch are sealed meanwhile.
+            seals = map(self._seal_chunks, self._list_unpublished_keys())
+            results = (await gather_or_cancel([self._read_batch(batch), *seals]))[0] or []
             if branch_epoch != self.branch_epoch:
                 break
             loaded = []
@@ -127,11 +129,8 @@ class ChildIndex:
                     loaded.append((record, fingerprints, result))
             self._add_records(loaded)
             del results, loaded
-            for key in self._list_unpublished_keys():
-                await self._loaders[key].seal_chunks(self._blobs.shared_memory, self._get_complete_block(key))
-        for key in self._list_unpublished_keys():
-            await self._loaders[key].publish(self._blobs.shared_memory, self._get_complete_block(key))
-            self._publish_coverage(key)
+        if keys := self._list_unpublished_keys():
+            await gather_or_cancel(map(self._publish_set, keys))
         return errors
 
     async def synchronize(self, snapshot: Snapshot) -> None:
@@ -149,6 +148,13 @@ class ChildIndex:
             for source in definition.sources if definition.divided else ():
                 if len(parts := _list_child_parts(definition, source)) > 1:
                     await self._join_parts(_get_set_key(definition, source), parts)
+
+    async def _seal_chunks(self, key: str) -> None:
+        await self._loaders[key].seal_chunks(self._blobs.shared_memory, self._get_complete_block(key))
+
+    async def _publish_set(self, key: str) -> None:
+        await self._loaders[key].publish(self._blobs.shared_memory, self._get_complete_block(key))
+        self._publish_coverage(key)
 
     def _list_unpublished_keys(self) -> list[str]:
         return [key for key in self._start_blocks if not self._loaders[key].is_published]
@@ -193,6 +199,10 @@ class ChildIndex:
                     batch, complete_blocks, row_count = [], {}, 0
         if batch:
             yield batch
+
+    async def _read_batch(self, batch: _Batch) -> list[Children | BaseException | None]:
+        reads = (self._read_children(record) for record, _ in batch)
+        return await asyncio.gather(*reads, return_exceptions=True)
 
     async def _read_children(self, record: ManifestEntry) -> Children | None:
         if record.children is None:

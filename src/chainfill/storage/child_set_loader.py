@@ -71,8 +71,10 @@ async def _add_indexes(memory: SharedMemory, sealed: SealedChildren) -> SealedCh
     for numbers in _plan_indexes(len(sealed.chunks)):
         chunks = sealed.chunks[numbers.start : numbers.stop]
         key = _compute_key("index", chunks[-1].key, str(numbers.start))
-        array = await memory.obtain_array(key, get_index_size(chunks), partial(fill_index, chunks))
-        indexes.append(ChunkIndex(numbers, array))
+        array = await memory.obtain_array(
+            key, get_index_size(chunks), partial(fill_index, chunks, sealed.indexes)
+        )
+        indexes.append(ChunkIndex(numbers, chunks[-1].key, array))
     return SealedChildren(sealed.chunks, indexes)
 
 

@@ -66,6 +66,7 @@ class ProcessRegistry:
     def add(self, spec: ProcessSpec, pid: int) -> None:
         directory = spec.data_directory and str(spec.data_directory)
         self._entries[spec.name] = {
+            "name": spec.name,
             "role": spec.role,
             "node": spec.node,
             "pid": pid,

@@ -84,6 +84,8 @@ class Chunk(NamedTuple):
 class ChunkIndex(NamedTuple):
     chunks: range
     """After a truncation, the last of them may no longer be in the set."""
+    last_key: str
+    """Of the last of `chunks`."""
     memory: NDArray[np.uint8]
 
 
@@ -91,13 +93,20 @@ def get_index_size(chunks: Sequence[Chunk]) -> int:
     return _HASH_KEY_BYTES + (8 << (len(chunks) * chunks[0].creations.row_count - 1).bit_length())
 
 
-def fill_index(chunks: Sequence[Chunk], memory: NDArray[np.uint8]) -> None:
-    """`memory` has `get_index_size` zero bytes."""
-    memory[:_HASH_KEY_BYTES].view(np.uint64)[:] = (
-        np.frombuffer(secrets.token_bytes(_HASH_KEY_BYTES), "u8") | 1
-    )
+def fill_index(chunks: Sequence[Chunk], earlier: Sequence[ChunkIndex], memory: NDArray[np.uint8]) -> None:
+    """`memory` has `get_index_size` zero bytes. One of `earlier` may be a prefix, which is then copied."""
+    indexed_count = 0
+    memory[:_HASH_KEY_BYTES].view("u8")[:] = np.frombuffer(secrets.token_bytes(_HASH_KEY_BYTES), "u8") | 1
+    for index in earlier:
+        count = len(index.chunks)
+        if (
+            count < len(chunks)
+            and chunks[count - 1].key == index.last_key
+            and len(index.memory) == len(memory)
+        ):
+            memory[:], indexed_count = index.memory, count
     work, length = np.empty(_BATCH_SIZE, np.int64), chunks[0].creations.row_count
-    for number, chunk in enumerate(chunks):
+    for number, chunk in enumerate(chunks[indexed_count:], indexed_count):
         _insert_entries(memory, chunk.creations.address.ctypes.data, number * length, length, work)
 
 
@@ -113,7 +122,7 @@ class SealedChildren:
         if chunks:
             self._chunk_addresses = np.array([item.block_number.ctypes.data for _, item in chunks])
             fields = [len(self.indexes), self._chunk_length.bit_length() - 1]
-            for numbers, memory in self.indexes:
+            for numbers, _, memory in self.indexes:
                 fields += [
                     memory.ctypes.data,
                     (len(memory) - _HASH_KEY_BYTES) // 4 - 1,
@@ -176,8 +185,10 @@ class SealedChildren:
 
 def warm_up_sealed_children() -> None:
     chunks = [Chunk("", view_creations(np.zeros(2 * ENTRY_BYTES, np.uint8)))]
-    fill_index(chunks, memory := np.zeros(get_index_size(chunks), np.uint8))
-    SealedChildren(chunks, [ChunkIndex(range(1), memory)]).get_creation_blocks(np.zeros((1, 20), np.uint8))
+    fill_index(chunks, (), memory := np.zeros(get_index_size(chunks), np.uint8))
+    SealedChildren(chunks, [ChunkIndex(range(1), "", memory)]).get_creation_blocks(
+        np.zeros((1, 20), np.uint8)
+    )
 
 
 @inline_subroutine
