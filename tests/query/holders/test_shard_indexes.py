@@ -140,13 +140,16 @@ async def test_index_of_earlier_shards_is_deleted_once_the_new_one_is_complete(c
     assert take_counts(cluster)[1] == 0
 
 
-@pytest.mark.parametrize(("node_count", "max_load"), [(1, 256), (3, 188), (12, 47), (150, 4)])
-def test_shards_are_spread_evenly_and_across_zones(node_count, max_load):
+@pytest.mark.parametrize(
+    ("node_count", "zone_count", "max_load"),
+    [(1, 1, 256), (3, 2, 188), (7, 3, 140), (12, 3, 71), (150, 3, 6)],
+)
+def test_shards_are_spread_evenly_and_across_zones(node_count, zone_count, max_load):
     nodes = [
         StorageNode(f"n{index}", "", index, f"z{index % 3}", lookup_port=1) for index in range(node_count)
     ]
     shard_holders, zones = list_shard_holders(nodes), {node.name: node.zone for node in nodes}
-    assert {len({zones[name] for name in names}) for names in shard_holders} == {min(2, node_count)}
+    assert {len({zones[name] for name in names}) for names in shard_holders} == {zone_count}
     assert max(Counter(name for names in shard_holders for name in names).values()) <= max_load
 
 

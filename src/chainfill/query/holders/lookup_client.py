@@ -36,6 +36,7 @@ from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
 from chainfill.query.scan.segment_reads import ReadResult, RowQuery, SegmentRead, read_segments
 from chainfill.runtime.fairness.accounts import Ticket, charge_cpu, get_ticket
 from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.storage import ObjectStoreError
 from chainfill.storage.blob_store import CONCURRENT_DOWNLOADS, gather_or_cancel
 from chainfill.storage.index.segment_index import SegmentIndex
@@ -54,6 +55,9 @@ PROBES_PER_WORK_UNIT = 16
 SILENCE_TIMEOUT_SECONDS = 10.0
 """A connection on which no request is answered for this long is replaced."""
 PROBE_INTERVAL_SECONDS = 0.5
+MAX_UNLIMITED_PROBES = 128
+CONCURRENT_PROBE_ROUNDS = 2
+"""Larger rounds take turns, so that the lookups of a shard without an index do not overload all holders."""
 MIN_SLICE_HEDGE_SECONDS = 3.0
 SLICE_TICKET = Ticket("index", 1.0)
 """A holder serves the builders of shard indexes together as one heavy client, and so after lookups."""
@@ -156,6 +160,7 @@ class LookupClient:
         self._index_hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
         self._slice_hedge_delay = HedgeDelay(MIN_SLICE_HEDGE_SECONDS, 0.0)
         self._index_read_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
+        self._probe_slots = FairQueue(CONCURRENT_PROBE_ROUNDS, None)
         self._probes: dict[Holder, asyncio.Task[None]] = {}
 
     @property
@@ -188,7 +193,10 @@ class LookupClient:
         probe_count = sum(read.row_group_bitmap is None for read in reads)
         unit_count = 1 + query.max_row_count / ROWS_PER_WORK_UNIT + probe_count / PROBES_PER_WORK_UNIT
         scatter = Scatter(holder_lists, send_request, read_locally, self._record_failure)
-        return list(map(_unpack_rows, await scatter.gather_results(self._hedge_delay, unit_count)))
+        if probe_count <= MAX_UNLIMITED_PROBES:
+            return list(map(_unpack_rows, await scatter.gather_results(self._hedge_delay, unit_count)))
+        async with self._probe_slots.acquire(get_ticket()):
+            return list(map(_unpack_rows, await scatter.gather_results(self._hedge_delay, unit_count)))
 
     async def search_runs(
         self, holders: list[Holder], chain_key: str, extents: Mapping[Holder, bytes], query: KeyQuery

@@ -9,7 +9,7 @@ from operator import attrgetter
 import numpy as np
 
 from chainfill.metastore.manifest import ManifestEntry
-from chainfill.query.planning.spans import InlineSpan, SegmentSpan, Span
+from chainfill.query.planning.spans import InlineSpan, SegmentSpan, Span, ends_span
 from chainfill.storage.reader import is_segment
 from chainfill.storage.shard_index.manifest import sum_digests
 
@@ -35,7 +35,7 @@ def _build_spans(partition: Sequence[ManifestEntry], start: int) -> Iterator[tup
         if record.logs is None or (record.has_block_counts and not record.row_counts):
             continue
         record_type = SegmentSpan if is_segment(record.logs) else InlineSpan
-        if records and (record_type is not span_type or len(records) == span_type.max_record_count):
+        if records and (record_type is not span_type or ends_span(records)):
             yield span_type(records), stop
             records = []
         records.append(record)

@@ -14,6 +14,8 @@ from chainfill.storage.reader import SegmentReader, is_segment
 from chainfill.storage.shard_index.manifest import compute_segment_digest
 from chainfill.storage.shard_index.runs import Integers
 
+MEAN_SPAN_SEGMENTS = 128
+MAX_INLINE_RECORDS = 64
 INLINE_RECORDS_PER_TIME_SLICE = 16
 
 Candidate = tuple[ManifestEntry, bytes | None]
@@ -25,9 +27,13 @@ def get_logs(record: ManifestEntry) -> Blob:
     return record.logs
 
 
-class Span:
-    max_record_count: int
+def ends_span(records: Sequence[ManifestEntry]) -> bool:
+    """A segment's checksum decides, so that an inserted or removed record changes only its own span."""
+    blob = records[-1].logs
+    return blob.checksum % MEAN_SPAN_SEGMENTS == 0 if is_segment(blob) else len(records) == MAX_INLINE_RECORDS
 
+
+class Span:
     def __init__(self, records: list[ManifestEntry]) -> None:
         self.records = records
         self.first_block, self.last_block = records[0].first_block, records[-1].last_block
@@ -48,8 +54,6 @@ class Span:
 
 
 class SegmentSpan(Span):
-    max_record_count = 128
-
     @cached_property
     def identities(self) -> Integers:
         """The first block and the digest of each segment."""
@@ -66,7 +70,6 @@ class SegmentSpan(Span):
 class InlineSpan(Span):
     """Records whose logs are not segments. Their keys are held in memory, with row groups numbered from 0."""
 
-    max_record_count = 64
     _postings: Postings | None = None
     _group_bounds: Sequence[int] = ()
     """Record i has the row groups from `_group_bounds[i]` up to `_group_bounds[i + 1]`."""

@@ -83,7 +83,9 @@ class IndexLookups:
     ) -> IndexResult:
         """Improve on `best`. A shard's holders take turns, so that a failover finds it in the page cache."""
         self._request_count += 1
-        holders = list(self.get_holders(query.shards[0]))[:: 1 if self._request_count & 1 else -1]
+        holders = list(self.get_holders(query.shards[0]))
+        turn = self._request_count % max(1, len(holders))
+        holders = holders[turn:] + holders[:turn]
         while holders and best.start > min(MAX_ACCEPTED_GAP, segment_count - 1):
             result = await self._client.search_index(holders, chain_key, query)
             best = result if result is not None and result.start < best.start else best
