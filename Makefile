@@ -5,7 +5,7 @@ PYTHON ?= $(shell for name in python3 python3.15 python3.14 python3.13 python3.1
 VENV ?= .venv
 BIN := $(VENV)/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --constraint constraints.txt
-PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 16 --dist loadgroup
+PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 16
 
 .PHONY: install demo test test-quick lint format constraints
 
@@ -15,10 +15,10 @@ demo: install
 	$(BIN)/chainfill demo $(ARGS)
 
 test: $(VENV)/.installed-dev
-	$(PYTEST) $(ARGS)
+	$(PYTEST) --dist loadgroup $(ARGS)
 
 test-quick: $(VENV)/.installed-dev
-	$(PYTEST) --quick $(ARGS)
+	$(PYTEST) --dist worksteal --quick $(ARGS)
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .

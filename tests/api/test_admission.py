@@ -145,6 +145,7 @@ async def test_client_that_a_holder_rejects_is_refused_on_arrival(deployment, le
     await server.get("events", to_block=9, headers=LOCAL_HEADERS)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("order", ["asc", "desc"])
 async def test_slow_downloaders_hold_no_slot_and_get_their_whole_export(
     deployment, dense_leader, monkeypatch, order

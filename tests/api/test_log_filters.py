@@ -178,6 +178,7 @@ async def test_repair_removes_logs_only_from_the_first_changed_block(servers, le
     assert client.removed == [{**log, "removed": True} for log in expected_removals]
 
 
+@pytest.mark.slow
 @with_both_clients
 async def test_change_below_the_kept_logs_ends_the_watch(servers, leader, monkeypatch, client_type):
     monkeypatch.setattr(sent_logs, "MAX_HISTORY_BYTES", 5000)
@@ -244,6 +245,7 @@ async def test_config_change_ends_only_a_watch_that_it_no_longer_covers(
     assert swaps.removed == transfers.removed == []
 
 
+@pytest.mark.slow
 @with_both_clients
 async def test_child_whose_creation_is_abandoned_loses_its_logs(servers, leader, monkeypatch, client_type):
     monkeypatch.setattr(log_watch, "UNKNOWN_CHILD_SECONDS", 0.2)
@@ -474,6 +476,7 @@ async def test_socket_has_the_other_methods_and_unsubscribes(servers, leader):
     assert len(client.logs) == 2
 
 
+@pytest.mark.slow
 async def test_socket_poll_that_may_have_timed_out_consumes_no_logs(servers, leader, monkeypatch):
     client = await SocketClient.connect(servers[0])
     filter_id = await client.call("eth_newFilter", SWAPS | {"fromBlock": hex(109)})
@@ -503,6 +506,7 @@ async def test_socket_poll_that_has_waited_for_a_slot_consumes_no_logs(servers, 
     assert await client.call("eth_getFilterChanges", filter_id) == list_logs(leader, 109)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("transport", ["http", "batch", "websocket"])
 async def test_calls_with_which_viem_starts_get_no_error_over_the_quota(deployment, server, transport):
     token = await keys.create_key(deployment.store, "alice", 0.01, max_streams=2)
@@ -569,6 +573,7 @@ async def test_creation_waits_under_overload(server, monkeypatch, client_type):
     assert (await client_type.create([server], SWAPS)).id
 
 
+@pytest.mark.slow
 async def test_socket_that_is_not_read_is_disconnected(deployment, leader, monkeypatch):
     monkeypatch.setattr(responses, "WRITE_TIMEOUT_SECONDS", 0.3)
     leader.swaps_per_pool = 400

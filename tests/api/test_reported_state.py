@@ -79,6 +79,7 @@ async def test_latest_logs_never_end_below_the_block_number_of_another_process(
     assert "result" in await get_logs(lagging_server, **SWAP_FILTER, toBlock="0x20")
 
 
+@pytest.mark.slow
 async def test_stream_takes_back_the_blocks_that_are_known_to_lack_logs(server, leader):
     subscriber, later_subscriber = [await server.subscribe(from_block=number) for number in (5, 70)]
     for item in (subscriber, later_subscriber):

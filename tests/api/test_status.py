@@ -1,6 +1,8 @@
 import asyncio
 import shutil
 
+import pytest
+
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.manifest import ActivateDefinition, SetStallReason
 from chainfill.metastore.store import MetadataUnavailableError
@@ -67,6 +69,7 @@ async def test_saved_event_count_stays_until_the_leader_loads_a_new_config(deplo
     assert status["saved_event_count"] == previous["saved_event_count"] > 0
 
 
+@pytest.mark.slow
 async def test_backfill_near_the_head_is_not_stalled_between_its_rare_head_reports(
     deployment, leader, monkeypatch
 ):

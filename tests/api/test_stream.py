@@ -14,6 +14,7 @@ from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import format_hex
 
 
+@pytest.mark.slow
 async def test_stream_runs_from_history_into_the_head_through_reorgs(server, leader, monkeypatch):
     monkeypatch.setattr(follower, "HISTORY_PAGE_ROWS", 7)
     monkeypatch.setattr(follower, "MAX_SHARED_BLOCKS", 4)

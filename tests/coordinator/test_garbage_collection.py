@@ -184,6 +184,7 @@ async def test_backup_restored_into_an_exclusive_store_deletes_what_it_has_inher
     assert await restored.collect_garbage(2) == set()
 
 
+@pytest.mark.slow
 async def test_collection_progresses_across_terms_shorter_than_a_generation(leader, monkeypatch):
     monkeypatch.setattr(garbage_collection, "MAX_SNAPSHOT_AGE_SECONDS", 0.8)
     await leader.upload_object("orphan")

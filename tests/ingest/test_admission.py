@@ -132,6 +132,7 @@ async def test_next_leader_reads_no_saved_block_but_that_of_its_lowest_known_log
     } == set()
 
 
+@pytest.mark.slow
 async def test_workaround_expires_only_once_its_fault_has_ended(monkeypatch):
     monkeypatch.setattr(endpoint_state, "FINDING_LIFETIME", 0.05)
     node = FaultyNode(7, 3, head_block=LAST_BLOCK)

@@ -279,6 +279,7 @@ async def test_node_on_another_branch_gives_no_result(hash_support, options):
     assert not outputs
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hides_missing_state", [False, True])
 async def test_missing_state_is_no_result_but_another_endpoint_or_latest_gives_one(hides_missing_state):
     pruned, outputs = Node(first_state_block=900, hides_missing_state=hides_missing_state), []
@@ -302,6 +303,7 @@ async def test_failures_of_contracts_are_results_and_do_not_count_against_the_en
     assert outputs == [b"", ExecutionError("reverted: no"), *[ExecutionError("reverted: unauthorized")] * 30]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "reply",
     [

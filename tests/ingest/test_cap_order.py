@@ -56,6 +56,7 @@ async def test_cap_that_drops_inner_logs_loses_no_event(result_cap, capped_share
     await check_backfill(create_capped_node(result_cap, capped_share))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("logs_per_block", [25, 50, 333])
 @pytest.mark.parametrize("block_count", [1, 2, 6])
 async def test_complete_responses_with_suspect_counts_need_no_receipts(logs_per_block, block_count):
@@ -137,6 +138,7 @@ async def test_two_caps_lose_no_inner_log_of_a_head_range(monkeypatch):
     assert list_batch_keys(logs) == node.list_keys(20, 31)
 
 
+@pytest.mark.slow
 async def test_range_queries_resume_after_slow_queries_at_a_constant_log_rate():
     def refuse_wide_ranges(logs, first_block, last_block):
         if first_block <= 100 <= last_block and last_block > first_block + 1:

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from chainfill.ingest.sources.get_logs import filter_stream
 from chainfill.rpc.endpoints.observations import Truncation
 from tests.ingest.fake_backfill import HEAD_BLOCK, fetch_keys
@@ -11,6 +13,7 @@ LARGE_BLOCK = 50
 HIDDEN_CAP = 15
 
 
+@pytest.mark.slow
 async def test_block_over_a_hidden_cap_is_read_after_a_failed_read(monkeypatch):
     async def fail_once(client, numbers, *arguments):
         read_blocks.append(numbers[0])

@@ -24,6 +24,7 @@ AFFECTED_BLOCK = 505
 LAST_BLOCK = 1_000
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_stray", [False, True])
 @pytest.mark.parametrize("topics", [None, []])
 async def test_block_with_a_log_without_topics_is_read_from_receipts(topics, is_stray):

@@ -116,6 +116,7 @@ async def test_unrequested_logs_do_not_bridge_the_cut_of_a_new_hidden_cap(cap):
         assert await fetch_keys(client, 1_100, 1_199) == provider.list_keys(1_100, 1_199)
 
 
+@pytest.mark.slow
 async def test_empty_answers_do_not_override_refusals_for_too_many_results():
     def refuse_or_omit(logs, *_):
         if len(logs) > 20 and next(is_refused):

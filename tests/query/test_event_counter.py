@@ -102,6 +102,7 @@ class OverlappingChain(StoredChain):
             self.commit(AppendBlocks((bytes(32),) * (LAST_BLOCK - ancestor)), SetFinalized(30))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(20))
 async def test_count_is_exact_after_every_commit(tmp_path, seed):
     chain = OverlappingChain(tmp_path, seed)

@@ -291,6 +291,7 @@ def test_each_shard_has_two_holders_in_different_zones_and_a_new_node_moves_few(
     assert 1 not in jobs.assign_shards([msgspec.structs.replace(nodes[0], is_draining=True)], "node0")
 
 
+@pytest.mark.slow
 async def test_run_that_exceeds_the_budget_is_built_again_only_once_there_is_room(chain, entries):
     run_builder = create_builder(chain, blobs=BlobStore(chain.objects, chain.directory / "cache", 50_000))
     assert [await run_builder.build_run() for _ in range(100)][-5:] == [False] * 5

@@ -404,6 +404,7 @@ async def test_run_entries_of_a_removed_segment_are_skipped(chain, entries):
     assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == expected
 
 
+@pytest.mark.slow
 async def test_processes_share_one_index(chain, entries):
     scanners = [Scanner(BlobStore(chain.objects, chain.directory / "cache", 1 << 30)) for _ in range(3)]
     for chain.scanner in scanners:
@@ -476,6 +477,7 @@ async def test_unreadable_object_is_an_error(chain, error_type, options):
     assert raised.value.key == blob.key
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_cached", [False, True])
 async def test_flipped_bit_never_changes_an_answer(tmp_path, entries, is_cached):
     """A damaged cached file is downloaded again, and a damaged object is an error."""

@@ -149,6 +149,7 @@ async def test_indexes_agree_with_the_history_through_rollbacks_and_cancellation
             history.roll_back(max(FIRST_BLOCK, len(history.blocks) - random.choice([2, 5, 25])) - 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("address_count", [300, 5_000])
 async def test_processes_hold_one_copy_whatever_their_records_and_rollbacks(tmp_path, address_count):
     history, indexes = History(1, address_count), [ChildIndex(Blobs(tmp_path)) for _ in range(3)]

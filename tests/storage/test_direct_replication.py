@@ -288,6 +288,7 @@ async def test_copies_of_a_dead_node_are_replaced_once_it_is_given_up(cluster, m
     assert await cluster.get_health() == (set(), 0)
 
 
+@pytest.mark.slow
 async def test_added_nodes_get_a_share_and_drained_ones_lose_theirs(cluster):
     blobs = await cluster.commit_objects(24)
     await cluster.start_nodes("def")
@@ -336,6 +337,7 @@ async def test_old_and_new_objects_are_spread_over_zones(cluster):
     assert all(len(names) == 3 and names > set("de") for names in await cluster.run_until_stable())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("failing_request", ["get_status", "write_copy"])
 async def test_write_is_not_confirmed_by_copies_in_one_of_three_zones(cluster, monkeypatch, failing_request):
     await cluster.start_node("d", "east")

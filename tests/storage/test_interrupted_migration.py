@@ -55,6 +55,7 @@ async def test_object_that_is_lost_after_the_migration_does_not_wait_for_garage(
     assert [request.object_key for request in await list_repair_requests(cluster.store)] == [KEY]
 
 
+@pytest.mark.slow
 async def test_drain_waits_for_the_objects_that_are_only_in_garage(cluster, monkeypatch):
     monkeypatch.setattr(storage_nodes, "MAX_MEMBERSHIP_AGE_SECONDS", 0)
     await set_draining(cluster.store, node := await cluster.get_node("a"), True)

@@ -120,6 +120,7 @@ async def test_concurrent_lagging_members_form_a_quorum(tmp_path, monkeypatch, m
         assert lagging_count < get_quorum(member_count) <= len(serving), f"seed {seed}"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("member_count", [3, 5, 7])
 async def test_members_with_disks_start_while_the_cluster_has_no_version(tmp_path, monkeypatch, member_count):
     outdated_count = get_quorum(member_count) - 1

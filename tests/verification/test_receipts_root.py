@@ -39,6 +39,7 @@ def check_block(block):
     assert blooms == [receipt["logsBloom"] for receipt in block.receipts]
 
 
+@pytest.mark.slow
 @settings(derandomize=True, deadline=None)
 @given(
     st.lists(st.integers(0, 6), max_size=20),
@@ -84,6 +85,7 @@ def test_refuses_a_table_that_does_not_fit_its_logs(compute, counts):
         compute(receipts)
 
 
+@pytest.mark.slow
 @settings(derandomize=True, deadline=None, max_examples=300)
 @given(st.data())
 def test_scanner_agrees_with_the_conversion_of_decoded_json(data):

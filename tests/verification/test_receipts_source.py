@@ -152,6 +152,7 @@ async def test_chain_without_a_root_is_fetched_but_never_proven(monkeypatch):
         assert not ranges and "required_assurance" in reason
 
 
+@pytest.mark.slow
 async def test_chain_whose_recent_blocks_are_empty_is_proven():
     async with open_network(Chain(600, own=[150], other=())) as network:
         check_ranges(network, await collect_ranges(create_source(network)))
@@ -177,6 +178,7 @@ async def test_adds_the_logs_outside_the_root(chain_id, faults):
         assert network.permits.get_profile("test").has_logs_outside_root
 
 
+@pytest.mark.slow
 async def test_hidden_cap_does_not_hide_a_log_outside_the_root():
     chain = replace(CHAIN, own=[3, 3, 5, 5], system=[5, 6, 6], chain_id=POLYGON)
     async with open_network(chain, [cap_silently(3)]) as network:
@@ -191,6 +193,7 @@ async def test_only_the_last_header_and_unlinked_ones_need_the_leader():
         assert [block.block_number for block in blocks] == [LAST_BLOCK, 99]
 
 
+@pytest.mark.slow
 async def test_split_ends_the_source_below_the_blocks_that_it_gives_up():
     async with open_network(CHAIN) as network:
         source, ranges = create_source(network), []
@@ -204,6 +207,7 @@ async def test_split_ends_the_source_below_the_blocks_that_it_gives_up():
         check_ranges(network, ranges, first_block - 1)
 
 
+@pytest.mark.slow
 async def test_read_ahead_is_bounded_by_bytes(monkeypatch):
     monkeypatch.setattr(source_module, "READ_AHEAD_BYTES", 10 * windows.BYTES_PER_TRANSACTION)
     async with open_network(Chain(80, own=range(80), other=())) as network:

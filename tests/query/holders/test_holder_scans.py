@@ -222,6 +222,7 @@ async def test_segment_without_a_reachable_copy_fails_the_scan(cluster, chain, e
             await read
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("no_hedges")
 async def test_overloaded_holders_refuse_the_lookup_without_a_download(cluster, chain, entries, monkeypatch):
     async def reject_request(self, account, coroutine):
@@ -249,6 +250,7 @@ async def test_groups_cover_the_range_once_and_each_is_read_from_one_disk(cluste
     assert not any(server.replies for server in cluster.servers.values())
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("no_hedges")
 async def test_nodes_divide_the_cache_of_a_bucket_and_forget_a_stopped_node(cluster, entries, tmp_path):
     chain = await add_segments(StoredChain(tmp_path, DEFINITION, LAST_BLOCK, is_remote=True), entries)

@@ -30,6 +30,8 @@ from tests.query.test_scan import (
     select_logs,
 )
 
+pytestmark = pytest.mark.slow
+
 ABSENT_HASH = b"\x99" * 32
 
 

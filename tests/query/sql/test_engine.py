@@ -105,6 +105,7 @@ async def test_unqualified_table_spans_all_chains(tmp_path, run_query):
     assert run_query(query.format(table.qualified_name), first, second) == [["arb-one", 20]]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["memory", "temp", "System", "main"])
 async def test_chain_can_have_a_name_that_duckdb_uses(tmp_path, run_query, name):
     definition = parse_definition(SOURCES)
@@ -259,6 +260,7 @@ def test_address_that_is_taken_out_of_a_mixed_value_matches(bridge_chain, run_qu
     assert run_query(query, bridge_chain) == [[True]]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("columns", [("sender", "memo"), ("memo", "sender")], ids=["address", "string"])
 @pytest.mark.parametrize("name", ["x y", "x.y", "x-y", "1", "1x", "$x", "/x", "x[0]", "é", "x*"])
 def test_constant_gets_the_case_of_a_field_with_any_name(bridge_chain, run_query, name, columns):

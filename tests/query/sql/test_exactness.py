@@ -510,6 +510,7 @@ def test_inexact_expression_is_refused(evaluate_expression, expression):
         evaluate_expression(expression)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("value", [0, 1, 16, 255, 256, -1, -256, -4097, 2**64, 2**255 + 9, -(2**200) - 1])
 def test_digits_and_rearranged_lists_keep_the_value(evaluate_expression, value):
     low, high = str(value), str(value + 1)

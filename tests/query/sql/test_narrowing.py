@@ -236,6 +236,7 @@ def test_only_columns_that_give_the_same_result_are_narrow(run_both_plans, tags,
     assert tags[0] and tags[1]
 
 
+@pytest.mark.slow
 def test_tables_share_one_scan_within_small_limits(run_both_plans, tags, monkeypatch):
     monkeypatch.setattr(narrow_words, "MAX_ADDRESS_COUNT", 9)
     monkeypatch.setattr(narrow_words, "_MIN_TABLE_BITS", 1)

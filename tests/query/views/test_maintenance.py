@@ -348,6 +348,7 @@ async def test_filtered_read_of_an_old_block_computes_only_its_groups(tmp_path, 
     assert [stack[-1].path.exists() for stack in stacks] == [False, False, True]
 
 
+@pytest.mark.slow
 async def test_only_changed_blocks_are_computed(tmp_path):
     chain, node = await start_chain(tmp_path, 0, "kinds", VIEWS["kinds"])
     chain.generate_block = lambda number, generate=chain.generate_block: (
