@@ -63,3 +63,11 @@ Messages for each call, with five real workers at the intervals of 300, one run 
 | Frames | 0.43 | 0.23 | |
 
 The changes were not measured apart. A joined report keeps every served range and the highest log count. Anything unusual, such as an empty response, still has its own.
+
+## Sizing the run of 20 billion events
+
+The machines have 31 GB of free disk each. At 60 to 75 bytes an event, three copies and the index are 3.8 to 4.7 TB, and they must still fit after a zone is lost. So the smallest cluster has
+about 240 storage machines. Each needs 3 cores for its 12 GiB: the simulator, the shared children and three workers.
+
+A rehearsal on one machine, with a thousandth of the chain and the 49 other chains, cannot show the bytes and the memory that 30 million children cost, or their discovery by many workers.
+So a tenth of the machines first run a tenth of the events, with all blocks and all children.
