@@ -28,7 +28,7 @@ from chainfill.rpc.parser.responses import parse_response
 from chainfill.storage import EncodedSegment, SegmentWriter
 from chainfill.storage.format import layout, whole_segment
 from chainfill.storage.format.decoder import RowDecoder
-from chainfill.storage.index.keys import Clause
+from chainfill.storage.format.index_keys import Clause
 
 ENCODE_TARGET_NS = 400
 SIZE_TARGET_BYTES = 60

@@ -4,8 +4,8 @@ import socket
 
 import pytest
 
-from chainfill.api import export, responses
-from chainfill.api.admission import control, early_rejection, usage_saver
+from chainfill.api import early_rejection, export, responses
+from chainfill.api.admission import control, usage_saver
 from chainfill.api.auth import access, keys
 from chainfill.api.auth.usage import read_usage
 from chainfill.query.scan.scanner import Scanner

@@ -15,7 +15,8 @@ import pytest
 import yarl
 
 from chainfill.api import export
-from chainfill.query.bulk import launcher, partitions
+from chainfill.query.bulk import launcher
+from chainfill.query.readers import partitions
 from tests.api.deployment import find_bulk_service
 from tests.api.scripted_leader import build_config
 from tests.harness.waiting import wait_until_async

@@ -13,7 +13,8 @@ from chainfill.api import follower, middleware, responses
 from chainfill.api import server as api_server
 from chainfill.api.admission.connection_monitor import ConnectionMonitor
 from chainfill.api.auth import access
-from chainfill.query.scan import scanner, segment_reads
+from chainfill.query.scan import scanner
+from chainfill.query.segments import segment_reads
 from tests.api.test_admission import build_request, open_connection, read_head
 from tests.api.test_rpc import SWAP_FILTER, get_logs
 from tests.harness.waiting import wait_until_async

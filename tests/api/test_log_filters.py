@@ -14,7 +14,8 @@ import pytest
 from chainfill.api import responses
 from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth import keys
-from chainfill.api.jsonrpc import filter_store, filters, log_watch, sent_logs, websocket
+from chainfill.api.jsonrpc import filters, log_watch, websocket
+from chainfill.api.jsonrpc_state import filter_store, sent_logs
 from chainfill.metastore import replica
 from chainfill.metastore.manifest import (
     ActivateDefinition,

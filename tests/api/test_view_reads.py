@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from chainfill.api.admission.early_rejection import EarlyRejecter
+from chainfill.api.early_rejection import EarlyRejecter
 from chainfill.api.view_cache import ViewCache
 from chainfill.api.view_reads import ViewReader
 from chainfill.metastore.manifest import RequireTimestamps

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 
 from chainfill.cli.main import app
 from chainfill.cli.sql import format_table
-from chainfill.query.bulk import partitions
+from chainfill.query.readers import partitions
 from chainfill.runtime.errors import ChainfillError
 from tests.api.conftest import deployment, leader, server  # noqa: F401
 from tests.api.scripted_leader import build_config

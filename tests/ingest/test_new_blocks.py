@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from chainfill.ingest.blocks.block_query import fetch_transaction_logs
+from chainfill.ingest.blocks.receipts_reader import get_profile
 from chainfill.ingest.head import block_queries, block_reader
 from chainfill.ingest.head.receipt_pace import ReceiptPace
-from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.errors import RpcError

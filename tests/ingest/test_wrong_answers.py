@@ -6,8 +6,8 @@ import random
 import msgspec
 import pytest
 
+from chainfill.ingest.blocks.receipts_reader import get_profile
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
-from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.matching import Matcher
 from chainfill.rpc.endpoints.observations import ProbedLimit
 from chainfill.rpc.endpoints.outcomes import Dimension

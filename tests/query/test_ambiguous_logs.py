@@ -6,7 +6,7 @@ from chainfill.metastore.config_changes import find_config_changes
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config import ConfigError
 from chainfill.query.filters import build_event_filter
-from chainfill.query.scan.row_filter import filter_logs
+from chainfill.query.segments.row_filter import filter_logs
 from tests.model.abi.generators import encode_log
 from tests.model.logs.builders import build_batch
 from tests.query.stored_chain import parse_definition

@@ -1,6 +1,6 @@
 from chainfill.query.filter_index import FilterIndex
 from chainfill.query.filters import build_event_filter
-from chainfill.query.scan.row_filter import filter_logs
+from chainfill.query.segments.row_filter import filter_logs
 from tests.api.scripted_leader import POOL_A, POOL_B, POOL_C, WALLETS, build_config, generate_block
 from tests.model.logs.builders import build_batch, format_hex
 

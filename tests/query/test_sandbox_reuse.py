@@ -6,8 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from chainfill.query.bulk.frames import receive_frame
 from chainfill.query.confined import workers
+from chainfill.query.readers.frames import receive_frame
 from chainfill.query.sql import messages
 
 

@@ -26,8 +26,8 @@ from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.planning import candidate_sources
 from chainfill.query.positions import ScanRange, get_block_end, get_block_start
 from chainfill.query.scan import scanner as scan
-from chainfill.query.scan import segment_reads
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.segments import segment_reads
 from chainfill.query.shard_index import builder
 from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError

@@ -7,7 +7,7 @@ from collections import Counter
 import msgspec
 import pytest
 
-from chainfill.ingest.sources.receipts.reader import get_profile
+from chainfill.ingest.blocks.receipts_reader import get_profile
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import build_head_filter
 from tests.harness.head_reader import fetch_head_logs

@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from chainfill.query.bulk.task_connection import TaskConnection
+from chainfill.query.readers.task_connection import TaskConnection
 from chainfill.runtime.fairness import accounts, cpu_scheduler, transfer_pacer
 from chainfill.runtime.fairness.accounts import Account, Ticket
 from chainfill.runtime.fairness.backlog import (

@@ -13,8 +13,8 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.parser.responses import parse_response
 from chainfill.storage import ObjectStoreError, SegmentWriter
 from chainfill.storage.format import layout
-from chainfill.storage.index.keys import Clause, is_indexed_in_data
-from chainfill.storage.index.segment_index import SegmentIndex, mark_row_groups
+from chainfill.storage.format.index_keys import Clause, is_indexed_in_data
+from chainfill.storage.format.segment_index import SegmentIndex, mark_row_groups
 from tests.model.logs.builders import Log, build_batch
 from tests.storage.builders import decode_segment, encode_segment, generate_sorted_logs, list_row_groups
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 import pytest
 from aiohttp import web
 
-from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
+from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks, get_profile
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource

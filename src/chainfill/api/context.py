@@ -11,10 +11,10 @@ from aiohttp import web
 from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth.access import AccessControl, Client, OpenRequest
 from chainfill.api.broadcast import Broadcaster
-from chainfill.api.jsonrpc.arrival_clock import ArrivalClock
-from chainfill.api.jsonrpc.deployments import ShownDeployments
-from chainfill.api.jsonrpc.filter_store import FilterStore
-from chainfill.api.jsonrpc.sent_logs import MemoryBudget
+from chainfill.api.jsonrpc_state.arrival_clock import ArrivalClock
+from chainfill.api.jsonrpc_state.deployments import ShownDeployments
+from chainfill.api.jsonrpc_state.filter_store import FilterStore
+from chainfill.api.jsonrpc_state.sent_logs import MemoryBudget
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
@@ -28,12 +28,12 @@ from chainfill.metastore.store import MetadataStore
 from chainfill.model.abi import EventRenderer
 from chainfill.model.config.model import ApiConfig, ChainDefinition
 from chainfill.query.bulk.launcher import BulkLauncher, count_readers, get_sql_limits
-from chainfill.query.bulk.reader_client import ReaderClient
-from chainfill.query.bulk.sockets import Role
 from chainfill.query.children import ChildLister
 from chainfill.query.errors import UnavailableError, UnknownChainError
 from chainfill.query.event_counter import EventCount, EventCounter, OutdatedSnapshotError
 from chainfill.query.holders.directory import HolderDirectory
+from chainfill.query.readers.reader_client import ReaderClient
+from chainfill.query.readers.sockets import Role
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
 from chainfill.query.views.chain_views import ChainViews, delete_other_directories

@@ -27,10 +27,7 @@ from chainfill.metastore.change_feed import find_deepest_change
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.model.config.model import ChainDefinition
-from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
-from chainfill.query.bulk.parallel_scan import ParallelScan
-from chainfill.query.bulk.tasks import Partition, ScanTask
 from chainfill.query.errors import (
     InvalidRequestError,
     MissingTimestampsError,
@@ -41,6 +38,9 @@ from chainfill.query.errors import (
 from chainfill.query.export.formats import CONTENT_TYPES, ExportFormat, create_format
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
+from chainfill.query.readers.frames import Buffer
+from chainfill.query.readers.parallel_scan import ParallelScan
+from chainfill.query.readers.tasks import Partition, ScanTask
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
 from chainfill.query.sql.messages import WideIntegers

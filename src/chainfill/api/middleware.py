@@ -8,9 +8,9 @@ from aiohttp import hdrs, web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from chainfill.api.admission.early_rejection import RejectingProtocol
 from chainfill.api.admission.ledger import LedgerAccount
 from chainfill.api.context import CLIENT, CONTEXT, OPEN_REQUEST, Context
+from chainfill.api.early_rejection import RejectingProtocol
 from chainfill.api.jsonrpc.calls import WATCH_START_METHODS, refuse_calls
 from chainfill.api.responses import (
     COMMON_HEADERS,

@@ -9,11 +9,11 @@ from aiohttp import web
 from aiohttp.log import server_logger
 
 from chainfill.api import openapi
-from chainfill.api.admission.early_rejection import EarlyRejecter, RejectingProtocol
 from chainfill.api.admission.usage_saver import run_usage_saver
 from chainfill.api.auth.lease_holder import LeaseHolder
 from chainfill.api.bulk_service import run_bulk_service
 from chainfill.api.context import CONTEXT, Chain, Context
+from chainfill.api.early_rejection import EarlyRejecter, RejectingProtocol
 from chainfill.api.jsonrpc import routes as rpc_routes
 from chainfill.api.jsonrpc import websocket as websocket_routes
 from chainfill.api.middleware import add_common_headers, handle_request, is_server_error

@@ -5,13 +5,13 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from chainfill.api.context import Chain
 from chainfill.model.config.model import ChainDefinition
-from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.derived_tables.call_table import CallTable, list_call_tables
 from chainfill.query.derived_tables.children_table import create_children_table
 from chainfill.query.derived_tables.interface import DerivedTable
 from chainfill.query.derived_tables.view_table import PlanLoader, ViewTable, list_view_tables
 from chainfill.query.errors import UnavailableError
 from chainfill.query.filters import InvalidFilterError
+from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.selection import Selection
 from chainfill.query.sql.identifiers import qualify_table_name
 from chainfill.query.sql.messages import References, TableSchema

@@ -12,9 +12,7 @@ from chainfill.api.context import Chain, Context
 from chainfill.api.sql_catalog import AnyTable, SqlCatalog, TableSelection
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config.model import ChainDefinition
-from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import get_sql_limits
-from chainfill.query.bulk.sockets import Role
 from chainfill.query.derived_tables.children_table import ChildrenTable
 from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.errors import (
@@ -24,6 +22,8 @@ from chainfill.query.errors import (
     QueryError,
     UnavailableError,
 )
+from chainfill.query.readers.frames import Buffer
+from chainfill.query.readers.sockets import Role
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
 from chainfill.query.sql import messages

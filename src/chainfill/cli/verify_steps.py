@@ -15,7 +15,7 @@ from rich.console import Console
 from rich.progress import Progress
 
 from chainfill.api_requests import ExactReader, open_response, request_json
-from chainfill.ingest.sources.receipts.reader import get_profile
+from chainfill.ingest.blocks.receipts_reader import get_profile
 from chainfill.ingest.verification import VerificationReport, Verifier, exclude_children
 from chainfill.model.abi.renderer import restore_logs
 from chainfill.model.config.endpoints import build_endpoints

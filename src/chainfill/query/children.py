@@ -42,9 +42,9 @@ from chainfill.query.positions import (
     get_block_start,
     get_position,
 )
-from chainfill.query.scan.row_filter import match_logs
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.scan.timestamps import count_timed_rows, create_missing_error
+from chainfill.query.segments.row_filter import match_logs
 from chainfill.storage.child_index import ChildIndex
 
 MAX_SCANS_PER_PAGE = 4

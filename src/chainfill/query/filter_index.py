@@ -8,8 +8,8 @@ import numpy as np
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter, EventTest, list_argument_values
 from chainfill.runtime.memory import WORD_SIZE
+from chainfill.storage.format.index_keys import ADDRESS_SIZE
 from chainfill.storage.format.layout import INDEXED_DATA_WORDS
-from chainfill.storage.index.keys import ADDRESS_SIZE
 
 _ANY_VALUE = b""
 """Every batch has it, so it indexes the filters that need no particular value."""

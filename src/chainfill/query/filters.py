@@ -19,7 +19,7 @@ from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage.format import layout
-from chainfill.storage.index.keys import Clause, is_indexed_in_data
+from chainfill.storage.format.index_keys import Clause, is_indexed_in_data
 
 ColumnValue = tuple[int, bytes]
 

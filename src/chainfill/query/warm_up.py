@@ -13,11 +13,11 @@ from chainfill.model.logs.columns import ROW_COLUMNS
 from chainfill.model.matching import ChildSet, Matcher
 from chainfill.model.matching.sealed_children import warm_up_sealed_children
 from chainfill.query.filters import build_event_filter
-from chainfill.query.scan.row_filter import filter_logs
+from chainfill.query.segments.row_filter import filter_logs
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.format.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSION
+from chainfill.storage.format.segment_index import SegmentIndex, mark_row_groups
 from chainfill.storage.format.whole_segment import decode_segment
-from chainfill.storage.index.keys import Clause
-from chainfill.storage.index.segment_index import SegmentIndex, mark_row_groups
 from chainfill.storage.key_runs.entries import list_page_entries
 from chainfill.storage.key_runs.runs import MemoryRun
 from chainfill.storage.key_runs.search import KeyQuery, search_runs

@@ -17,9 +17,9 @@ from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
 from chainfill.storage.damage_monitor import DamageMonitor
 from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
+from chainfill.storage.format.segment_index import SegmentIndex
 from chainfill.storage.format.whole_segment import decode_segment
 from chainfill.storage.format.writer import EncodedSegment
-from chainfill.storage.index.segment_index import SegmentIndex
 from chainfill.storage.object_store.interface import ObjectStore
 
 Result = TypeVar("Result")

@@ -8,11 +8,11 @@ from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
 from chainfill.model.logs import LogBatch
 from chainfill.storage.blob_store import BlobStore, get_footer_part
 from chainfill.storage.cache.lru import LruCache
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.format.layout import Footer, Part, RowGroup
+from chainfill.storage.format.segment_index import Postings, SegmentIndex
 from chainfill.storage.format.whole_segment import slice_parts
 from chainfill.storage.format.writer import SegmentWriter
-from chainfill.storage.index.keys import Clause
-from chainfill.storage.index.segment_index import Postings, SegmentIndex
 
 FOOTER_CACHE_BYTES = 64 << 20
 CONVERTED_CACHE_BYTES = 64 << 20

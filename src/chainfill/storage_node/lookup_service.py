@@ -28,7 +28,7 @@ from chainfill.query.holders.lookup_messages import (
     SliceRequest,
 )
 from chainfill.query.key_runs.local_runs import LocalRuns
-from chainfill.query.scan.segment_reads import ReadResult, read_segments
+from chainfill.query.segments.segment_reads import ReadResult, read_segments
 from chainfill.query.shard_index.local_indexes import LocalIndexes
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fairness.accounts import Account

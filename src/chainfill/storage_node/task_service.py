@@ -6,10 +6,10 @@ from functools import partial
 from typing import NoReturn
 
 from chainfill.model.config.model import ApiConfig, Config
-from chainfill.query.bulk.dispatcher import Dispatcher
 from chainfill.query.bulk.launcher import count_reader_processes, get_sql_limits
 from chainfill.query.bulk.reader import serve_partitions
-from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
+from chainfill.query.readers.dispatcher import Dispatcher
+from chainfill.query.readers.sockets import Role, create_listener, open_connection, open_socket_directory
 from chainfill.query.sql.sandbox.launcher import Pool, SandboxOptions, start_sandbox
 from chainfill.query.sql.stored_results import ResultStore
 from chainfill.query.sql.tasks import FragmentClient

@@ -157,7 +157,7 @@ def _import_entry_point(role: ProcessRole) -> EntryPoint:
 
         return run_storage_node
     if role == ScanRole.INDEX:
-        from chainfill.query.planning.index_service import run_index_service
+        from chainfill.query.index_service import run_index_service
 
         return run_index_service
     if role == ScanRole.LOOKUP:

@@ -3,7 +3,7 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
-from chainfill.query.bulk.reader_client import ReaderClient
+from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.scan.scanner import Scanner
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import BlobStore

@@ -2,9 +2,9 @@
 
 import pytest
 
-from chainfill.query.bulk.tasks import MAX_ENCODED_DATA_BYTES, Encoder, ScanTask
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import ScanRange
+from chainfill.query.readers.tasks import MAX_ENCODED_DATA_BYTES, Encoder, ScanTask
 from chainfill.query.sql.table_encoder import MAX_JOINED_DATA_BYTES
 from chainfill.query.sql.tasks import FragmentClient, GroupTask
 from tests.model.logs.builders import Log

@@ -5,11 +5,11 @@ from random import Random
 import numpy as np
 import pytest
 
-from chainfill.query.bulk import partitions
-from chainfill.query.bulk.parallel_scan import ParallelScan
-from chainfill.query.bulk.tasks import Encoder, ScanTask
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import Position, ScanRange
+from chainfill.query.readers import partitions
+from chainfill.query.readers.parallel_scan import ParallelScan
+from chainfill.query.readers.tasks import Encoder, ScanTask
 from tests.model.abi.generators import encode_log
 from tests.query.bulk.local_readers import LocalReaders
 from tests.query.stored_chain import StoredChain, parse_definition

@@ -8,9 +8,9 @@ from dataclasses import replace
 import msgspec
 
 from chainfill.query.bulk.reader import TaskRunner
-from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.shard_index.builder import NodeIndexes
 from chainfill.query.shard_index.placement import list_shard_holders

@@ -13,14 +13,14 @@ import pytest
 
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.storage_nodes import list_storage_nodes
-from chainfill.query.bulk.parallel_scan import ParallelScan
-from chainfill.query.bulk.tasks import ScanTask
 from chainfill.query.filters import build_event_filter
 from chainfill.query.holders import directory, lookup_client
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_messages import LookupReply
 from chainfill.query.holders.scatter import HedgeDelay
 from chainfill.query.positions import ScanRange
+from chainfill.query.readers.parallel_scan import ParallelScan
+from chainfill.query.readers.tasks import ScanTask
 from chainfill.query.scan import scanner
 from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError

@@ -17,8 +17,8 @@ from chainfill.query.holders.scatter import HedgeDelay
 from chainfill.query.positions import ScanRange
 from chainfill.query.shard_index import builder, lookups
 from chainfill.query.shard_index.placement import list_shard_holders
-from chainfill.storage.index.keys import INDEX_SHARD_COUNT, INDEX_SHARD_SHIFT, Clause
-from chainfill.storage.index.segment_index import GROUP_BITS, SegmentIndex, mark_row_groups
+from chainfill.storage.format.index_keys import INDEX_SHARD_COUNT, INDEX_SHARD_SHIFT, Clause
+from chainfill.storage.format.segment_index import GROUP_BITS, SegmentIndex, mark_row_groups
 from chainfill.storage.shard_index import runs
 from tests.model.logs.builders import build_batch, format_hex
 from tests.query.holders.holder_cluster import HolderCluster

@@ -11,8 +11,8 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace as replace_struct
 
-from chainfill.query.bulk import partitions
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.readers import partitions
 from chainfill.query.sql import group_scan, stored_results
 from chainfill.query.sql.engine import queries
 from chainfill.query.sql.stored_results import ResultStore

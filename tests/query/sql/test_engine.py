@@ -12,8 +12,8 @@ from msgspec.structs import replace as replace_struct
 
 from chainfill.model.abi import parse_signature
 from chainfill.model.abi.columns import ColumnDecoder
-from chainfill.query.bulk import partitions
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.readers import partitions
 from chainfill.query.sql.table_encoder import TableEncoder
 from chainfill.query.sql.tables import EventTable, TableDecoder, create_chain_table, list_tables
 from tests.model.abi.generators import (

@@ -15,14 +15,6 @@ from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import Chain, Context
 from chainfill.api.jsonrpc.coverage import UncoveredFilterError
 from chainfill.api.jsonrpc.criteria import Criteria
-from chainfill.api.jsonrpc.errors import (
-    INVALID_REQUEST,
-    PARSE_ERROR,
-    TooManyResultsError,
-    UnknownMethodError,
-    create_error_reply,
-    create_query_error_reply,
-)
 from chainfill.api.jsonrpc.filters import FilterCalls, get_refusal_id
 from chainfill.api.jsonrpc.objects import (
     FilterObject,
@@ -30,6 +22,14 @@ from chainfill.api.jsonrpc.objects import (
     decode_id,
     format_logs,
     parse_block_number,
+)
+from chainfill.api.jsonrpc_state.errors import (
+    INVALID_REQUEST,
+    PARSE_ERROR,
+    TooManyResultsError,
+    UnknownMethodError,
+    create_error_reply,
+    create_query_error_reply,
 )
 from chainfill.api.responses import encode_in_slices
 from chainfill.metastore.ancestor_requests import FINALIZED_HASH_COUNT, request_ancestors

@@ -12,11 +12,11 @@ from chainfill.api.auth.access import Client
 from chainfill.api.context import Chain, Context
 from chainfill.api.jsonrpc.coverage import MissingTopicsError, UncoveredFilterError, check_topics
 from chainfill.api.jsonrpc.criteria import Criteria, load_criteria
-from chainfill.api.jsonrpc.delivery import Delivery
-from chainfill.api.jsonrpc.errors import FilterNotFoundError
-from chainfill.api.jsonrpc.filter_store import FilterFile
 from chainfill.api.jsonrpc.log_watch import LogWatch, create_watch, start_watch
 from chainfill.api.jsonrpc.objects import FilterObject
+from chainfill.api.jsonrpc_state.delivery import Delivery
+from chainfill.api.jsonrpc_state.errors import FilterNotFoundError
+from chainfill.api.jsonrpc_state.filter_store import FilterFile
 from chainfill.api.responses import RateLimitedError
 from chainfill.query.errors import QueryError, ReorgError, UnavailableError
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS

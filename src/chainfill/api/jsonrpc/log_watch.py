@@ -22,10 +22,10 @@ from chainfill.api.jsonrpc.coverage import (
     check_topics,
 )
 from chainfill.api.jsonrpc.criteria import Criteria
-from chainfill.api.jsonrpc.errors import FilterNotFoundError
 from chainfill.api.jsonrpc.objects import encode_logs, parse_block_number
-from chainfill.api.jsonrpc.sent_logs import LogChunk, SentLogs, find_last_equal_block, mark_removed
-from chainfill.api.jsonrpc.watch_state import WatchState
+from chainfill.api.jsonrpc_state.errors import FilterNotFoundError
+from chainfill.api.jsonrpc_state.sent_logs import LogChunk, SentLogs, find_last_equal_block, mark_removed
+from chainfill.api.jsonrpc_state.watch_state import WatchState
 from chainfill.metastore.manifest import ChangeReason
 from chainfill.metastore.refetched_rows import list_replaced_parts
 from chainfill.metastore.snapshot import Snapshot

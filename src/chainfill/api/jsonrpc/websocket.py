@@ -15,10 +15,10 @@ from chainfill.api.auth.access import OpenRequest
 from chainfill.api.context import CONTEXT, OPEN_REQUEST
 from chainfill.api.jsonrpc.calls import Batch, refuse_calls
 from chainfill.api.jsonrpc.criteria import load_criteria
-from chainfill.api.jsonrpc.errors import FilterNotFoundError
 from chainfill.api.jsonrpc.log_watch import LogWatch, start_watch
 from chainfill.api.jsonrpc.objects import FilterObject
-from chainfill.api.jsonrpc.sent_logs import SentLogs
+from chainfill.api.jsonrpc_state.errors import FilterNotFoundError
+from chainfill.api.jsonrpc_state.sent_logs import SentLogs
 from chainfill.api.responses import UnauthorizedError, drain_connection, is_client_connected
 from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
 from chainfill.runtime.fairness.accounts import charge_bytes, start_next_message

@@ -33,7 +33,7 @@ from chainfill.ingest.admission.witnesses import (
 )
 from chainfill.ingest.admission.workarounds import RECENT_BLOCK_COUNT, check_shape, serves_known_log
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
-from chainfill.ingest.sources.receipts.reader import get_profile
+from chainfill.ingest.blocks.receipts_reader import get_profile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import PAUSE_MESSAGE, EndpointClient
 from chainfill.rpc.endpoints.findings import AdmissionReport, Finding, HistoryReport, ReferenceLog

@@ -20,7 +20,7 @@ from chainfill.ingest.admission.evidence import (
     shows_other_address,
 )
 from chainfill.ingest.admission.witnesses import Query, find_missing_logs, select_block, unite_logs
-from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks
+from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult

@@ -20,13 +20,13 @@ from msgspec import structs
 
 from chainfill.ingest.blocks.block_query import has_omitted_logs
 from chainfill.ingest.blocks.range_evidence import may_have_logs
+from chainfill.ingest.blocks.receipts_reader import get_profile, split_by_size
 from chainfill.ingest.head.block_queries import BlockQueries
 from chainfill.ingest.head.evidence import UNREAD, BlockEvidence, EvidenceReader
 from chainfill.ingest.head.reads import BlockRead, HeadLogs, HeadRequest
 from chainfill.ingest.head.receipt_pace import MIN_DELAY_SECONDS, PROOF_WAIT_SECONDS, ReceiptPace
 from chainfill.ingest.head.unproven_blocks import ADVICE, UnprovenBlocks
 from chainfill.ingest.head.waiting_rules import MAX_TRACKED_BLOCKS, Defect, WaitingRules
-from chainfill.ingest.sources.receipts.reader import get_profile, split_by_size
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.rpc.endpoint_client import EndpointClient

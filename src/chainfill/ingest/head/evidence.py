@@ -9,9 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
+from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks, get_profile, split_batches
 from chainfill.ingest.head.log_index import fetch_unfiltered_logs, has_last_transaction
 from chainfill.ingest.head.waiting_rules import Defect
-from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile, split_batches
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch

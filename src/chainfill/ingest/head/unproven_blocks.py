@@ -9,10 +9,10 @@ import time
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 
 from chainfill.ingest.blocks.block_query import MissingLogsError
+from chainfill.ingest.blocks.receipts_reader import get_profile
 from chainfill.ingest.head.evidence import BlockEvidence, EvidenceReader
 from chainfill.ingest.head.log_index import fetch_indexed_logs
 from chainfill.ingest.head.waiting_rules import Defect, WaitingRules, has_defect_expired
-from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses

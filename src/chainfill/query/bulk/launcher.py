@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import ApiConfig
-from chainfill.query.bulk.sockets import (
+from chainfill.query.readers.sockets import (
     Role,
     create_listener,
     get_spill_directory,

@@ -9,9 +9,9 @@ from contextlib import suppress
 import pyarrow as pa
 import uvloop
 
-from chainfill.query.bulk.dispatcher import WorkerChannel
-from chainfill.query.bulk.task_connection import TaskConnection, TaskReply, TaskRequest
 from chainfill.query.holders.directory import HolderDirectory
+from chainfill.query.readers.dispatcher import WorkerChannel
+from chainfill.query.readers.task_connection import TaskConnection, TaskReply, TaskRequest
 from chainfill.query.scan.scanner import Scanner
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fairness.accounts import Account, current_account

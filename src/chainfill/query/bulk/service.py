@@ -8,10 +8,10 @@ from functools import partial
 
 import pyarrow.parquet  # noqa: F401 (for the readers)
 
-from chainfill.query.bulk.dispatcher import Dispatcher
 from chainfill.query.bulk.launcher import count_reader_processes, count_readers, get_sql_limits
 from chainfill.query.bulk.reader import serve_partitions
-from chainfill.query.bulk.sockets import Role, open_connection
+from chainfill.query.readers.dispatcher import Dispatcher
+from chainfill.query.readers.sockets import Role, open_connection
 from chainfill.query.sql.narrow_rows import warm_up_narrow_rows
 from chainfill.query.sql.tables import warm_up_tables
 from chainfill.query.sql.tasks import FragmentClient

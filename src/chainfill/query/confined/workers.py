@@ -17,9 +17,9 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from chainfill.query.bulk.dispatcher import Dispatcher, WorkerChannel, exit_on_hangup
-from chainfill.query.bulk.frames import Buffer, receive_frame, send_frame
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.readers.dispatcher import Dispatcher, WorkerChannel, exit_on_hangup
+from chainfill.query.readers.frames import Buffer, receive_frame, send_frame
 from chainfill.query.sql import messages
 from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.database import Database

@@ -24,10 +24,10 @@ from chainfill.model.abi.columns import build_hex_array
 from chainfill.model.abi.model import Parameter
 from chainfill.model.config.derived import CallDefinition
 from chainfill.model.config.model import ChainDefinition
-from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.errors import MissingDerivedRowsError
+from chainfill.query.readers.frames import Buffer, view_buffer
+from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.identifiers import make_names_unique
 from chainfill.query.sql.messages import Scan, TableSchema

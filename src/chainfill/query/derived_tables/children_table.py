@@ -11,12 +11,12 @@ from chainfill.metastore.manifest import ObjectBlob
 from chainfill.model.abi.columns import build_hex_array
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
-from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.children import ChildFilter, ChildPage, build_child_filter
 from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.positions import ScanRange
+from chainfill.query.readers.frames import Buffer, view_buffer
+from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.messages import Conditions, Scan, TableSchema
 from chainfill.query.sql.partitions import PartitionStream

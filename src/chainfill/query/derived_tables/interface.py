@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.children import ChildLister
+from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.sql.messages import Scan, TableSchema
 from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.views.chain_views import ChainViews

@@ -8,10 +8,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from chainfill.model.config.model import ChainDefinition
-from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.errors import UnavailableError
+from chainfill.query.readers.frames import Buffer, view_buffer
+from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.sql.messages import Scan, TableSchema, TextField
 from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.views.definitions import View, list_views

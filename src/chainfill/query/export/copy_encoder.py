@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from chainfill.model.abi.model import Parameter
 from chainfill.model.abi.types import get_integer_format, is_hashed, split_array
 from chainfill.model.logs import LogBatch
-from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.tasks import Encoder
+from chainfill.query.readers.frames import Buffer, view_buffer
+from chainfill.query.readers.tasks import Encoder
 from chainfill.query.sql.tables import EventTable, TableDecoder
 from chainfill.table_feed import ColumnType, TableColumn
 

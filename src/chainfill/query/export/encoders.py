@@ -14,9 +14,9 @@ from chainfill.model.config.derived import TransactionField
 from chainfill.model.logs import LogBatch
 from chainfill.model.transactions.columns import build_stored_column, list_column_names, render_events
 from chainfill.model.transactions.rows import FIELD_TYPES
-from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.tasks import Encoder
 from chainfill.query.export.wide_integers import convert_wide_integers
+from chainfill.query.readers.frames import Buffer, view_buffer
+from chainfill.query.readers.tasks import Encoder
 from chainfill.query.sql.identifiers import escape_formula, quote_identifier
 from chainfill.query.sql.messages import WideIntegers
 from chainfill.query.sql.tables import Decoder, EventTable, Sources, Table, get_renderer

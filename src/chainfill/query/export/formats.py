@@ -5,13 +5,13 @@ from dataclasses import dataclass
 from typing import Any
 
 from chainfill.model.transactions.columns import list_fields
-from chainfill.query.bulk.frames import Buffer
-from chainfill.query.bulk.tasks import Encoder
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.export.copy_encoder import COPY_SCHEMA, CopyEncoder
 from chainfill.query.export.encoders import ArrowEncoder, CsvEncoder, NdjsonEncoder, ParquetEncoder
 from chainfill.query.export.parquet_concatenation import ParquetConcatenation
 from chainfill.query.filters import EventFilter
+from chainfill.query.readers.frames import Buffer
+from chainfill.query.readers.tasks import Encoder
 from chainfill.query.sql.messages import WideIntegers
 from chainfill.query.sql.tables import EventTable, Table, create_chain_table, list_sources, list_tables
 from chainfill.storage.format.parquet import MAGIC

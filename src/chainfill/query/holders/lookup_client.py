@@ -33,13 +33,13 @@ from chainfill.query.holders.lookup_messages import (
     SliceRequest,
 )
 from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
-from chainfill.query.scan.segment_reads import ReadResult, RowQuery, SegmentRead, read_segments
+from chainfill.query.segments.segment_reads import ReadResult, RowQuery, SegmentRead, read_segments
 from chainfill.runtime.fairness.accounts import Ticket, charge_cpu, get_ticket
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.storage import ObjectStoreError
 from chainfill.storage.blob_store import CONCURRENT_DOWNLOADS, gather_or_cancel
-from chainfill.storage.index.segment_index import SegmentIndex
+from chainfill.storage.format.segment_index import SegmentIndex
 from chainfill.storage.key_runs.layout import RunInfo
 from chainfill.storage.key_runs.search import KeyQuery, KeyResult
 from chainfill.storage.reader import SegmentReader, is_segment

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.model.logs.batch import PackedLogs
-from chainfill.query.scan.segment_reads import RowQuery, SegmentRead
+from chainfill.query.segments.segment_reads import RowQuery, SegmentRead
 from chainfill.runtime.fairness.accounts import Ticket
 from chainfill.storage.format.decoder import RowPosition
 from chainfill.storage.key_runs.layout import RunInfo

@@ -8,7 +8,7 @@ from chainfill.query.planning.catalog import SegmentList, find_overlap
 from chainfill.query.planning.spans import Candidate, InlineSpan
 from chainfill.query.positions import ScanRange
 from chainfill.query.shard_index.lookups import PartitionSearcher
-from chainfill.storage.index.keys import Clause
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.reader import SegmentReader
 
 EXTRA_SEARCH_GROUPS = 16

@@ -9,9 +9,9 @@ from chainfill.query.planning.candidate_sources import InlineCandidates, Segment
 from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.planning.spans import Candidate, get_logs
 from chainfill.query.positions import Position, ScanRange
-from chainfill.query.scan.segment_reads import SegmentRead, estimate_rows_per_group
+from chainfill.query.segments.segment_reads import SegmentRead, estimate_rows_per_group
 from chainfill.query.shard_index.lookups import PartitionSearcher
-from chainfill.storage.index.keys import Clause
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.reader import SegmentReader
 
 ROWS_PER_OCCURRENCE = 1.2

@@ -8,8 +8,8 @@ from functools import cached_property
 import numpy as np
 
 from chainfill.metastore.manifest import Blob, ManifestEntry
-from chainfill.storage.index.keys import Clause
-from chainfill.storage.index.segment_index import Postings, mark_row_groups
+from chainfill.storage.format.index_keys import Clause
+from chainfill.storage.format.segment_index import Postings, mark_row_groups
 from chainfill.storage.reader import SegmentReader, is_segment
 from chainfill.storage.shard_index.manifest import compute_segment_digest
 from chainfill.storage.shard_index.runs import Integers

@@ -16,7 +16,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter, ValueSet, build_value_clauses
 from chainfill.query.positions import ScanRange
 from chainfill.storage.format import layout
-from chainfill.storage.index.keys import Clause
+from chainfill.storage.format.index_keys import Clause
 
 MAX_ADDRESS_COUNT = 1024
 

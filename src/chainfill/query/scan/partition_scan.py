@@ -19,13 +19,13 @@ from chainfill.query.positions import (
     get_range_end,
     merge_logs,
 )
-from chainfill.query.scan.row_filter import filter_logs
-from chainfill.query.scan.segment_reads import ReadResult, RowQuery, encode_row_filter
-from chainfill.query.scan.source_map import SourceMap
+from chainfill.query.segments.row_filter import filter_logs
+from chainfill.query.segments.segment_reads import ReadResult, RowQuery, encode_row_filter
+from chainfill.query.segments.source_map import SourceMap
 from chainfill.query.shard_index.lookups import PartitionSearcher
 from chainfill.storage.format.decoder import MAX_INTEGER
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.format.layout import TOPIC0
-from chainfill.storage.index.keys import Clause
 from chainfill.storage.key_runs.search import KeyQuery
 
 READ_COST = 256

@@ -38,19 +38,19 @@ from chainfill.query.positions import (
 from chainfill.query.scan.block_reads import read_blocks
 from chainfill.query.scan.copy_timestamps import build_copy_filter, list_timed_copies, take_timestamps
 from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
-from chainfill.query.scan.segment_reads import SegmentRead
-from chainfill.query.scan.source_map import SourceMap
 from chainfill.query.scan.timestamps import (
     count_timed_rows,
     create_missing_error,
     fill_timestamps,
     narrow_by_time,
 )
+from chainfill.query.segments.segment_reads import SegmentRead
+from chainfill.query.segments.source_map import SourceMap
 from chainfill.query.shard_index.lookups import IndexLookups, PartitionSearcher
 from chainfill.storage import BlobStore
 from chainfill.storage.derived_pages import DerivedReader
 from chainfill.storage.format import layout
-from chainfill.storage.index.keys import Clause
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.reader import SegmentReader
 from chainfill.storage.timestamp_reader import TimestampReader
 

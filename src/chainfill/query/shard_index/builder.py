@@ -24,7 +24,7 @@ from chainfill.query.shard_index.lookups import compute_partition_id
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.cache.disk import measure_directory
-from chainfill.storage.index.keys import INDEX_SHARD_COUNT
+from chainfill.storage.format.index_keys import INDEX_SHARD_COUNT
 from chainfill.storage.reader import is_segment
 from chainfill.storage.shard_index.manifest import (
     COLUMN_COUNT,

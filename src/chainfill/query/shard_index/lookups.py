@@ -14,7 +14,7 @@ from chainfill.query.planning.catalog import SegmentList
 from chainfill.query.shard_index.local_indexes import LocalIndexes
 from chainfill.storage import BlobStore
 from chainfill.storage.blob_store import gather_or_cancel
-from chainfill.storage.index.keys import Clause
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.shard_index.search import IndexQuery, IndexResult, encode_pieces
 
 MAX_QUERY_KEYS = 64

@@ -9,7 +9,7 @@ from itertools import chain
 import xxhash
 
 from chainfill.metastore.storage_nodes import StorageNode
-from chainfill.storage.index.keys import INDEX_SHARD_COUNT
+from chainfill.storage.format.index_keys import INDEX_SHARD_COUNT
 
 ALL_INDEX_SHARDS = b"\1" * INDEX_SHARD_COUNT
 MIN_NODES_FOR_THREE_HOLDERS = 6

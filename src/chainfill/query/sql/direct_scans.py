@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.query.bulk.frames import Buffer
-from chainfill.query.bulk.tasks import ScanTask
+from chainfill.query.readers.frames import Buffer
+from chainfill.query.readers.tasks import ScanTask
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.messages import EMPTY_PARTITION, Scan
 from chainfill.query.sql.scans import has_key_clause, plan_task

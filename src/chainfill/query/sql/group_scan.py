@@ -13,8 +13,8 @@ from collections.abc import AsyncGenerator, Coroutine, Sequence
 from typing import Any
 
 from chainfill.metastore.manifest import RecordKind
-from chainfill.query.bulk.frames import Buffer
-from chainfill.query.bulk.reader_client import (
+from chainfill.query.readers.frames import Buffer
+from chainfill.query.readers.reader_client import (
     ACCEPT_SECONDS,
     FULL_LOAD,
     MIN_HEDGE_SECONDS,
@@ -22,7 +22,7 @@ from chainfill.query.bulk.reader_client import (
     ReaderClient,
     count_work_units,
 )
-from chainfill.query.bulk.tasks import ScanGroup, ScanTask
+from chainfill.query.readers.tasks import ScanGroup, ScanTask
 from chainfill.query.sql.shared_scan import SharedInput
 from chainfill.query.sql.stored_results import StoredResult
 from chainfill.query.sql.tasks import GroupTask, MergeTask

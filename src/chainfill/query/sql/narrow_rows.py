@@ -16,8 +16,8 @@ from chainfill.query.sql.messages import Encoding, NarrowInput
 from chainfill.query.sql.narrow_frames import NARROW_TYPES
 from chainfill.query.sql.tables import EventTable, Table, build_log_column
 from chainfill.storage.format import layout
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.format.word_decoder import LogShape, Padding, WordOutput, warm_up_word_decoder
-from chainfill.storage.index.keys import Clause
 
 _LOG_SLOTS = {
     "block_number": layout.BLOCK_NUMBER,

@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncGenerator, Sequence
 
-from chainfill.query.bulk.frames import Buffer
+from chainfill.query.readers.frames import Buffer
 
 PartitionStream = AsyncGenerator[Sequence[Buffer]]
 """Each item has Arrow IPC messages of record batches."""

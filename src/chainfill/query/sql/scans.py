@@ -6,10 +6,10 @@ from functools import partial, reduce
 from operator import or_
 
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.query.bulk.parallel_scan import ParallelScan
-from chainfill.query.bulk.reader_client import ReaderClient
-from chainfill.query.bulk.tasks import ScanTask
 from chainfill.query.filters import EventFilter, remove_addresses
+from chainfill.query.readers.parallel_scan import ParallelScan
+from chainfill.query.readers.reader_client import ReaderClient
+from chainfill.query.readers.tasks import ScanTask
 from chainfill.query.sql.group_scan import GroupScan
 from chainfill.query.sql.lookups import narrow_by_record_times, plan_lookup
 from chainfill.query.sql.messages import Conditions, Scan

@@ -15,13 +15,13 @@ import pyarrow as pa
 
 from chainfill.model.abi.narrow_words import AddressIds
 from chainfill.model.logs import LogBatch
-from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.tasks import ScanGroup, ScanTask
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import ScanRange
+from chainfill.query.readers.frames import Buffer, view_buffer
+from chainfill.query.readers.tasks import ScanGroup, ScanTask
 from chainfill.query.scan.scanner import BATCH_ROWS, Scanner
-from chainfill.query.scan.segment_reads import RowQuery, SegmentRead, read_segments
 from chainfill.query.scan.timestamps import count_timed_rows, create_missing_error
+from chainfill.query.segments.segment_reads import RowQuery, SegmentRead, read_segments
 from chainfill.query.sql.messages import NarrowInput
 from chainfill.query.sql.narrow_frames import ADDRESS_SCHEMA, ADDRESS_TAG, TAG, get_tag
 from chainfill.query.sql.narrow_rows import NarrowRows, build_address_column

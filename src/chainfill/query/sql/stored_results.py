@@ -6,8 +6,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from chainfill.query.bulk.frames import Buffer
 from chainfill.query.errors import UnavailableError
+from chainfill.query.readers.frames import Buffer
 
 MIN_STORED_BYTES = 64 << 10
 EXPIRY_SECONDS = 60.0

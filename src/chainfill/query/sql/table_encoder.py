@@ -9,8 +9,8 @@ import pyarrow as pa
 
 from chainfill.model.logs import LogBatch
 from chainfill.model.transactions.columns import list_column_names
-from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.tasks import Encoder, ScanTask
+from chainfill.query.readers.frames import Buffer, view_buffer
+from chainfill.query.readers.tasks import Encoder, ScanTask
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.tables import Decoder, Table
 

@@ -9,9 +9,9 @@ import msgspec
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.model.logs import LogBatch
-from chainfill.query.bulk.frames import Buffer
-from chainfill.query.bulk.tasks import Partition, ScanGroup, ScanTask
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.readers.frames import Buffer
+from chainfill.query.readers.tasks import Partition, ScanGroup, ScanTask
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.messages import Failure, FragmentResult, Limits, TableSchema
 from chainfill.query.sql.narrow_rows import list_encodings

@@ -21,8 +21,8 @@ from chainfill.query.positions import (
     get_position,
 )
 from chainfill.query.scan.data_limits import split_by_data_size
-from chainfill.query.scan.row_filter import filter_logs, match_logs
 from chainfill.query.scan.scanner import MAX_PAGE_DATA_BYTES, PAGE_BUDGET, Page, Scanner
+from chainfill.query.segments.row_filter import filter_logs, match_logs
 from chainfill.query.transactions.join import find_budget_block, join_transactions
 from chainfill.query.transactions.senders import SenderFilter, scan_senders
 

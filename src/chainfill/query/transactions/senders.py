@@ -17,8 +17,8 @@ from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter, InvalidFilterError, ValueSet, parse_hex_values
 from chainfill.query.positions import Position, ScanRange, count_rows_through, get_block_end, get_block_start
 from chainfill.query.scan import timestamps
-from chainfill.query.scan.row_filter import filter_logs
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.segments.row_filter import filter_logs
 from chainfill.query.transactions.join import create_missing_error, join_transactions
 from chainfill.storage.derived_pages import ADDRESS_SIZE, get_bytes, hash_addresses
 

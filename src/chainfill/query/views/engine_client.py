@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.query.bulk.frames import Buffer
-from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.readers.frames import Buffer
+from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql import messages
 from chainfill.query.sql.direct_scans import read_direct_scan

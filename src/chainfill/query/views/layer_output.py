@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from chainfill.query.bulk.frames import Buffer, view_buffer
+from chainfill.query.readers.frames import Buffer, view_buffer
 from chainfill.query.views.keys import END_KEY
 from chainfill.query.views.layers import Layer, LayerWriter
 from chainfill.query.views.messages import BLOCK_COLUMN, KEY_COLUMN, ReadRuns, ViewPlan, WriteGroups, WriteRun

@@ -22,10 +22,10 @@ from chainfill.storage.format.column_access import (
     index_bitmap,
 )
 from chainfill.storage.format.encodings import read_deltas, unpack_value
+from chainfill.storage.format.index_keys import ADDRESS_SIZE
 from chainfill.storage.format.layout import SCRATCH_SLOT_SIZE
 from chainfill.storage.format.page_reader import has_all_pages, locate_word, read_word
 from chainfill.storage.format.words import REFERENCE, REFERENCE_SIZE, get_packed_size, unpack_word
-from chainfill.storage.index.keys import ADDRESS_SIZE
 
 
 @subroutine

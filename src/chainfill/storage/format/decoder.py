@@ -28,10 +28,10 @@ from chainfill.storage.format.column_decoder import (
     read_plain_column,
     read_words,
 )
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.format.layout import AFTER_LAST, SCRATCH_SLOT_SIZE, Footer
 from chainfill.storage.format.layout import ROW_GROUP_FIELDS as FIELDS
 from chainfill.storage.format.selection import ALL_SOURCES, encode_clauses, select_rows
-from chainfill.storage.index.keys import Clause
 
 RowPosition = tuple[int, int, int]
 

@@ -17,9 +17,9 @@ from chainfill.runtime.memory import (
     prefetch,
     store32,
 )
+from chainfill.storage.format.index_keys import ADDRESS_SIZE, get_page_number, hash_bytes, hash_value
 from chainfill.storage.format.layout import PAGE_COUNT, scratch
 from chainfill.storage.format.words import pack_word
-from chainfill.storage.index.keys import ADDRESS_SIZE, get_page_number, hash_bytes, hash_value
 
 MAX_PAGE_OFFSET = 0xFFFF
 MAX_ENTRY_COUNT = 160_000

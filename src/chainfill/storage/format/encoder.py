@@ -35,11 +35,11 @@ from chainfill.storage.format import layout, parquet
 from chainfill.storage.format.dictionary import DictionaryBuilder, find_references
 from chainfill.storage.format.encodings import pack_bits, read_deltas, write_deltas, write_varint
 from chainfill.storage.format.file_reads import hash_range
+from chainfill.storage.format.index_keys import ADDRESS_SIZE, hash_value, may_hold_address
 from chainfill.storage.format.layout import DIRECTORY_ENTRY_SIZE, SCRATCH_SLOT_SIZE
 from chainfill.storage.format.layout import ROW_GROUP_FIELDS as FIELDS
 from chainfill.storage.format.row_groups import write_chunk_checksums
 from chainfill.storage.format.words import PARTIAL_WORD, REFERENCE, REFERENCE_SIZE, pack_word
-from chainfill.storage.index.keys import ADDRESS_SIZE, hash_value, may_hold_address
 
 _UNSORTED = -1
 _DICTIONARY_FULL = -2

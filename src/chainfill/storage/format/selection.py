@@ -25,10 +25,16 @@ from chainfill.storage.format.column_access import (
     locate_data,
 )
 from chainfill.storage.format.encodings import unpack_value
+from chainfill.storage.format.index_keys import (
+    ADDRESS_SIZE,
+    Clause,
+    contains_key,
+    get_page_number,
+    hash_value,
+)
 from chainfill.storage.format.layout import SCRATCH_SLOT_SIZE
 from chainfill.storage.format.page_reader import read_word
 from chainfill.storage.format.words import REFERENCE, REFERENCE_SIZE, get_packed_size
-from chainfill.storage.index.keys import ADDRESS_SIZE, Clause, contains_key, get_page_number, hash_value
 
 ALL_SOURCES = -1
 _PLAIN_COLUMNS = 1 << layout.TRANSACTION_HASH | 1 << layout.PACKED_DATA

@@ -35,10 +35,10 @@ from chainfill.storage.format.column_access import (
 from chainfill.storage.format.column_decoder import read_plain_column
 from chainfill.storage.format.decoder import ENTRY_SIZE, FOOTER_HEADER_SIZE, find_row_chunks, trim_rows
 from chainfill.storage.format.encodings import unpack_value
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.format.layout import AFTER_LAST, MAX_ROW_GROUP_ROWS, SCRATCH_SLOT_SIZE, Footer
 from chainfill.storage.format.layout import ROW_GROUP_FIELDS as FIELDS
 from chainfill.storage.format.selection import ALL_SOURCES, encode_clauses, select_rows, select_sources
-from chainfill.storage.index.keys import Clause
 
 BATCH_ROWS = 16_384
 SKIPPED, PENDING, REJECTED = range(3)

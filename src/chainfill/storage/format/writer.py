@@ -11,7 +11,7 @@ from chainfill.storage.format import layout, parquet
 from chainfill.storage.format.dictionary import DictionaryBuilder
 from chainfill.storage.format.encoder import encode_row_group
 from chainfill.storage.format.layout import Part, RowGroup, compute_checksum
-from chainfill.storage.index.segment_index import SegmentIndex
+from chainfill.storage.format.segment_index import SegmentIndex
 
 MIN_ROW_GROUP_ROWS = layout.ROW_GROUP_ROWS * 3 // 4
 

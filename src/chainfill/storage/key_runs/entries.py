@@ -13,9 +13,9 @@ from chainfill.model.logs.gather import get_column_address, get_row_count
 from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
 from chainfill.runtime.memory import WORD_SIZE, copy_bytes, fill_bytes, get_address, load8, load32, load64
 from chainfill.storage.format.encodings import read_varint, write_varint
+from chainfill.storage.format.index_keys import ADDRESS_SIZE, hash_value, may_hold_address
 from chainfill.storage.format.layout import ADDRESS, TOPIC0
 from chainfill.storage.format.words import pack_word
-from chainfill.storage.index.keys import ADDRESS_SIZE, hash_value, may_hold_address
 from chainfill.storage.key_runs import layout
 
 KEY, COLUMNS, BLOCK, ROW_ADDRESS = range(4)

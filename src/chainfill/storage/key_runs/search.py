@@ -25,9 +25,9 @@ from chainfill.runtime.memory import (
 from chainfill.storage.format.decoder import MAX_INTEGER, RowPosition
 from chainfill.storage.format.encodings import read_varint
 from chainfill.storage.format.file_reads import READ_FLAGS_SHIFT, read_range
+from chainfill.storage.format.index_keys import ADDRESS_SIZE, contains_key, hash_value
 from chainfill.storage.format.layout import AFTER_LAST, TOPIC0, scratch
 from chainfill.storage.format.words import unpack_word
-from chainfill.storage.index.keys import ADDRESS_SIZE, contains_key, hash_value
 from chainfill.storage.key_runs import layout
 from chainfill.storage.key_runs.layout import BOUND_SIZE, INDEX_BLOCK_PAGES, PAGE_SIZE
 

@@ -25,7 +25,7 @@ from chainfill.runtime.memory import fill_bytes, get_address, load64, store64
 from chainfill.storage.format.encodings import read_varint, write_varint
 from chainfill.storage.format.file_reads import hash_range, read_range
 from chainfill.storage.format.layout import compute_checksum
-from chainfill.storage.index.segment_index import GROUP_BITS, GROUP_MASK, SegmentIndex
+from chainfill.storage.format.segment_index import GROUP_BITS, GROUP_MASK, SegmentIndex
 
 RUN_SUFFIX = ".run"
 PAGE_SIZE = 2048

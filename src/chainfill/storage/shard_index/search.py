@@ -15,7 +15,7 @@ from chainfill.model.logs.buffers import get_buffer_address
 from chainfill.runtime.jit import kernel, subroutine
 from chainfill.runtime.memory import copy_bytes, get_address, load32, load64, store64
 from chainfill.storage.format.file_reads import READ_FLAGS_SHIFT
-from chainfill.storage.index.segment_index import GROUP_BITS, GROUP_MASK
+from chainfill.storage.format.segment_index import GROUP_BITS, GROUP_MASK
 from chainfill.storage.shard_index.manifest import (
     DIGEST,
     FIRST_BLOCK,

@@ -8,8 +8,8 @@ from chainfill.ingest.blocks.block_logs import fetch_whole_block
 from chainfill.ingest.blocks.block_query import fetch_receipt_logs, has_system_logs
 from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
 from chainfill.ingest.blocks.range_evidence import has_other_branch
+from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks, get_profile
 from chainfill.ingest.sources.get_logs.numbering import Numbering
-from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.errors import InvalidResponseError, RpcError

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from chainfill.ingest.admission.history import admit_endpoint
 from chainfill.ingest.admission.ranges import ServedQuery
 from chainfill.ingest.admission.witnesses import Query, draw_window, list_log_blocks
-from chainfill.ingest.recheck.block_readings import read_routes
+from chainfill.ingest.blocks.block_readings import read_routes
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive

@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks, get_profile
 from chainfill.ingest.sources.receipts.outside_logs import OutsideLogReader, QueriedLogs
-from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.logs import LogBatch

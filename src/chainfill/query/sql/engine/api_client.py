@@ -7,7 +7,7 @@ from threading import Lock
 
 import msgspec
 
-from chainfill.query.bulk.frames import Buffer
+from chainfill.query.readers.frames import Buffer
 from chainfill.query.sql import messages
 
 

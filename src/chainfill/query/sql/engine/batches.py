@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.dataset
 from pyarrow import acero
 
-from chainfill.query.bulk.frames import Buffer
+from chainfill.query.readers.frames import Buffer
 
 ReadFunction = Callable[[list[str], pc.Expression | None], Iterable[pa.RecordBatch]]
 """Returns the given columns of exactly the rows that satisfy the predicate."""

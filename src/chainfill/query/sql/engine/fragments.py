@@ -11,8 +11,8 @@ from typing import Protocol
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.readers.frames import Buffer, view_buffer
 from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, read_batches
 from chainfill.query.sql.engine.database import Database
 

@@ -13,8 +13,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 from duckdb.sqltypes import VARCHAR, DuckDBPyType
 
-from chainfill.query.bulk.frames import view_buffer
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.readers.frames import view_buffer
 from chainfill.query.sql.identifiers import escape_formula, make_names_unique, quote_identifier, quote_string
 from chainfill.query.sql.messages import (
     DECIMAL_DIGITS,

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
-from chainfill.query.bulk.frames import Buffer
+from chainfill.query.readers.frames import Buffer
 from chainfill.query.sql.engine.batches import read_batches
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.fragments import QueryFragment

@@ -8,8 +8,8 @@ from contextlib import asynccontextmanager, suppress
 
 import psutil
 
-from chainfill.query.bulk.frames import Buffer, read_frame, write_frame
 from chainfill.query.errors import InvalidRequestError, UnavailableError
+from chainfill.query.readers.frames import Buffer, read_frame, write_frame
 from chainfill.query.sql.messages import MEMORY_LIMIT_MESSAGE, Limits
 from chainfill.query.sql.sandbox.launcher import SANDBOX_MODULE
 from chainfill.runtime.fairness.accounts import charge_cpu

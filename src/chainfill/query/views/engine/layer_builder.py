@@ -10,7 +10,7 @@ from functools import partial
 import msgspec
 import pyarrow as pa
 
-from chainfill.query.bulk.frames import Buffer
+from chainfill.query.readers.frames import Buffer
 from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, read_batches
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.identifiers import quote_identifier

@@ -5,9 +5,9 @@ import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from chainfill.ingest.blocks.block_readings import query_by_hash, query_by_range
 from chainfill.ingest.blocks.old_forks import FORK_REASON, ForkSearch, read_header
-from chainfill.ingest.recheck.block_readings import query_by_hash, query_by_range
-from chainfill.ingest.sources.receipts.reader import fetch_verified_blocks, get_profile
+from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks, get_profile
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask
 from chainfill.rpc.endpoint_client import EndpointClient

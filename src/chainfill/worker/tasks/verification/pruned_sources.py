@@ -11,9 +11,9 @@ from dataclasses import replace
 import numpy as np
 from msgspec import UNSET
 
-from chainfill.ingest.recheck.block_readings import query_by_range, read_routes
+from chainfill.ingest.blocks.block_readings import query_by_range, read_routes
+from chainfill.ingest.blocks.receipts_reader import get_profile
 from chainfill.ingest.recheck.source_blooms import has_source_bloom
-from chainfill.ingest.sources.receipts.reader import get_profile
 from chainfill.model.config.model import MAX_BLOCK, Source
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher

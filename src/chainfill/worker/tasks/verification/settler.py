@@ -8,14 +8,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from chainfill.ingest.blocks.linked_branch import find_linked_hash
-from chainfill.ingest.blocks.old_forks import FORK_REASON, find_abandoned_blocks, read_header
-from chainfill.ingest.recheck.block_readings import (
+from chainfill.ingest.blocks.block_readings import (
     BlockRoutes,
     QueriedLogs,
     query_by_range,
     read_routes,
 )
+from chainfill.ingest.blocks.linked_branch import find_linked_hash
+from chainfill.ingest.blocks.old_forks import FORK_REASON, find_abandoned_blocks, read_header
 from chainfill.ingest.recheck.filter_choice import build_block_filters
 from chainfill.ingest.source_filters import build_source_filters
 from chainfill.metastore.coverage import BlockSet

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.blocks.old_forks import read_header
-from chainfill.ingest.sources.receipts.reader import VerifiedBlock, fetch_verified_blocks
+from chainfill.ingest.blocks.receipts_reader import VerifiedBlock, fetch_verified_blocks
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive

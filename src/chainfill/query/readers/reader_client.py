@@ -10,14 +10,14 @@ from collections.abc import Callable
 from typing import TypeVar, cast
 
 from chainfill.metastore.storage_nodes import StorageNode
-from chainfill.query.bulk.partitions import PartitionPlanner
-from chainfill.query.bulk.sockets import Role
-from chainfill.query.bulk.task_connection import TaskConnection, TaskReply, TaskRequest
-from chainfill.query.bulk.tasks import HolderTask, ScanGroup, ScanTask
 from chainfill.query.errors import UnavailableError
 from chainfill.query.holders.directory import Holder, HolderDirectory
 from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
 from chainfill.query.positions import ScanRange
+from chainfill.query.readers.partitions import PartitionPlanner
+from chainfill.query.readers.sockets import Role
+from chainfill.query.readers.task_connection import TaskConnection, TaskReply, TaskRequest
+from chainfill.query.readers.tasks import HolderTask, ScanGroup, ScanTask
 from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
 from chainfill.runtime.fairness.fair_queue import decrement_count
 from chainfill.runtime.fairness.transfer_pacer import find_contended_pacer

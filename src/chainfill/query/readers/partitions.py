@@ -7,10 +7,10 @@ from itertools import pairwise
 import numpy as np
 
 from chainfill.metastore.manifest import ManifestEntry
-from chainfill.query.bulk.tasks import Partition, ScanTask
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import ScanRange
-from chainfill.query.scan.source_map import SourceMap
+from chainfill.query.readers.tasks import Partition, ScanTask
+from chainfill.query.segments.source_map import SourceMap
 
 MIN_PARTITION_ROWS = 16_384
 MAX_PARTITION_ROWS = 4_000_000

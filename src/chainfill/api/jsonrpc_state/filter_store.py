@@ -26,10 +26,10 @@ from pathlib import Path
 import msgspec
 
 from chainfill.api.auth.access import KEY_SLOT_COUNT, Client
-from chainfill.api.jsonrpc.delivery import Delivery
-from chainfill.api.jsonrpc.errors import FilterNotFoundError
-from chainfill.api.jsonrpc.sent_logs import LogChunk, SentLogs, compute_history_limit
-from chainfill.api.jsonrpc.watch_state import WatchState
+from chainfill.api.jsonrpc_state.delivery import Delivery
+from chainfill.api.jsonrpc_state.errors import FilterNotFoundError
+from chainfill.api.jsonrpc_state.sent_logs import LogChunk, SentLogs, compute_history_limit
+from chainfill.api.jsonrpc_state.watch_state import WatchState
 from chainfill.api.responses import RateLimitedError
 from chainfill.query.errors import UnavailableError
 

@@ -14,8 +14,8 @@ from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
 from chainfill.metastore.storage_nodes import StorageNode
-from chainfill.query.bulk.tasks import HolderTask
 from chainfill.query.holders.framing import FrameProtocol
+from chainfill.query.readers.tasks import HolderTask
 from chainfill.runtime.fairness.accounts import Ticket, get_ticket
 from chainfill.runtime.fairness.transfer_pacer import CHUNK_BYTES, wait_for_contention
 

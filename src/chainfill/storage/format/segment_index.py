@@ -19,7 +19,7 @@ from chainfill.storage.format.encodings import (
     unpack_value,
     write_deltas,
 )
-from chainfill.storage.index.keys import INDEX_SHARD_COUNT, INDEX_SHARD_SHIFT, Clause
+from chainfill.storage.format.index_keys import INDEX_SHARD_COUNT, INDEX_SHARD_SHIFT, Clause
 
 GROUP_BITS = 24
 GROUP_MASK = (1 << GROUP_BITS) - 1

@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import AsyncGenerator, Callable
 
-from chainfill.query.bulk.partitions import PartitionPlanner
-from chainfill.query.bulk.reader_client import ReaderClient
-from chainfill.query.bulk.tasks import HolderTask, Partition, ScanTask
 from chainfill.query.positions import ScanRange
+from chainfill.query.readers.partitions import PartitionPlanner
+from chainfill.query.readers.reader_client import ReaderClient
+from chainfill.query.readers.tasks import HolderTask, Partition, ScanTask
 from chainfill.runtime.fairness.transfer_pacer import CHUNK_BYTES, find_contended_pacer
 
 MAX_WINDOW = 32

@@ -10,11 +10,11 @@ from chainfill.metastore.derived import get_timeline, get_transaction_spec
 from chainfill.metastore.manifest import ObjectBlob, RecordKind
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
-from chainfill.query.bulk.frames import Buffer
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter, remove_addresses
 from chainfill.query.planning.catalog import find_overlap
 from chainfill.query.positions import Position, ScanRange, get_position
+from chainfill.query.readers.frames import Buffer
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.transactions.scans import scan_events
 from chainfill.storage.reader import is_segment

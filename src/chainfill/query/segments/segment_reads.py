@@ -16,12 +16,12 @@ from chainfill.metastore.manifest import Blob
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter, remove_addresses
 from chainfill.query.positions import get_block_end, get_block_start
-from chainfill.query.scan.row_filter import match_logs
-from chainfill.query.scan.source_map import SourceMap
+from chainfill.query.segments.row_filter import match_logs
+from chainfill.query.segments.source_map import SourceMap
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.format.decoder import RowDecoder, RowPosition
+from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.format.layout import ROW_GROUP_ROWS, SOURCE_MASK
-from chainfill.storage.index.keys import Clause
 from chainfill.storage.reader import Segment, SegmentReader
 from chainfill.storage.row_reader import read_rows
 

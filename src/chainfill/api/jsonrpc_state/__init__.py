@@ -1,0 +1,1 @@
+"""What JSON-RPC filters and subscriptions keep between calls. It needs no request context."""

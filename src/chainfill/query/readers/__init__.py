@@ -1,0 +1,1 @@
+"""The client side of the bulk service: its sockets, frames and scan tasks."""
