@@ -21,7 +21,8 @@ KEY, CONTENT = "chain/0/old.parquet", b"content"
 
 
 @pytest.fixture
-async def cluster(tmp_path):
+async def cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr("chainfill.storage.object_store.s3.S3Store", open_object_store)
     async with contextlib.aclosing(StorageCluster(tmp_path)) as cluster:
         garage = DirectoryLocation(tmp_path / "garage")
         await open_object_store(garage).put(KEY, CONTENT)
