@@ -89,7 +89,14 @@ async def run_deployment(config_path, data_directory, port, worker_count=1):
     """Run until cancelled."""
     data_directory.mkdir(exist_ok=True)
     with mock.patch.object(supervisor, "run_supervisor") as run_supervisor:
-        run_embedded(config_path, data_directory, port, worker_count, api_process_count=1, cache_gib=0.1)
+        run_embedded(
+            config_path=config_path,
+            data_directory=data_directory,
+            port=port,
+            worker_count=worker_count,
+            api_process_count=1,
+            cache_gib=0.1,
+        )
     options, plan_deployment = run_supervisor.call_args.args
     options = dataclasses.replace(options, show_progress=lambda *_: asyncio.sleep(0))
     await supervisor._run_deployment(options, plan_deployment)

@@ -21,7 +21,7 @@ REMOTE_PEERS = "--peers=a=192.0.2.1,b=192.0.2.2,c=192.0.2.3"
 def plan_node(monkeypatch):
     """Returns the plan for some options. Nothing is started and no address is contacted."""
     plans = []
-    monkeypatch.setattr(run, "_supervise_deployment", lambda _, __, plan, *rest: plans.extend(plan().nodes))
+    monkeypatch.setattr(run, "_supervise_deployment", lambda _, plan, *rest: plans.extend(plan().nodes))
 
     def plan_node(*options, secret=SECRET):
         arguments = ["node", "config.toml", *options]

@@ -2,141 +2,61 @@
 
 import os
 from collections.abc import Callable
-from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from chainfill.cli.path_options import DEFAULT_DATA_DIRECTORY, ConfigArgument, DataDirectoryOption
+from chainfill.cli.deployment_options import (
+    ApiBindOption,
+    DeploymentOptions,
+    LogFormat,
+    StoresOnlyOption,
+    expand_deployment_options,
+)
 from chainfill.supervisor.topology import LOOPBACK_HOST, MAX_LOCAL_NODE_COUNT
 
 if TYPE_CHECKING:
-    from chainfill.supervisor.plans import CommonOptions, Deployment
+    from chainfill.supervisor.plans import Deployment
 
 DEFAULT_PORT = 8080
 EXTERNAL_PANEL = "Existing stores"
 
 
-class LogFormat(StrEnum):
-    TEXT = "text"
-    JSON = "json"
-
-
-WorkersOption = Annotated[
-    int | None, typer.Option("--workers", min=0, help="Worker processes.", show_default="from the cores")
-]
-ApiProcessesOption = Annotated[
-    int | None,
-    typer.Option(
-        "--api-processes",
-        min=1,
-        help="API processes that share a node's port.",
-        show_default="from the cores",
-    ),
-]
-CoordinatorsOption = Annotated[
-    int,
-    typer.Option(
-        "--coordinators", min=1, max=16, help="Coordinator processes of each node, for many chains."
-    ),
-]
-ApiBindOption = Annotated[
-    str, typer.Option("--api-bind", help="Address of the API. Beyond loopback it requires API keys.")
-]
-CacheOption = Annotated[
-    float | None,
-    typer.Option(
-        "--cache-gib",
-        min=0.01,
-        help="Disk cache of segments and indexes.",
-        show_default="half of the free disk",
-    ),
-]
-LogFormatOption = Annotated[LogFormat, typer.Option("--log-format", help="Format of the log on stderr.")]
-StoresOnlyOption = Annotated[
-    bool,
-    typer.Option("--stores-only", help="Start only etcd and the storage nodes, for `chainfill restore`."),
-]
-ReplaceSecretOption = Annotated[
-    bool,
-    typer.Option(
-        "--replace-secret",
-        help="Accept a store with another secret, and replace its rpc_urls with those of CONFIG. "
-        "Give it for one start only.",
-    ),
-]
-
-
+@expand_deployment_options
 def run_embedded(
-    config_path: ConfigArgument,
-    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+    options: DeploymentOptions,
     port: Annotated[int, typer.Option(help="Port of the API.")] = DEFAULT_PORT,
-    worker_count: WorkersOption = None,
-    api_process_count: ApiProcessesOption = None,
-    coordinator_count: CoordinatorsOption = 1,
     api_bind_host: ApiBindOption = LOOPBACK_HOST,
-    cache_gib: CacheOption = None,
-    log_format: LogFormatOption = LogFormat.TEXT,
-    replaces_secret: ReplaceSecretOption = False,
 ) -> None:
     """Index and serve on one machine, with SQLite and a directory as the stores."""
-    from chainfill.supervisor.plans import CommonOptions, plan_embedded
+    from chainfill.supervisor.plans import plan_embedded
 
-    options = CommonOptions(
-        data_directory.absolute(),
-        port,
-        worker_count,
-        api_process_count,
-        api_bind_host,
-        cache_gib,
-        coordinator_count,
-    )
     _supervise_deployment(
-        config_path, options, lambda: plan_embedded(options), log_format, replaces_secret, stores_only=False
+        options, lambda: plan_embedded(options.build_plan_options(port, api_bind_host)), stores_only=False
     )
 
 
+@expand_deployment_options
 def run_cluster(
-    config_path: ConfigArgument,
-    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+    options: DeploymentOptions,
     port: Annotated[
         int, typer.Option(help="Node i serves the API on this port + i. Other ports are below this + 200.")
     ] = DEFAULT_PORT,
-    worker_count: WorkersOption = None,
     node_count: Annotated[int, typer.Option("--nodes", min=1, max=MAX_LOCAL_NODE_COUNT, help="Nodes.")] = 3,
-    api_process_count: ApiProcessesOption = None,
-    coordinator_count: CoordinatorsOption = 1,
     api_bind_host: ApiBindOption = LOOPBACK_HOST,
-    cache_gib: CacheOption = None,
-    log_format: LogFormatOption = LogFormat.TEXT,
-    replaces_secret: ReplaceSecretOption = False,
     stores_only: StoresOnlyOption = False,
 ) -> None:
     """Run a whole replicated cluster on this machine."""
-    from chainfill.supervisor.plans import CommonOptions, plan_local_cluster
+    from chainfill.supervisor.plans import plan_local_cluster
 
-    options = CommonOptions(
-        data_directory.absolute(),
-        port,
-        worker_count,
-        api_process_count,
-        api_bind_host,
-        cache_gib,
-        coordinator_count,
-    )
-    _supervise_deployment(
-        config_path,
-        options,
-        lambda: plan_local_cluster(options, node_count),
-        log_format,
-        replaces_secret,
-        stores_only,
-    )
+    plan_options = options.build_plan_options(port, api_bind_host)
+    _supervise_deployment(options, lambda: plan_local_cluster(plan_options, node_count), stores_only)
 
 
+@expand_deployment_options
 def run_node(
-    config_path: ConfigArgument,
+    options: DeploymentOptions,
     name: Annotated[str, typer.Option(help="This node's name, unique in the cluster.")],
     peers: Annotated[
         str,
@@ -169,7 +89,6 @@ def run_node(
             show_default="its address toward the peers",
         ),
     ] = None,
-    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
     port: Annotated[
         int | None,
         typer.Option(
@@ -177,9 +96,6 @@ def run_node(
             show_default=f"its PORT in --peers, or {DEFAULT_PORT}",
         ),
     ] = None,
-    worker_count: WorkersOption = None,
-    api_process_count: ApiProcessesOption = None,
-    coordinator_count: CoordinatorsOption = 1,
     api_bind_host: Annotated[
         str | None,
         typer.Option(
@@ -188,9 +104,6 @@ def run_node(
             show_default="--bind",
         ),
     ] = None,
-    cache_gib: CacheOption = None,
-    log_format: LogFormatOption = LogFormat.TEXT,
-    replaces_secret: ReplaceSecretOption = False,
     stores_only: StoresOnlyOption = False,
     zone: Annotated[
         str,
@@ -251,7 +164,7 @@ def run_node(
     """Run one machine of a cluster."""
     from chainfill.supervisor.credentials import read_secret
     from chainfill.supervisor.external_stores import locate_external_bucket, locate_external_etcd
-    from chainfill.supervisor.plans import CommonOptions, NodeOptions, plan_node
+    from chainfill.supervisor.plans import NodeOptions, plan_node
     from chainfill.supervisor.topology import parse_peers, parse_roles
 
     base_port = DEFAULT_PORT if port is None else port
@@ -272,26 +185,12 @@ def run_node(
         external_bucket=locate_external_bucket(s3_bucket, s3_endpoints, s3_region),
         zone=zone,
     )
-    options = CommonOptions(
-        data_directory.absolute(),
-        base_port,
-        worker_count,
-        api_process_count,
-        api_bind_host or bind_host,
-        cache_gib,
-        coordinator_count,
-    )
-    deployment = plan_node(options, node)
-    _supervise_deployment(config_path, options, lambda: deployment, log_format, replaces_secret, stores_only)
+    deployment = plan_node(options.build_plan_options(base_port, api_bind_host or bind_host), node)
+    _supervise_deployment(options, lambda: deployment, stores_only)
 
 
 def _supervise_deployment(
-    config_path: Path,
-    options: "CommonOptions",
-    plan_deployment: Callable[[], "Deployment"],
-    log_format: LogFormat,
-    replaces_secret: bool,
-    stores_only: bool,
+    options: DeploymentOptions, plan_deployment: Callable[[], "Deployment"], stores_only: bool
 ) -> None:
     from chainfill.supervisor.supervisor import SupervisorOptions, run_supervisor
 
@@ -301,10 +200,15 @@ def _supervise_deployment(
 
         await progress.show_progress(api_url, api_key)
 
-    is_json_log = log_format == LogFormat.JSON
+    is_json_log = options.log_format == LogFormat.JSON
     run_supervisor(
         SupervisorOptions(
-            config_path, options.data_directory, is_json_log, stores_only, replaces_secret, show_progress
+            options.config_path,
+            options.data_directory.absolute(),
+            is_json_log,
+            stores_only,
+            options.replaces_secret,
+            show_progress,
         ),
         plan_deployment,
     )
