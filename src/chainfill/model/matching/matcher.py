@@ -89,6 +89,13 @@ class Matcher:
         """Like `match`, but regardless of addresses: a superset of its result for any children."""
         return self._match_rows(logs, b"", source_mask, source_mask)
 
+    def match_possible(self, logs: LogBatch, source_mask: int, pending_mask: int) -> NDArray[np.uint64]:
+        """Like `match`, but the children of the sources in `pending_mask` may be any address."""
+        masks = self.match(logs, source_mask)
+        if source_mask & pending_mask:
+            masks |= self.match_events(logs, source_mask & pending_mask)
+        return masks
+
     def find_children(self, logs: LogBatch, source_mask: int) -> tuple[NDArray[np.uint64], Children]:
         """Return per row the sources in `source_mask` that it is a creation event of, and the children.
 

@@ -241,8 +241,7 @@ class TaskRunner:
         for number, packed in task.settled_logs.items():
             if fetched.first_block <= number <= fetched.last_block:
                 logs = LogBatch.unpack(*packed)
-                masks = self._matcher.match(logs, source_mask)
-                masks |= self._matcher.match_events(logs, source_mask & task.pending_discovery_mask)
+                masks = self._matcher.match_possible(logs, source_mask, task.pending_discovery_mask)
                 earlier = fetched.logs.slice_blocks(fetched.first_block, number - 1)
                 later = fetched.logs.slice_blocks(number + 1, fetched.last_block)
                 fetched.logs = LogBatch.concatenate([earlier, logs.select(masks), later])

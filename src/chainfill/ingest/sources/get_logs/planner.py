@@ -236,10 +236,7 @@ class Planner:
 
     def match_logs(self, logs: LogBatch) -> NDArray[np.uint64]:
         """Return the sources that each row matches, or may match once children are known."""
-        masks = self._matcher.match(logs, self._source_mask)
-        if self._pending_discovery_mask:
-            masks |= self._matcher.match_events(logs, self._pending_discovery_mask)
-        return masks
+        return self._matcher.match_possible(logs, self._source_mask, self._pending_discovery_mask)
 
     def _build_classes(
         self, group: Group, topics: tuple[bytes, ...] | None, share: float

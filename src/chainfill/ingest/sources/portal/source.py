@@ -204,10 +204,7 @@ class PortalSource:
             raise PortalError(f"it lacks block {blocks.start}", None)
 
     def _select_rows(self, source_mask: int, logs: LogBatch) -> LogBatch:
-        masks = self._matcher.match(logs, source_mask)
-        if pending_mask := source_mask & self._pending_discovery_mask:
-            masks |= self._matcher.match_events(logs, pending_mask)
-        return logs.select(masks)
+        return logs.select(self._matcher.match_possible(logs, source_mask, self._pending_discovery_mask))
 
     async def _finish_range(self, logs: LogBatch, header: BlockHeader) -> FetchedRange:
         blocks = range(self._next_block, min(header.number, self.last_block) + 1)

@@ -173,9 +173,7 @@ class ReceiptsSource:
 
     def _select_rows(self, logs: LogBatch) -> LogBatch:
         """The rows are copied, since a view would keep the whole response in memory."""
-        masks = self._matcher.match(logs, self._source_mask)
-        if self._pending_discovery_mask:
-            masks |= self._matcher.match_events(logs, self._pending_discovery_mask)
+        masks = self._matcher.match_possible(logs, self._source_mask, self._pending_discovery_mask)
         if self._topic_filter is not None:
             masks *= self._topic_filter.match(logs)
         return logs.with_source_mask(masks).take(masks != 0)
