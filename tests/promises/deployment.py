@@ -116,6 +116,7 @@ class Deployment:
         block_check_rate=None,
         has_other_chains=False,
         has_derived_data=False,
+        zone_count=0,
     ):
         """`settings` and `endpoints` are the simulator's.
 
@@ -184,6 +185,7 @@ class Deployment:
             )
             command += ["--peers", ",".join(peers[:METADATA_NODE_COUNT]), "--storage-peers", ",".join(peers)]
             command += ["--bind", host, "--workers", "1", *node_options]
+            command += ["--zone", f"zone{index % zone_count}"] if zone_count else []
             disk_directory = directory / name / "disk"
             if self.machines:
                 self.machines.mount_disk(disk_directory)
