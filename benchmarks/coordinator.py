@@ -18,6 +18,7 @@ import tempfile
 import time
 from dataclasses import replace
 from pathlib import Path
+from statistics import median
 
 import psutil
 import uvloop
@@ -48,6 +49,7 @@ from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.waiting import wait_until
 
+TIMEOUT_SECONDS = 800
 RAMP_SECONDS = 15
 FAILOVER_SECONDS = 10
 WORKER_PROCESS_COUNT = 8
@@ -55,6 +57,7 @@ STORAGE_PROCESS_COUNT = 3
 WORKERS_PER_NODE = 7
 METADATA_NODES = ("m0", "m1", "m2")
 API_START_COUNT = 3
+HEAD_BLOCK_COUNT = 40
 ENVIRONMENT = {"CHAINFILL_SECRET": "a-secret-of-the-coordinator-benchmark"}
 
 
@@ -186,7 +189,7 @@ async def serve_api(settings, config_path):
     await run_api(settings, load_config(config_path))
 
 
-def measure_api_starts(settings, config_path):
+def measure_api_starts(settings, config_path, chain):
     """Each is forked from a process with loaded kernels, as under the supervisor, and has an empty cache."""
     warm_up()
     client = ApiClient(f"http://127.0.0.1:{settings.port}", "sim")
@@ -202,8 +205,24 @@ def measure_api_starts(settings, config_path):
         print_row(
             "API process", f"answers after {start_seconds:.2f} s, counts after {seconds:.2f} s; {memory}"
         )
+        if index == API_START_COUNT - 1:
+            measure_api_at_head(psutil.Process(process.pid), client, chain)
         process.kill()
         process.join()
+
+
+def measure_api_at_head(process, client, chain):
+    start_cpu, latencies = sum(process.cpu_times()[:2]), []
+    for _ in range(HEAD_BLOCK_COUNT):
+        chain.run_action("mine", blocks=1)
+        time.sleep(0.25)
+        start_time, status = time.monotonic(), client.get_status()
+        latencies.append(time.monotonic() - start_time)
+    cpu_ms = 1000 * (sum(process.cpu_times()[:2]) - start_cpu) / HEAD_BLOCK_COUNT
+    summary = (
+        f"{cpu_ms:.1f} CPU ms for a new block and a status, which takes {1000 * median(latencies):.1f} ms"
+    )
+    print_row(f"  while {status['state']}", summary)
 
 
 def is_listening(port):
@@ -211,13 +230,14 @@ def is_listening(port):
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
-async def run_measurements(options, directory, settings, api_port, config_path):
+async def run_measurements(options, directory, settings, api_port, simulator):
     async with await open_metadata_store(settings.metadata) as store:
         measurement = Measurement(options, directory, store)
         await measurement.start_nodes(settings)
         await measurement.measure_backfill()
         process = multiprocessing.get_context("spawn").Process(
-            target=measure_api_starts, args=(replace(settings, port=api_port), config_path)
+            target=measure_api_starts,
+            args=(replace(settings, port=api_port), simulator.config_path, simulator.chain),
         )
         process.start()
         await asyncio.to_thread(process.join)
@@ -260,18 +280,14 @@ def main():
     settings = {"chain.block_count": BLOCK_COUNT, "chain.event_count": 1000, "chain.block_time": 0}
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        config_path = stack.enter_context(Simulator(directory, "small", settings)).config_path
+        simulator = stack.enter_context(Simulator(directory, "small", settings))
         ports = PortRange()
-        process_settings = start_coordinators(stack, directory, config_path, ports.first_port)
+        process_settings = start_coordinators(stack, directory, simulator.config_path, ports.first_port)
+        measurements = run_measurements(
+            options, directory, process_settings, ports.first_port + 15, simulator
+        )
         try:
-            uvloop.run(
-                asyncio.wait_for(
-                    run_measurements(
-                        options, directory, process_settings, ports.first_port + 15, config_path
-                    ),
-                    800,
-                )
-            )
+            uvloop.run(asyncio.wait_for(measurements, TIMEOUT_SECONDS))
         finally:
             for child in multiprocessing.active_children():
                 child.kill()

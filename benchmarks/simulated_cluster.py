@@ -49,6 +49,7 @@ from chainfill.storage.object_store.replicated.placement import build_copysets
 from chainfill.storage.record_builder import create_id, list_fingerprints
 from chainfill.storage_node.service import run_storage_node
 from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.tasks.sinks import UPLOAD_BYTES
 from chainfill.worker.tasks.verification.runner import BACKGROUND_REPORT_SECONDS
 
 CHAIN_KEY = "sim-424242"
@@ -60,6 +61,7 @@ EVENTS_PER_CALL = 9_500
 BLOCKS_PER_CALL = BLOCK_COUNT * EVENTS_PER_CALL // EVENT_COUNT
 CALLS_PER_RECORD = 26
 BLOCKS_PER_CHILD_RECORD = BLOCK_COUNT // 250
+MAX_SEGMENT_BYTES = 20_000_000
 TASKS_PER_WORKER = 3
 ZONE_COUNT = 3
 
@@ -72,6 +74,7 @@ class SimulatedWorker:
         hello = Hello(name, name.partition("/")[0])
         self.link = LeaderLink(store, settings.tls.create_client_context(), hello, self)
         self._definition = self._namespace = None
+        self._commit_slots = asyncio.Semaphore(UPLOAD_BYTES // MAX_SEGMENT_BYTES)
         self._tasks, self._runs, self._frontiers = {}, {}, {}
 
     async def prepare_joins(self, _chain_keys):
@@ -95,7 +98,7 @@ class SimulatedWorker:
                 self._namespace = message.object_namespace
                 for record in message.child_records[-1:]:
                     self._frontiers.update((source, record.last_block) for source in record.sources if source)
-            case AssignTask(task):
+            case AssignTask(task) if not task.is_merge:
                 self._tasks[task.id], self._runs[task.id] = task, asyncio.create_task(self._run_task(task))
             case AssignVerification(task):
                 self._runs[task.id] = asyncio.create_task(self._run_verification(task))
@@ -124,7 +127,9 @@ class SimulatedWorker:
                     self._send_status(task, number)
             if task.event_mask:
                 self._send_status(task, last_block + 1)
+            await self._commit_slots.acquire()
             commits.append(asyncio.create_task(self._commit_record(task, first_block, last_block)))
+            commits[-1].add_done_callback(lambda _: self._commit_slots.release())
         await asyncio.gather(*commits)
         self._finish_task(task)
 
@@ -192,7 +197,7 @@ class SimulatedWorker:
         key, disk_ids = self._write_copies(record_id, "parquet")
         row_count = block_count * EVENT_COUNT // BLOCK_COUNT // SOURCE_COUNT
         checksums = [random.getrandbits(64) for _ in range(3)]
-        size = random.randrange(10_000_000, 20_000_000)
+        size = random.randrange(MAX_SEGMENT_BYTES // 2, MAX_SEGMENT_BYTES)
         return ManifestEntry(
             record_id,
             RecordKind.EVENTS if task.event_mask else RecordKind.CHILDREN,

@@ -118,20 +118,17 @@ def run_benchmark(directory: Path, seed: int = secrets.randbelow(1 << 30)) -> No
         assert get_watermark() < BLOCK_COUNT, "the backfill has ended during the probes"
         chain.post("provider", outage="http")
         saved_count = verify_ranges(clients, [chain], split_blocks(0, saved_block, 8))
-        chain.post("provider", outage=None, requests_per_second=None)
+        chain.post("provider", outage="none", requests_per_second=None)
         deployment.api_urls = [client.url for client in clients]
         assert (failure := deployment.compare_chain(chain)) is None, failure
-    results = [future.result() for future in reads]
+    read_times, refusal_counts = zip(*(future.result() for future in reads), strict=True)
+    commit_gap = max(get_longest_gap(future.result(), *interval) for future in commits)
+    read_gap = max(get_longest_gap(times, *interval) for times in read_times)
     print(f"seed {seed}: lost nodes {list(lost)}; {saved_count} saved events and the final digest are exact")
     print(
-        f"longest time without a commit: {max(get_longest_gap(item.result(), *interval) for item in commits):.1f} s"
+        f"longest time without a commit: {commit_gap:.1f} s; without a read on one server: {read_gap:.1f} s"
     )
-    print(
-        f"longest time without a read:   {max(get_longest_gap(times, *interval) for times, _ in results):.1f} s"
-    )
-    print(
-        f"refused reads: {sum(count for _, count in results)}; answered: {sum(len(times) for times, _ in results)}"
-    )
+    print(f"reads: {sum(map(len, read_times))} answered, {sum(refusal_counts)} refused")
 
 
 if __name__ == "__main__":

@@ -130,6 +130,8 @@ class ChainLeader:
         """A commit may have made tasks obsolete."""
         self.update_count = 0
         """Rises when a commit may change what workers need to know."""
+        self._backlog_check = float("-inf"), True
+        """The last result of `_has_backlog`, after the time at which it expires."""
         self._chain = chain
         self._permits = permits
         self._head = HeadDriver(
@@ -423,7 +425,11 @@ class ChainLeader:
         return not (self.state.definition is None or self.scheduler.has_work() or self._is_finished())
 
     def _has_backlog(self) -> bool:
-        return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
+        expiry_time, has_backlog = self._backlog_check
+        if (now := time.monotonic()) >= expiry_time:
+            has_backlog = self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
+            self._backlog_check = now + self.scheduler.get_scan_interval(), has_backlog
+        return has_backlog
 
     def _needs_logs(self) -> bool:
         definition, report = self.state.definition, self.state.head_report

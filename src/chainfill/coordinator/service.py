@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import secrets
+import sys
 from collections.abc import Coroutine
 from typing import NamedTuple
 
@@ -41,6 +42,8 @@ from chainfill.protocol import (
 from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.runtime.errors import get_first_error
+from chainfill.runtime.heap import Heap
+from chainfill.runtime.huge_pages import disable_huge_pages
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStore
@@ -50,6 +53,9 @@ logger = logging.getLogger(__name__)
 
 GC_THRESHOLD = 20_000
 """With the default, full collections take a fifth of the time of a leader of 1,000 workers."""
+SWITCH_INTERVAL_SECONDS = 0.0005
+"""While a thread plans the copies of a large store, the event loop waits this long after each TLS call."""
+TRIM_INTERVAL_SECONDS = 2.0
 RETRY_SECONDS = 0.2
 RESTART_DELAY_SECONDS = 0.5
 """After a refused write. By then the table shows whether the chain has another leader."""
@@ -240,8 +246,18 @@ class Coordinator:
         asyncio.get_running_loop().call_soon(self._has_changes.set)
 
 
+async def _trim_heap() -> None:
+    """The checkpoints and inventories of a large store leave gaps of tens of megabytes."""
+    heap = Heap()
+    while True:
+        await asyncio.sleep(TRIM_INTERVAL_SECONDS)
+        heap.trim_if_large()
+
+
 async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
     gc.set_threshold(GC_THRESHOLD)
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+    disable_huge_pages()
     async with (
         await open_metadata_store(settings.metadata, must_exist=True) as store,
         start_election_thread(settings.metadata) as thread,
@@ -252,4 +268,5 @@ async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
         with contextlib.closing(LocalPermitSource({})) as permits:
             async with asyncio.TaskGroup() as group:
                 group.create_task(store.monitor_store_id())
+                group.create_task(_trim_heap())
                 await Coordinator(settings, active, store, objects, transport, permits).run(thread)

@@ -61,6 +61,8 @@ STALLED_SPLIT_SECONDS = 10.0
 UNMEASURED_TASK_LIMIT = 4
 FIRST_DISCOVERY_TASK_COUNT = 3
 """Each is `SPAN_GROWTH` times as long as the previous one. One after another, they took a second each."""
+LEASES_PER_SCAN_STEP, SCAN_STEP_SECONDS = 250, 0.04
+"""A pass takes about a millisecond for this many."""
 RECEIPTS_TASK_SCALE = 64
 """A call for receipts returns far fewer logs than a range query, and a task should fill a segment."""
 
@@ -148,6 +150,10 @@ class Scheduler:
             for lease in self.leases.values()
             if lease.definition.version == definition.version and not lease.task.replaces
         )
+
+    def get_scan_interval(self) -> float:
+        """Return the seconds to leave between two passes over all leases. It is 0 in a small cluster."""
+        return len(self.leases) // LEASES_PER_SCAN_STEP * SCAN_STEP_SECONDS
 
     def is_busy(self, record: ManifestEntry) -> bool:
         return record.id in self._replaced_ids or self.repairs.is_pending(record)

@@ -242,7 +242,7 @@ class TaskAssigner:
             )
             if task is None:
                 if is_growth_due and self._permits.has_spare_rate(self.chain.name):
-                    self._growth_time = now
+                    self._growth_time = now + scheduler.get_scan_interval()
                     self._split_for_idle_workers()
                     self._request_splits(scheduler.choose_stalled_tasks(now), is_forced=True)
                 return False

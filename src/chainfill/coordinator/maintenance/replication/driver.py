@@ -46,6 +46,9 @@ GIVE_UP_SECONDS = 60.0
 MIN_ROUND_INTERVAL_SECONDS = 1.0
 PLANNED_OBJECTS_PER_SECOND = 1000
 """A round visits every object, so idle rounds are rarer in a large store."""
+BACKFILL_OBJECTS_PER_SECOND, REPAIR_OBJECTS_PER_SECOND = 10_000, 100_000
+"""The same after a round that has made copies. Such rounds then take a tenth or half of the leader's time."""
+STATUS_REQUESTS_PER_SECOND = 50
 IDLE_SECONDS_PER_CHAIN = 0.5
 """A round asks every node, so idle rounds are also rarer if a coordinator leads many chains."""
 
@@ -85,7 +88,12 @@ class ReplicationDriver:
         with self._watch.add_chain():
             while True:
                 try:
-                    if not await self.run_round():
+                    if await self.run_round():
+                        rate = (
+                            BACKFILL_OBJECTS_PER_SECOND if self._has_backlog() else REPAIR_OBJECTS_PER_SECOND
+                        )
+                        await asyncio.sleep(len(self._catalog.blobs) / rate)
+                    else:
                         await self._wait_for_next_round()
                 except (ObjectStoreError, MetadataUnavailableError) as error:
                     logger.warning("Cannot check the copies of chain %s: %s", self._chain_key, error)
@@ -130,7 +138,8 @@ class ReplicationDriver:
             time.monotonic() + min(seconds, GIVE_UP_SECONDS),
             (self._nodes, report.incarnations),
         )
-        while await self._watch.wait_for_states(MIN_ROUND_INTERVAL_SECONDS) == states:
+        interval = max(MIN_ROUND_INTERVAL_SECONDS, len(self._nodes) / STATUS_REQUESTS_PER_SECOND)
+        while await self._watch.wait_for_states(interval) == states:
             if time.monotonic() >= deadline:
                 return
 
