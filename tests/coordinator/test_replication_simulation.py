@@ -10,6 +10,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from chainfill.coordinator.maintenance.replication import planner
 from chainfill.coordinator.maintenance.replication.planner import ClusterView, ReplicationPlanner
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind, SetPlacements
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
@@ -299,3 +300,10 @@ def test_simulation_detects_a_planted_bug(plant_bug, monkeypatch):
     with pytest.raises(AssertionError, match=r"is lost|was deleted|lacks a durable majority"):
         for seed in SEEDS:
             World(seed).run()
+
+
+def test_copies_converge_when_a_round_may_search_only_two_targets(monkeypatch):
+    monkeypatch.setattr(planner, "MAX_TARGET_SEARCHES", 2)
+    for seed in SEEDS[:20]:
+        print("seed", seed)
+        World(seed).run()

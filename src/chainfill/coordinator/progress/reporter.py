@@ -126,11 +126,11 @@ class ProgressReporter:
             return None
         gap = profile.find_widest_gap()
         # While discovery is on its way there, the logs of other contracts would count as the children's.
-        is_discovering = any(
+        frontier = self._children.coverage.get_frontier(estimator.definition, -1)
+        is_discovering = frontier < gap.stop - len(gap) // 4 - 1 and any(
             lease.task.child_mask and not lease.task.event_mask for lease in self._leases.values()
         )
-        frontier = self._children.coverage.get_frontier(estimator.definition, -1)
-        return None if is_discovering and frontier < gap.stop - len(gap) // 4 - 1 else gap
+        return None if is_discovering else gap
 
     async def _sample_density(self, estimator: BackfillEstimator, gap: range) -> None:
         """Raises `RpcError`. No answer depends on a sample, so it is not checked for completeness."""

@@ -37,7 +37,9 @@ MIN_BACKLOG_BLOCKS = 10_000
 """This many blocks may need far more calls than their task has estimated so far."""
 BACKLOG_SHARE = 0.02
 """Under a rate limit they must also be this share of the chain."""
-HINT_BUCKET_BITS = 10
+MIN_BUCKET_BITS = 10
+MAX_BUCKET_COUNT = 16_384
+"""Each keeps the last status within its blocks. Beyond this many, they are widened."""
 MIN_LARGE_BACKFILL_CALLS = 10_000
 CALLS_PER_SPECULATIVE_TASK = 200
 """A larger backfill may run one task for this many further calls while its rate limit is unknown.
@@ -97,23 +99,29 @@ class Measurements:
         self.finished_count = 0
         self.mean_density = MeanDensity()
         self._density_sum = 0.0
+        self._bucket_bits = MIN_BUCKET_BITS
         self._buckets: list[int] = []
         self._statuses: dict[int, TaskStatus] = {}
 
     def add(self, status: TaskStatus) -> None:
-        bucket = status.next_block >> HINT_BUCKET_BITS
+        bucket = status.next_block >> self._bucket_bits
         if bucket in self._statuses:
             self._density_sum -= self._statuses[bucket].calls_per_block
         else:
             insort(self._buckets, bucket)
         self._statuses[bucket] = status
         self._density_sum += status.calls_per_block
+        while len(self._buckets) > MAX_BUCKET_COUNT:
+            self._bucket_bits += 1
+            self._statuses = {key >> 1: item for key, item in self._statuses.items()}
+            self._buckets = sorted(self._statuses)
+            self._density_sum = sum(item.calls_per_block for item in self._statuses.values())
 
     def estimate_calls(self, block_count: int) -> float:
         return block_count * self._density_sum / max(1, len(self._statuses))
 
     def find_nearest(self, block_number: int) -> TaskStatus | None:
-        bucket = block_number >> HINT_BUCKET_BITS
+        bucket = block_number >> self._bucket_bits
         index = bisect_left(self._buckets, bucket)
         neighbours = self._buckets[max(0, index - 1) : index + 1]
         return self._statuses[min(neighbours, key=lambda entry: abs(entry - bucket))] if neighbours else None
