@@ -33,10 +33,10 @@ from chainfill.query.filters import build_event_filter
 from chainfill.query.holders import lookup_client
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.holders.shard_placement import ALL_INDEX_SHARDS, list_shard_holders
 from chainfill.query.positions import ScanRange
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.shard_index.builder import IndexBuilder, NodeIndexes
-from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS, list_shard_holders
 from chainfill.query.warm_up import warm_up
 from chainfill.runtime.heap import Heap
 from chainfill.settings import DirectoryLocation, ProcessSettings

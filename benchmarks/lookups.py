@@ -30,10 +30,10 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import build_event_filter
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.holders.shard_placement import ALL_INDEX_SHARDS
 from chainfill.query.positions import ScanRange
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.shard_index.builder import IndexBuilder, NodeIndexes
-from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS
 from chainfill.query.warm_up import warm_up
 from chainfill.settings import DirectoryLocation, ObjectStoreLocation
 from chainfill.storage import BlobStore, SegmentWriter

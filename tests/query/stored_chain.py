@@ -21,9 +21,9 @@ from chainfill.model.config import parse_config
 from chainfill.model.logs import LogBatch
 from chainfill.query.event_counter import EventCounter
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.holders.shard_placement import ALL_INDEX_SHARDS
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.shard_index.builder import IndexBuilder, NodeIndexes
-from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex

@@ -23,13 +23,13 @@ from chainfill.model.logs.block_timestamps import BlockTimestamps
 from chainfill.query.errors import IncompleteRangeError, MissingTimestampsError
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.holders.shard_placement import ALL_INDEX_SHARDS
 from chainfill.query.planning import candidate_sources
 from chainfill.query.positions import ScanRange, get_block_end, get_block_start
 from chainfill.query.scan import scanner as scan
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.segments import segment_reads
 from chainfill.query.shard_index import builder
-from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.storage.reader import SegmentReader, is_segment
 from chainfill.storage.shard_index.manifest import MANIFEST_NAME

@@ -20,12 +20,12 @@ from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import Config
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.holders.shard_placement import ALL_INDEX_SHARDS, list_shard_holders
 from chainfill.query.key_runs.builder import NodeRuns, RunBuilder
 from chainfill.query.key_runs.extents import get_runs_root
 from chainfill.query.key_runs.jobs import assign_shards
 from chainfill.query.shard_index.builder import NodeIndexes, maintain_index
 from chainfill.query.shard_index.local_indexes import get_chain_directory, get_indexes_root
-from chainfill.query.shard_index.placement import ALL_INDEX_SHARDS, list_shard_holders
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import DirectoryLocation, ProcessSettings, ReplicatedLocation
 from chainfill.storage import BlobStore

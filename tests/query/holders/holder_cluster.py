@@ -10,10 +10,10 @@ import msgspec
 from chainfill.query.bulk.reader import TaskRunner
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
+from chainfill.query.holders.shard_placement import list_shard_holders
 from chainfill.query.readers.reader_client import ReaderClient
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.shard_index.builder import NodeIndexes
-from chainfill.query.shard_index.placement import list_shard_holders
 from chainfill.storage import BlobStore
 from chainfill.storage.object_store.factory import open_object_store
 from chainfill.storage.reader import SegmentReader

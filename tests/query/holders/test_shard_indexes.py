@@ -14,9 +14,9 @@ from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.query.filters import build_event_filter
 from chainfill.query.holders.lookup_messages import IndexReply, LookupReply
 from chainfill.query.holders.scatter import HedgeDelay
+from chainfill.query.holders.shard_placement import list_shard_holders
 from chainfill.query.positions import ScanRange
 from chainfill.query.shard_index import builder, lookups
-from chainfill.query.shard_index.placement import list_shard_holders
 from chainfill.storage.format.index_keys import INDEX_SHARD_COUNT, INDEX_SHARD_SHIFT, Clause
 from chainfill.storage.format.segment_index import GROUP_BITS, SegmentIndex, mark_row_groups
 from chainfill.storage.shard_index import runs

@@ -12,7 +12,7 @@ from operator import attrgetter
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
-from chainfill.query.shard_index.placement import list_shard_holders
+from chainfill.query.holders.shard_placement import list_shard_holders
 from chainfill.settings import ProcessSettings, ReplicatedLocation, S3Location
 from chainfill.storage import ObjectStore
 

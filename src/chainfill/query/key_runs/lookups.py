@@ -20,7 +20,7 @@ from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.holders.scatter import HolderError
 from chainfill.query.key_runs.extents import Extent, encode_extents, list_extents
 from chainfill.query.key_runs.local_runs import LocalRuns
-from chainfill.query.planning.catalog import find_overlap
+from chainfill.query.segments.catalog import find_overlap
 from chainfill.storage import BlobStore
 from chainfill.storage.key_runs.layout import SHARD_SHIFT, RunInfo
 from chainfill.storage.key_runs.runs import MemoryRun

@@ -4,9 +4,9 @@ import math
 from collections.abc import Iterator, Sequence
 from itertools import chain
 
-from chainfill.query.planning.catalog import SegmentList, find_overlap
-from chainfill.query.planning.spans import Candidate, InlineSpan
 from chainfill.query.positions import ScanRange
+from chainfill.query.segments.catalog import SegmentList, find_overlap
+from chainfill.query.segments.spans import Candidate, InlineSpan
 from chainfill.query.shard_index.lookups import PartitionSearcher
 from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.reader import SegmentReader

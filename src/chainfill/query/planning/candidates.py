@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.query.planning.candidate_sources import InlineCandidates, SegmentCandidates
-from chainfill.query.planning.catalog import PartitionCatalog
-from chainfill.query.planning.spans import Candidate, get_logs
 from chainfill.query.positions import Position, ScanRange
+from chainfill.query.segments.catalog import PartitionCatalog
 from chainfill.query.segments.segment_reads import SegmentRead, estimate_rows_per_group
+from chainfill.query.segments.spans import Candidate, get_logs
 from chainfill.query.shard_index.lookups import PartitionSearcher
 from chainfill.storage.format.index_keys import Clause
 from chainfill.storage.reader import SegmentReader

@@ -12,10 +12,10 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter, remove_addresses
-from chainfill.query.planning.catalog import find_overlap
 from chainfill.query.positions import Position, ScanRange, get_position
 from chainfill.query.readers.frames import Buffer
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.segments.catalog import find_overlap
 from chainfill.query.transactions.scans import scan_events
 from chainfill.storage.reader import is_segment
 from chainfill.storage.timestamp_reader import list_time_bounds

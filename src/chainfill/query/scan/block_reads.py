@@ -6,14 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
-from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
-from chainfill.query.planning.spans import get_logs
+from chainfill.query.segments.catalog import PartitionCatalog, find_overlap
 from chainfill.query.segments.segment_reads import (
     MAX_BATCH_DATA_BYTES,
     MAX_PREFETCHED_ROW_GROUPS,
     ROW_GROUPS_PER_CALL,
 )
 from chainfill.query.segments.source_map import SourceMap
+from chainfill.query.segments.spans import get_logs
 from chainfill.storage.format.decoder import RowDecoder
 from chainfill.storage.format.layout import MAX_ROW_GROUP_ROWS
 from chainfill.storage.reader import Segment, SegmentReader

@@ -8,7 +8,6 @@ from chainfill.query.filters import EventFilter
 from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.key_runs.lookups import PartitionRuns
 from chainfill.query.planning.candidates import CandidateStream
-from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.positions import (
     Position,
     ScanRange,
@@ -19,6 +18,7 @@ from chainfill.query.positions import (
     get_range_end,
     merge_logs,
 )
+from chainfill.query.segments.catalog import PartitionCatalog
 from chainfill.query.segments.row_filter import filter_logs
 from chainfill.query.segments.segment_reads import ReadResult, RowQuery, encode_row_filter
 from chainfill.query.segments.source_map import SourceMap

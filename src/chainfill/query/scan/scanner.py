@@ -23,7 +23,6 @@ from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.key_runs.lookups import KeyLookups, PartitionRuns
 from chainfill.query.planning.candidates import CandidateStream
-from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.positions import (
     Position,
     ScanRange,
@@ -44,6 +43,7 @@ from chainfill.query.scan.timestamps import (
     fill_timestamps,
     narrow_by_time,
 )
+from chainfill.query.segments.catalog import PartitionCatalog
 from chainfill.query.segments.segment_reads import SegmentRead
 from chainfill.query.segments.source_map import SourceMap
 from chainfill.query.shard_index.lookups import IndexLookups, PartitionSearcher

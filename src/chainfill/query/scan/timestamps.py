@@ -11,8 +11,8 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.logs.block_timestamps import MAX_TIMESTAMP, UNKNOWN_TIMESTAMP
 from chainfill.query.errors import IncompleteRangeError, MissingTimestampsError
 from chainfill.query.filters import EventFilter
-from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.positions import ScanRange
+from chainfill.query.segments.catalog import PartitionCatalog
 from chainfill.storage.timestamp_reader import TimestampReader, span_ranges
 
 _UNKNOWN_BYTES = np.int64(UNKNOWN_TIMESTAMP).tobytes()

@@ -18,7 +18,7 @@ import xxhash
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.query.holders.lookup_client import LookupClient
-from chainfill.query.planning.catalog import PartitionCatalog
+from chainfill.query.segments.catalog import PartitionCatalog
 from chainfill.query.shard_index.local_indexes import delete_damaged_run, get_chain_directory
 from chainfill.query.shard_index.lookups import compute_partition_id
 from chainfill.runtime.fairness.errors import OverloadedError

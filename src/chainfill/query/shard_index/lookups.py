@@ -10,7 +10,7 @@ import xxhash
 from chainfill.metastore.snapshot import PartitionKey
 from chainfill.query.holders.directory import Holder, HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
-from chainfill.query.planning.catalog import SegmentList
+from chainfill.query.segments.catalog import SegmentList
 from chainfill.query.shard_index.local_indexes import LocalIndexes
 from chainfill.storage import BlobStore
 from chainfill.storage.blob_store import gather_or_cancel

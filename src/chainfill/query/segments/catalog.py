@@ -9,7 +9,7 @@ from operator import attrgetter
 import numpy as np
 
 from chainfill.metastore.manifest import ManifestEntry
-from chainfill.query.planning.spans import InlineSpan, SegmentSpan, Span, ends_span
+from chainfill.query.segments.spans import InlineSpan, SegmentSpan, Span, ends_span
 from chainfill.storage.reader import is_segment
 from chainfill.storage.shard_index.manifest import sum_digests
 
