@@ -30,7 +30,6 @@ from chainfill.testbed.warm_up import compile_kernels
 
 REORG_DEPTH = 4
 REORG_COUNT = 20
-FAILOVER_COUNT = 3
 REQUEST_COUNT = 200
 
 
@@ -40,6 +39,7 @@ def parse_options():
     add("--children", type=int, default=2_000_000)
     add("--mode", choices=["run", "cluster"], default="run")
     add("--workers", type=int, default=3)
+    add("--kills", type=int, default=3, help="of the leader, and of the API processes")
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
     add("--set", action="append", default=[], metavar="KEY=JSON", help="simulator setting")
     add("--executable", type=Path, help="the `chainfill` command to time; default: that of this checkout")
@@ -136,7 +136,7 @@ def wait_for_head(indexer, chain, child_count, node_index=0):
     return time.perf_counter()
 
 
-def measure_restarts(indexer, chain, count_children):
+def measure_restarts(indexer, chain, count_children, kill_count):
     """Each time is from the kill until a new block and all children are served."""
 
     def list_leaders():
@@ -149,7 +149,7 @@ def measure_restarts(indexer, chain, count_children):
     }
     for name, list_targets in targets.items():
         seconds = []
-        for _ in range(FAILOVER_COUNT):
+        for _ in range(kill_count):
             time.sleep(12)  # The standby has loaded its children, and the supervisor's backoff has ended.
             start_time = time.perf_counter()
             for entry in list_targets():
@@ -176,7 +176,9 @@ def run_benchmark(options, directory):
     }
     arguments = [f"--set={setting}" for setting in options.set]
     with (
-        Simulator(directory, "small", settings, seed=options.seed, arguments=arguments) as simulator,
+        Simulator(
+            directory, "small", settings, seed=options.seed, node_count=options.workers, arguments=arguments
+        ) as simulator,
         Indexer(
             simulator.config_path,
             directory,
@@ -207,10 +209,11 @@ def run_benchmark(options, directory):
             print_row("peak private MiB", dict(peaks))
             measure_requests(indexer, chain, block_count)
             measure_reorgs(indexer, chain, count_children)
-            measure_restarts(indexer, chain, count_children)
+            measure_restarts(indexer, chain, count_children, options.kills)
         print_row("the same, after restarts", dict(peaks))
         last_block = indexer.wait_for_paused_head(chain)["watermark"]
-        print_row("digest", f"exact: {verify_blocks(indexer.get_clients(), chain, last_block, 3)} events")
+        event_count = verify_blocks(indexer.get_clients(), chain, last_block, options.workers)
+        print_row("digest", f"exact: {event_count} events")
 
 
 def main():
