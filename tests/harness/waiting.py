@@ -17,6 +17,14 @@ async def wait_until_async(condition, description="", timeout=60):
         await asyncio.sleep(0.02)
 
 
+async def wait_during_task(task, condition, interval=0.01):
+    """Return the first truthy result of `condition`, which must come before `task` ends."""
+    while not (result := condition()):
+        assert not task.done(), f"the task has ended first: {task}"
+        await asyncio.sleep(interval)
+    return result
+
+
 def signal_calls(monkeypatch, owner, name):
     """Return an event that is set whenever the coroutine function `name` of `owner` is called."""
     was_called, function = asyncio.Event(), getattr(owner, name)

@@ -14,6 +14,7 @@ from chainfill.simulator.digest import Digest, digest_logs
 from chainfill.simulator.profiles import DIALECT_PROFILES, FAULT_PROFILES
 from chainfill.testbed.http import request_json
 from tests.harness.head_reader import fetch_head_logs
+from tests.harness.waiting import wait_during_task
 from tests.ingest.fetch_driver import open_driver
 
 LARGE_BLOCK = 7_777
@@ -141,8 +142,9 @@ async def test_a_range_that_hangs_does_not_hold_up_the_others(provider):
     provider.configure(stalls=[{"first_block": 100, "last_block": 100, "seconds": 600}])
     async with provider.open_driver() as driver:
         hanging = asyncio.create_task(driver.backfill(0, 999))
-        while provider.control.get("counters")["stalled_requests"] < 3:
-            await asyncio.sleep(0.1)
+        await wait_during_task(
+            hanging, lambda: provider.control.get("counters")["stalled_requests"] >= 3, 0.1
+        )
         driver.check_digest(await driver.backfill(2_000), 2_000)
         assert driver.permits.describe_endpoints("sim")[0].is_healthy
         assert not hanging.done()
@@ -315,9 +317,11 @@ async def test_a_stalled_task_gives_its_memory_to_one_that_waits(provider, monke
     async with provider.open_driver() as driver:
         budget = driver.merge_budget = MergeBudget(100)
         stalled = asyncio.create_task(driver.backfill(8_000, task_blocks=20_000))
-        while not (provider.control.get("counters")["stalled_requests"] and budget.free_bytes < 100):
-            assert not stalled.done()
-            await asyncio.sleep(0.1)
+        await wait_during_task(
+            stalled,
+            lambda: provider.control.get("counters")["stalled_requests"] and budget.free_bytes < 100,
+            0.1,
+        )
 
         driver.check_digest(await driver.backfill(16_000, task_blocks=20_000), 16_000)
 
@@ -342,9 +346,7 @@ async def test_a_task_gives_its_memory_to_a_lower_one_although_it_advances(provi
                 monkeypatch.setattr("chainfill.ingest.sources.get_logs.range_fetcher.STALL_TIMEOUT", 60.0)
                 lower_fetcher = driver.create_fetcher(8_000, 13_999)
                 lower = asyncio.create_task(driver.digest_task(lower_fetcher, 8_000))
-                while not budget.has_waiters:
-                    assert not lower.done()
-                    await asyncio.sleep(0.1)
+                await wait_during_task(lower, lambda: budget.has_waiters, 0.1)
                 await asyncio.sleep(0.5)
             has_given_way |= lower is not None and lower.done()
 

@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from tests.harness.waiting import wait_during_task
 from tests.ingest.fake_backfill import (
     HEAD_BLOCK,
     MAX_ADMISSION_CALLS,
@@ -71,9 +72,9 @@ async def test_a_node_that_starts_syncing_again_is_waited_for(other_count):
         assert await fetch_keys(client, 0, 19_999) == provider.list_keys(0, 19_999)
         provider.head_block = 25_050
         task = asyncio.create_task(fetch_keys(client, 20_000, 39_999))
-        while permits.describe_endpoints("test")[0].limits.lowest_head > 30_000:
-            assert not task.done()
-            await asyncio.sleep(0.01)
+        await wait_during_task(
+            task, lambda: permits.describe_endpoints("test")[0].limits.lowest_head <= 30_000
+        )
         provider.head_block = 2 * HEAD_BLOCK
         assert await task == provider.list_keys(20_000, 39_999)
 
@@ -86,9 +87,9 @@ async def test_a_few_witness_logs_do_not_prove_the_blocks_after_them():
         assert await fetch_keys(client, 0, 19_999) == provider.list_keys(0, 19_999)
         provider.head_block = 25_089
         task = asyncio.create_task(fetch_keys(client, 20_000, 25_999))
-        while permits.describe_endpoints("test")[0].limits.lowest_head > 30_000:
-            assert not task.done()
-            await asyncio.sleep(0.01)
+        await wait_during_task(
+            task, lambda: permits.describe_endpoints("test")[0].limits.lowest_head <= 30_000
+        )
         provider.head_block = 2 * HEAD_BLOCK
         assert await task == provider.list_keys(20_000, 25_999)
 

@@ -14,6 +14,7 @@ from chainfill.rpc.endpoints.outcomes import Dimension
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.log_filter import LogFilter, build_head_filter, pack_addresses
 from tests.harness.head_reader import fetch_head_logs
+from tests.harness.waiting import wait_during_task
 from tests.ingest.fake_backfill import (
     HEAD_BLOCK,
     check_backfill,
@@ -101,9 +102,7 @@ async def test_a_node_that_starts_syncing_again_is_waited_for():
 async def wait_for_stall_reason(client, permits):
     task = asyncio.create_task(fetch_keys(client, 0, HEAD_BLOCK))
     async with asyncio.timeout(60):
-        while (reason := permits.get_stall_reason("test")) is None:
-            assert not task.done()
-            await asyncio.sleep(0.05)
+        reason = await wait_during_task(task, lambda: permits.get_stall_reason("test"), 0.05)
     return task, reason
 
 

@@ -27,6 +27,7 @@ from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.settings import S3Location
 from chainfill.storage import ObjectStoreError
 from chainfill.storage_node.bucket_holders import update_membership
+from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import build_batch, format_hex
 from tests.query.bulk.test_parallel_scan import LogIndexEncoder
 from tests.query.holders.holder_cluster import HolderCluster, ScanServer
@@ -171,10 +172,8 @@ async def test_paused_holder_gets_no_further_lookup_until_it_answers(cluster, ch
     assert holder.is_failing
 
     server.is_running.set()
-    while holder.is_failing:
-        await asyncio.sleep(0.01)
-    while cluster.holders.list_holders(first_blob)[0] is not holder:
-        await asyncio.sleep(0.01)
+    await wait_until_async(lambda: not holder.is_failing, "the response to a probe")
+    await wait_until_async(lambda: cluster.holders.list_holders(first_blob)[0] is holder, "its first rank")
 
 
 @pytest.mark.slow
