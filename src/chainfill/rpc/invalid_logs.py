@@ -87,11 +87,22 @@ def omit_colliding_logs(batches: Sequence[LogBatch]) -> list[LogBatch]:
     for logs in batches:
         is_omitted = np.isin(logs.block_number, blocks) & (logs.log_index == MAX_LOG_INDEX)
         for row in np.flatnonzero(is_omitted).tolist():
-            first_topic = b"".join(logs.get_topics(row)[:1])
-            log = InvalidLog("logIndex", logs.block_number.item(row), bytes(logs.address[row]), first_topic)
-            is_omitted[row] = _try_omit_log(log, scope.sources, scope)
+            is_omitted[row] = _try_omit_log(_describe_row(logs, row, "logIndex"), scope.sources, scope)
         kept_batches.append(logs.take(~is_omitted))
     return kept_batches
+
+
+def try_ignore_logs(logs: LogBatch) -> bool:
+    """Return whether the active scope needs none of `logs`, whose data is in doubt. It tracks them."""
+    scope = _active_scope.get()
+    return scope is not None and all(
+        _try_omit_log(_describe_row(logs, row, "data"), scope.sources, scope) for row in range(len(logs))
+    )
+
+
+def _describe_row(logs: LogBatch, row: int, key: str) -> InvalidLog:
+    first_topic = b"".join(logs.get_topics(row)[:1])
+    return InvalidLog(key, logs.block_number.item(row), bytes(logs.address[row]), first_topic)
 
 
 def _try_omit_log(log: InvalidLog, sources: Sequence[Source], scope: InvalidLogScope | None) -> bool:

@@ -1,6 +1,6 @@
 """Several faults at once, with which runs of the provider campaign have stalled or taken 372,000 calls."""
 
-from tests.scenarios.chain import Chain, Scattered
+from tests.scenarios.chain import Chain, Scattered, format_block_hash
 from tests.scenarios.faults import (
     Alter,
     Backend,
@@ -16,9 +16,16 @@ from tests.scenarios.faults import (
     cap_range,
     cap_silently,
 )
-from tests.scenarios.scenario import EXACT, WITH_ROOT, Scenario
+from tests.scenarios.scenario import EXACT, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
+from tests.scenarios.table.common import set_parent_hash
 
 RESULT_CAP_ERROR = Error("query returned more than 10000 results", -32_005)
+ONE_ADDRESS = Reply(Error("too many addresses"), Route.LOGS, lambda call: len(call.addresses) > 1)
+"""It makes a scan by topics the cheapest plan."""
+
+
+def is_rare_unrelated_log(log, _):
+    return log.address.endswith("d0d0") and log.row % 20 == 0
 
 
 def cut_start(logs, call):
@@ -51,13 +58,29 @@ ROWS = [
         "malformed_logs_of_other_contracts_in_a_repeated_scan",
         [
             cap_range(100),
-            Reply(Error("too many addresses"), Route.LOGS, lambda call: len(call.addresses) > 1),
-            Alter(lambda log, _: log.address.endswith("d0d0") and log.row % 20 == 0, {"data": "0x1"}),
+            ONE_ADDRESS,
+            Alter(is_rare_unrelated_log, {"data": "0x1"}),
             Delay(0.5, Route.RANGE),
         ],
         Chain(3_000, own=Scattered(3), child=Scattered(3), has_other_topics=False),
         2_000,
         timeout_seconds=60,
+    ),
+    Scenario(
+        "unrelated_logs_are_altered_on_one_of_two_endpoints",
+        EXACT,
+        [cap_range(100), ONE_ADDRESS, Alter(is_rare_unrelated_log, {"data": None}, Route.DATA)],
+        Chain(2_000, own=Scattered(3), child=Scattered(3), has_other_topics=False),
+        other_endpoints=[Endpoint(cap_range(100), ONE_ADDRESS)],
+        variants=WITHOUT_ROOT,
+        timeout_seconds=30,
+    ),
+    build_row(
+        "late_first_block_and_an_unlinked_parent_near_a_skipped_number",
+        [set_parent_hash(1_250, format_block_hash(2**40))],
+        Chain(1_300, first_block=700, skipped={1_200}),
+        2_000,
+        timeout_seconds=30,
     ),
     build_row(
         "one_topic_for_each_filter_and_empty_responses",

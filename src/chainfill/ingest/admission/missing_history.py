@@ -66,7 +66,9 @@ async def find_first_header(reader: WitnessReader, blocks: range) -> FirstHeader
     if not await has_header(first_block := blocks[-1] - max_run):
         raise client.build_error(f"it does not serve the header of block {first_block}")
     if max_run:
-        return FirstHeader(await bisect_boundary(first_block, number, has_header) + max_run)
+        first_block = await bisect_boundary(first_block, number, has_header) + max_run
+        parent = await resolve_header(reader, range(first_block - 1, first_block + 2))
+        return FirstHeader(first_block, starts_chain=parent is not None and parent.hash == ZERO_HASH)
     # A lagging backend can make the bisection end too high, so only the block below its result decides.
     while first_block > number:
         first_block = await bisect_boundary(first_block, number, has_header)

@@ -22,6 +22,7 @@ from chainfill.rpc.endpoints.observations import Omission
 from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS_AFTER_OMISSION
 from chainfill.rpc.endpoints.permits import CallPurpose, EndpointLimits
 from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.invalid_logs import try_ignore_logs
 from chainfill.rpc.log_comparison import find_renumbered, match_logs
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import sort_logs
@@ -140,6 +141,8 @@ class CrossCheck:
             async with asyncio.timeout(SETTLEMENT_TIMEOUT_SECONDS):
                 settled = await self._settle_block(number, served, other)
             if isinstance(settled, Undecided):
+                if _differ_in_unneeded_logs(served.logs, other.logs):
+                    continue
                 self._is_undecided = True
                 self._client.report(query.endpoint_index, Omission())
                 raise UndecidedBlockError(f"block {number} differs on another endpoint: {settled.reason}")
@@ -178,6 +181,11 @@ class CrossCheck:
         client = self._client.select_endpoint(endpoint_index, priority)
         client.purpose = CallPurpose.ADMISSION
         return client
+
+
+def _differ_in_unneeded_logs(logs: LogBatch, other: LogBatch) -> bool:
+    """A scan also returns the logs of unrelated contracts."""
+    return all(try_ignore_logs(subtract_shown_logs(*pair)) for pair in ((logs, other), (other, logs)))
 
 
 def _iterate_distinct_ranges(queries: Sequence[ServedQuery], blocks: range) -> Iterator[range]:
