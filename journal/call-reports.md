@@ -7,7 +7,7 @@ without `omission_count`, `lowest_reference_log` with and without a permit.
 | Option | Result |
 |---|---|
 | One message type for each fact | Not built. A truncation and its contradiction would be two messages, and the pool could grant a permit between them |
-| Three reports, of which one has a tuple of observations | Chosen. `ExchangeReport` has 25 fields, `ProbeReport` 5 and `ObservationReport` 3; `Observation` is a union of 21 types |
+| Three reports, of which one has a tuple of observations | Chosen. `ExchangeReport` has 26 fields, `ProbeReport` 5 and `ObservationReport` 3; `Observation` is a union of 21 types |
 
 `ExchangeReport` stays flat, since several callers overwrite its fields while the exchange lasts. The protocol version rose with the messages.
 
