@@ -1,12 +1,20 @@
 """A leader hands over only to a peer that is much faster, and a chain does not go round."""
 
 import math
+from types import SimpleNamespace
 
 import pytest
 
 from chainfill.coordinator.leadership.handover import HandoverPolicy, HeadFreshness, list_faster_peers
+from chainfill.metastore.backends.etcd.client import EtcdCallError
+from chainfill.metastore.backends.etcd.messages import StatusRequest
 from chainfill.metastore.manifest import ReportHead
-from chainfill.supervisor.etcd_handover import MemberSpeed, choose_successor, estimate_round_trips
+from chainfill.supervisor.etcd_handover import (
+    MemberSpeed,
+    choose_successor,
+    estimate_round_trips,
+    transfer_leadership,
+)
 
 FAST, SLOW, FAILED = (0.07, 0.06, 0.08), (0.5, 0.9, 0.4), (math.inf,) * 3
 
@@ -96,3 +104,22 @@ def test_head_is_stale_when_readers_would_refuse_it(report_interval, lag, has_ba
         report = ReportHead(now, now, now) if now % report_interval == 0 else report
         results.append(freshness.observe_chain(now, report, now - lag, lambda: not has_backlog, now))
     assert any(results[10:]) == is_stale
+
+
+@pytest.mark.parametrize(
+    ("outcomes", "expected"),
+    [(["moved"], True), (["aborted", "moved"], True), (["moved late"], True), (["aborted"] * 3, False)],
+)
+async def test_aborted_raft_transfer_is_repeated_only_while_the_member_leads(outcomes, expected):
+    remaining, status = list(outcomes), SimpleNamespace(leader_id=1, header=SimpleNamespace(member_id=1))
+
+    async def call_member(url, request, _timeout):
+        if isinstance(request, StatusRequest):
+            return status
+        status.leader_id = 1 if (outcome := remaining.pop(0)) == "aborted" else 2
+        if outcome != "moved":
+            raise EtcdCallError(url, "no reply")
+        return None
+
+    assert await transfer_leadership(SimpleNamespace(call=call_member), "url", 2) is expected
+    assert not remaining

@@ -48,6 +48,9 @@ MAX_PAUSE_SECONDS = 8.0
 """After comparisons that have found no successor."""
 MIN_BACKOFF_SECONDS = 20.0
 MAX_BACKOFF_SECONDS = 1800.0
+TRANSFER_ATTEMPT_COUNT = 3
+TRANSFER_TIMEOUT_SECONDS = 1.0
+"""Raft gives a transfer up after one election timeout, but the call would wait for its own."""
 
 _FSYNC_PATTERN = re.compile(rb"^etcd_disk_wal_fsync_duration_seconds_(?:sum|count) (\S+)", re.MULTILINE)
 
@@ -76,6 +79,18 @@ def estimate_round_trips(local: Sequence[float], peers: Sequence[Sequence[float]
         for _, median, quartile in map(statistics.quantiles, peers)
     ]
     return local_median + sorted(seconds)[get_quorum(len(peers) + 1) - 2]
+
+
+async def transfer_leadership(client: EtcdClient, url: str, member_id: int) -> bool:
+    """Return whether the member at `url` no longer leads. Its slow link can make an attempt time out."""
+    for _ in range(TRANSFER_ATTEMPT_COUNT):
+        with contextlib.suppress(EtcdCallError):
+            await client.call(url, MoveLeaderRequest(uint(member_id)), TRANSFER_TIMEOUT_SECONDS)
+            return True
+        status = await client.call(url, StatusRequest(), CALL_TIMEOUT_SECONDS)
+        if status.leader_id != status.header.member_id:
+            return True
+    return False
 
 
 class RaftHandover:
@@ -140,9 +155,9 @@ class RaftHandover:
             "etcd on %s takes %.0f ms for a commit, and on %s %.0f ms; moving the Raft leadership",
             self._name, 1000 * own.commit_seconds, name, 1000 * speed.commit_seconds,
         )  # fmt: skip
-        await self._client.call(
-            self._local_url, MoveLeaderRequest(uint(speed.member_id)), CALL_TIMEOUT_SECONDS
-        )
+        if not await transfer_leadership(self._client, self._local_url, speed.member_id):
+            logger.warning("The Raft leadership has not moved to %s", name)
+            return
         # A link may be slow only because its member leads, and then the leadership would go round.
         is_repeated = time.monotonic() - self._handover_time < 3 * self._backoff_seconds
         self._backoff_seconds = (
