@@ -56,8 +56,9 @@ def test_head_records_are_merged_although_inline_blobs_and_objects_alternate():
 def test_sweep_merges_the_short_runs_that_records_of_workers_have_ended(kinds, expected):
     _, planner = create_planner(records := create_records(kinds))
     assert planner.plan_merge(False, 0) is None
-    assert planner.plan_merge(True, SWEEP_INTERVAL_SECONDS) is None
     assert planner.plan_merge(False, SWEEP_INTERVAL_SECONDS) == records[expected]
+    # With frequent handovers the workers never rest. Only a backfill's own objects wait for that.
+    assert planner.plan_merge(True, SWEEP_INTERVAL_SECONDS) == (records[expected] if HEAD in kinds else None)
 
 
 def test_sweep_leaves_the_run_that_the_head_still_extends():

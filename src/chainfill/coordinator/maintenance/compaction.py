@@ -43,8 +43,8 @@ class MergePlanner:
         self._first_open_blocks: dict[PartitionKey, int] = {}
 
     def plan_merge(self, is_backfilling: bool, now: float) -> list[ManifestEntry] | None:
-        """During a backfill only inline and head records are merged: rewriting objects would slow it down."""
-        state, is_sweep = self._state, now >= self._sweep_time and not is_backfilling
+        """Rewriting objects would slow a backfill down, so it gets only runs with inline or head records."""
+        state, is_sweep = self._state, now >= self._sweep_time
         if (base_block := state.backfill_end_block) is None:
             return None
         is_rolled_back = max(self._first_open_blocks.values(), default=0) > base_block + 1
@@ -71,13 +71,15 @@ class MergePlanner:
                 return _Group.UNFINALIZED if merges_unfinalized and not _has_object(record) else None
             if _is_inline_or_from_head(record) and record.last_block > last_object_block:
                 return _Group.INLINE
-            return None if is_backfilling else _Group.OBJECTS
+            return None if is_backfilling and not is_sweep else _Group.OBJECTS
 
         for records in partitions.values():
             last_object = next(_iterate_objects_backwards(records), None) if is_sweep else None
             last_block = last_object.last_block if last_object else -1
             for group, run in _split_runs(records, partial(get_group, last_object_block=last_block)):
-                if merged := _select_objects(run) if group is _Group.OBJECTS else run * _is_long_run(run):
+                if group is not _Group.OBJECTS and _is_long_run(run):
+                    return run
+                if group is _Group.OBJECTS and (merged := _select_objects(run, is_backfilling)):
                     return merged
         if not (is_backfilling or has_busy_record):
             self._first_open_blocks = {
@@ -123,11 +125,11 @@ def _is_long_run(run: list[ManifestEntry]) -> bool:
     return len(run) >= MIN_INLINE_COUNT or (len(run) > 1 and is_large)
 
 
-def _select_objects(run: list[ManifestEntry]) -> list[ManifestEntry]:
+def _select_objects(run: list[ManifestEntry], is_backfilling: bool) -> list[ManifestEntry]:
     """In a sweep, `run` may have head records. Those are merged however few they are."""
-    if len(merged := _drop_dominant_records(run)) >= MIN_OBJECT_COUNT:
-        return merged
     indexes = [index for index, record in enumerate(run) if record.has_block_counts]
+    if (indexes or not is_backfilling) and len(merged := _drop_dominant_records(run)) >= MIN_OBJECT_COUNT:
+        return merged
     return run[indexes[0] : indexes[-1] + 1] if indexes else []
 
 
