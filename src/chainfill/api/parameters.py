@@ -21,6 +21,7 @@ from chainfill.query.selection import Selection
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, Anchor, BlockTag, RangeRequest
 from chainfill.query.sql.messages import WideIntegers
 from chainfill.query.transactions.senders import SENDER_PARAMETER, add_senders
+from chainfill.storage.cache.lru import LruCache
 
 DEFAULT_LIMIT = 100
 MAX_LIMIT = 10_000
@@ -29,6 +30,11 @@ MAX_UNIX_TIME = 2**40
 MAX_BRANCH_EPOCH = 2**48
 ARGUMENT_PREFIX = "args."
 BLOCK_TAGS: tuple[BlockTag, ...] = get_args(BlockTag)
+FILTER_CACHE_BYTES = 16 << 20
+FILTER_BYTES_PER_CHARACTER = 64
+
+_event_filters: LruCache[EventFilter] = LruCache(FILTER_CACHE_BYTES)
+"""By the `id` of its definition, which a filter keeps alive, and by `filter_key`."""
 
 
 @dataclass(frozen=True)
@@ -239,12 +245,18 @@ class Query:
         }
 
     def select_events(self) -> Selection[EventFilter]:
-        filters = self._get_shared_filters()
+        filters, filter_key = self._get_shared_filters(), self.filter_key
         events, hashes = self.get_values("event"), self.get_values("transaction_hash")
 
         def build_filter(definition: ChainDefinition) -> EventFilter:
-            event_filter = build_event_filter(definition, events=events, transaction_hashes=hashes, **filters)
-            return add_senders(event_filter, self.get_values(SENDER_PARAMETER))
+            if (event_filter := _event_filters.get(key := (id(definition), filter_key))) is None:
+                event_filter = build_event_filter(
+                    definition, events=events, transaction_hashes=hashes, **filters
+                )
+                event_filter = add_senders(event_filter, self.get_values(SENDER_PARAMETER))
+                if not hashes:
+                    _event_filters.put(key, event_filter, FILTER_BYTES_PER_CHARACTER * len(filter_key))
+            return event_filter
 
         return Selection(build_filter, filters["sources"], filters["addresses"])
 

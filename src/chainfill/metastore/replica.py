@@ -48,6 +48,8 @@ class ChainReplica:
         self.chain_key = chain_key
         self._reads: deque[tuple[float, int]] = deque(maxlen=4096)
         """(start time, last sequence number seen) of recent reads, one per sequence number."""
+        self._missing_times: dict[int, float] = {}
+        """By sequence number, the start time of the last of `_reads` that did not see it."""
         self._change = asyncio.Event()
         self._seen_versions: set[str] = set()
         self._batched_reads = get_batched_reads(store)
@@ -108,6 +110,7 @@ class ChainReplica:
             # A read that a failover has delayed ends after later ones.
             start_time = max(start_time, self._reads.pop()[0])
         self._reads.append((start_time, self.state.sequence))
+        self._missing_times.clear()
         if self.state.sequence > previous_sequence:
             self._seen_versions.update(definition.version for definition in self.state.query_definitions[-1:])
             self._change.set()
@@ -142,6 +145,7 @@ class ChainReplica:
     def _discard_state(self) -> None:
         self.state = ChainState()
         self._reads.clear()
+        self._missing_times.clear()
 
     async def wait_for_change(self, timeout: float) -> None:
         """Return after the next log entry is applied, or after `timeout` seconds."""
@@ -159,11 +163,14 @@ class ChainReplica:
 
     def get_report_age(self, report: ReportHead | None) -> float:
         """Return an upper bound on the seconds since the poll behind `report` started."""
-        if report is not None:
-            for start_time, sequence in reversed(self._reads):
-                if sequence < report.after_sequence:
-                    return read_boot_clock() - start_time
-        return float("inf")
+        if report is None:
+            return float("inf")
+        if (start_time := self._missing_times.get(report.after_sequence)) is None:
+            start_times = (
+                time for time, sequence in reversed(self._reads) if sequence < report.after_sequence
+            )
+            start_time = self._missing_times[report.after_sequence] = next(start_times, float("-inf"))
+        return read_boot_clock() - start_time
 
     def is_confirmed(self, block_number: int) -> bool:
         """Tell whether the current state's block may be sent now: it is finalized or freshly confirmed."""

@@ -52,9 +52,9 @@ class Selection(Generic[FilterT]):
         self._filters: dict[tuple[str, str], FilterT] = {}
 
     def get_filter(self, definition: ChainDefinition) -> FilterT:
-        if definition.cache_key not in self._filters:
-            self._filters[definition.cache_key] = self._build_filter(definition)
-        return self._filters[definition.cache_key]
+        if (key := definition.cache_key) not in self._filters:
+            self._filters[key] = self._build_filter(definition)
+        return self._filters[key]
 
     def is_valid_for(self, definition: ChainDefinition) -> bool:
         """Tell whether `definition` has all that the query names."""

@@ -13,8 +13,9 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field, replace
+from itertools import chain
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from chainfill.metastore.change_feed import FeedPosition, find_deepest_change
@@ -139,6 +140,29 @@ class PinnedRange:
         )
 
 
+class _ReadGuard:
+    """It is a class, since an asynchronous generator would cost each lookup several times as much."""
+
+    def __init__(self, reader: "ChainReader") -> None:
+        self._reader = reader
+
+    async def __aenter__(self) -> None:
+        pass
+
+    async def __aexit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if error is None:
+            return
+        if isinstance(error, MissingTimestampsError):
+            await self._reader.request_timestamps(error.request)
+        elif isinstance(error, MissingObjectError | CorruptObjectError):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(1.0):
+                    await self._reader.replica.report_corrupt_object(error.key)
+            raise UnavailableError(f"{error} Its blocks will be fetched again.") from error
+        elif isinstance(error, ObjectStoreError):
+            raise UnavailableError("The object store cannot be reached.") from error
+
+
 class ChainReader:
     """Pins ranges of one chain to snapshots, and waits or refuses when it cannot."""
 
@@ -260,7 +284,7 @@ class ChainReader:
         The report of a new block precedes its logs. Meanwhile the report before it is still fresh,
         so queries for `latest` do not queue up at every block.
         """
-        for report in (self.replica.state.head_report, *reversed(self._head_reports)):
+        for report in chain([self.replica.state.head_report], reversed(self._head_reports)):
             if report is None or self.replica.get_report_age(report) >= MAX_REPORT_AGE_SECONDS:
                 break
             if watermark is not None and report.head_block <= watermark:
@@ -507,21 +531,9 @@ class ChainReader:
             await self.replica.wait_for_change(end_time - time.monotonic())
         return True
 
-    @contextlib.asynccontextmanager
-    async def guard_reads(self) -> AsyncIterator[None]:
+    def guard_reads(self) -> "_ReadGuard":
         """Turn object store failures into query errors, and request repairs and missing timestamps."""
-        try:
-            yield
-        except MissingTimestampsError as error:
-            await self.request_timestamps(error.request)
-            raise
-        except (MissingObjectError, CorruptObjectError) as error:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(1.0):
-                    await self.replica.report_corrupt_object(error.key)
-            raise UnavailableError(f"{error} Its blocks will be fetched again.") from error
-        except ObjectStoreError as error:
-            raise UnavailableError("The object store cannot be reached.") from error
+        return _ReadGuard(self)
 
     async def _read_with_timestamps(
         self,
@@ -551,9 +563,10 @@ class ChainReader:
         """Pin the range, read it, and return the result only if it may be sent now."""
         for _ in range(MAX_READ_ATTEMPTS):
             pinned, result = await self._read_with_timestamps(request, selection, read_range)
-            with contextlib.suppress(ReorgError):
+            try:
                 await self.confirm(pinned, pinned.last_block, request.deadline)
                 return result
-            # A slow read may have used up the timeout, and the new branch needs a moment.
-            request = replace(request, start_time=time.monotonic())
+            except ReorgError:
+                # A slow read may have used up the timeout, and the new branch needs a moment.
+                request = replace(request, start_time=time.monotonic())
         raise StaleHeadError(f"The branch changed during each of {MAX_READ_ATTEMPTS} attempts to read it.")

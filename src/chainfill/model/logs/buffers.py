@@ -19,6 +19,7 @@ from chainfill.model.logs.columns import (
     ROW_BYTES,
     SOURCE_MASK,
     STRIDES,
+    TOPIC_LINKS,
 )
 
 _ADDRESSES = struct.Struct(f"{FIRST_ROW}q")
@@ -31,6 +32,8 @@ _PRECEDING_BYTES = [
 _LAYOUTS = [
     (np.dtype(dtype), shape, STRIDES[index] or 1) for index, (dtype, shape) in enumerate(COLUMN_TYPES)
 ]
+
+_BLOCK_NUMBER_BYTES, _DATA_OFFSET_BYTES = _PRECEDING_BYTES[BLOCK_NUMBER], _PRECEDING_BYTES[DATA_OFFSETS]
 
 pack_row_range = struct.Struct("2q").pack
 
@@ -48,9 +51,27 @@ def get_buffer_address(array: NDArray[Any]) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(array))  # type: ignore[arg-type]
 
 
+def join_fields(values: Sequence[int]) -> int:
+    """Return an integer with 64 bits for each column, so that one operation computes all addresses."""
+    return sum(value << 64 * column for column, value in enumerate(values))
+
+
+def encode_addresses(fields: int) -> bytes:
+    return fields.to_bytes(_ADDRESSES.size, "little")
+
+
+_COLUMN_ONES, _COLUMN_STARTS = join_fields([1] * len(STRIDES)), join_fields(_PRECEDING_BYTES)
+
+
 def pad_row_count(row_count: int) -> int:
     """Leave room for the last data offset, and align every column."""
     return row_count + 8 & -8
+
+
+def view_column(memory: NDArray[Any], offset: int, column: int, start: int, stop: int) -> NDArray[Any]:
+    """Return the rows `[start:stop]` of the column that starts at byte `offset` of `memory`."""
+    dtype, shape, size = _LAYOUTS[column]
+    return np.ndarray((stop - start, *shape), dtype, memory, offset + start * size)
 
 
 class Columns(Protocol):
@@ -91,8 +112,9 @@ class ColumnBuffer:
     """Uninitialized columns in one allocation. A view of one column keeps all of them in memory."""
 
     __slots__ = (
+        "_length",
         "_memory",
-        "_offsets",
+        "_padding",
         "addresses",
         "block_numbers",
         "data_capacity",
@@ -109,24 +131,27 @@ class ColumnBuffer:
         self._memory = memory = np.empty(self.nbytes + 7 >> 3, np.int64)
         address = get_buffer_address(memory)
         padding = -address % _CACHE_LINE_SIZE
-        self._offsets = offsets = [padding + length * size for size in _PRECEDING_BYTES]
+        self._padding, self._length = padding, length
         links = address + padding + size if has_topic_links else 0
-        self.addresses = _ADDRESSES.pack(*[address + offset for offset in offsets], links)
+        self.addresses = encode_addresses(
+            (address + padding) * _COLUMN_ONES + length * _COLUMN_STARTS + (links << 64 * TOPIC_LINKS)
+        )
         words = memory.data
-        self.block_numbers = words[offsets[BLOCK_NUMBER] >> 3 :]
-        self.data_offsets = words[offsets[DATA_OFFSETS] >> 3 :]
+        self.block_numbers = words[padding + length * _BLOCK_NUMBER_BYTES >> 3 :]
+        self.data_offsets = words[padding + length * _DATA_OFFSET_BYTES >> 3 :]
         self.data_offsets[0] = 0
 
     @property
     def content(self) -> memoryview:
-        return self._memory.data.cast("B")[self._offsets[_ORDER[0]] :][: self.nbytes - _CACHE_LINE_SIZE]
+        return self._memory.data.cast("B")[self._padding :][: self.nbytes - _CACHE_LINE_SIZE]
 
     def clear(self) -> None:
         self._memory.fill(0)
 
     def get_column(self, column: int, start: int, stop: int) -> NDArray[Any]:
-        dtype, shape, size = _LAYOUTS[column]
-        return np.ndarray((stop - start, *shape), dtype, self._memory, self._offsets[column] + start * size)
+        return view_column(
+            self._memory, self._padding + self._length * _PRECEDING_BYTES[column], column, start, stop
+        )
 
 
 class MaskedColumns:

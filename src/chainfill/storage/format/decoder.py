@@ -10,13 +10,14 @@ from collections.abc import Sequence
 from functools import reduce
 from itertools import accumulate
 from operator import or_
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.model.logs.columns import ROW_COLUMNS, ROW_SIZES
+from chainfill.model.logs.buffers import encode_addresses, get_buffer_address, join_fields, view_column
+from chainfill.model.logs.columns import BLOCK_NUMBER, DATA, ROW_COLUMNS, ROW_SIZES
 from chainfill.runtime.jit import kernel, subroutine
 from chainfill.runtime.memory import WORD_SIZE, fill_bytes, get_address, load32, load64, store64
 from chainfill.storage.format import layout, page_reader, row_groups
@@ -62,9 +63,9 @@ _TOPIC_COUNTS = _OUTPUT_NAMES.index("topic_count")
 _OUTPUT_SIZES = np.array([ROW_SIZES[list(ROW_COLUMNS).index(name)] for name in _OUTPUT_NAMES])
 _OUTPUT_STARTS = np.array(list(accumulate(_OUTPUT_SIZES, initial=8)))
 _OUTPUT_ROW_SIZE = int(_OUTPUT_STARTS[-1])
-_OUTPUT_VIEWS = [
-    (name, *ROW_COLUMNS[name], int(_OUTPUT_STARTS[index])) for index, name in enumerate(_OUTPUT_NAMES)
-]
+_COLUMN_STARTS = [*(int(_OUTPUT_STARTS[_OUTPUT_NAMES.index(name)]) for name in ROW_COLUMNS), 0]
+"""Per row of capacity, in the order of the fields of `LogBatch` and without the data."""
+_START_FIELDS, _ONE_FIELDS = join_fields(_COLUMN_STARTS), join_fields([1] * len(_COLUMN_STARTS))
 
 
 class _Workspace(threading.local):
@@ -315,6 +316,24 @@ def _decode_segment(
     return status, index, after, row_count, data_size, group_count, page_count
 
 
+class _DecodedColumns:
+    """The buffers of a decoder as the `Columns` of a batch, which creates only the arrays that it uses."""
+
+    __slots__ = ("_batch", "_capacity", "_data", "addresses", "block_numbers", "data_offsets")
+
+    def __init__(self, batch: NDArray[np.uint8], data: NDArray[np.uint8]) -> None:
+        self._batch, self._data, self._capacity = batch, data, len(batch) // _OUTPUT_ROW_SIZE
+        fields = get_buffer_address(batch) * _ONE_FIELDS + self._capacity * _START_FIELDS
+        self.addresses = encode_addresses(fields + (get_buffer_address(data) << 64 * DATA))
+        self.data_offsets = batch.data.cast("q")
+        self.block_numbers = self.data_offsets[self._capacity * _COLUMN_STARTS[BLOCK_NUMBER] >> 3 :]
+
+    def get_column(self, column: int, start: int, stop: int) -> NDArray[Any]:
+        if column == DATA:
+            return self._data[start:stop]
+        return view_column(self._batch, self._capacity * _COLUMN_STARTS[column], column, start, stop)
+
+
 class RowDecoder:
     """Collects the selected rows of successive segments into batches."""
 
@@ -416,13 +435,6 @@ class RowDecoder:
             self._data[: self.data_size] = data[: self.data_size]
 
     def take_batch(self) -> LogBatch:
-        batch, count = self._batch, self.row_count
-        if count == 0:
+        if self.row_count == 0:
             return LogBatch.empty()
-        capacity = len(batch) // _OUTPUT_ROW_SIZE
-        columns = {
-            name: np.ndarray((count, *shape), dtype, batch, start * capacity)
-            for name, dtype, shape, start in _OUTPUT_VIEWS
-        }
-        offsets: NDArray[np.int64] = np.ndarray(count + 1, np.int64, batch)
-        return LogBatch(**columns, data_offsets=offsets, data=self._data[: self.data_size])
+        return LogBatch.view_rows(_DecodedColumns(self._batch, self._data), 0, self.row_count)
