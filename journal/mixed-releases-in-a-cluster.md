@@ -31,6 +31,6 @@ connections, which a load balancer understands. Their supervisor keeps etcd and 
 | After | 9,753 | 0 | 2.7 s |
 | After, with the old coordinators paused beside the first upgraded node | 10,823 | 0 | 11.2 s |
 
-In the last run the only upgraded node was still compiling its kernels, which took 18 s and also delayed its storage node. So the manual says to wait for healthy replicas between two nodes.
+In the last run the only upgraded node was still compiling its kernels, which took 18 s and also delayed its storage node. A later ordinary run, whose upgraded nodes compiled for 29 s, had a gap of 14.7 s. The check does not wait for that, but the manual says to wait for healthy replicas between two nodes.
 
 **What remains.** An upgraded node serves nothing while the old release leads, so capacity falls to one node of three before the takeover.
