@@ -26,6 +26,9 @@ Leaving out the tests with processes was not enough: the other 4,400 took over 3
 | Interrupt each test after 0.3 s | The interrupted ones alone would take 300 s, and the selection would depend on the load |
 | The `testbed` fixture or the mark `slow` | Chosen. An audit hook fails an unmarked test that starts a process, and long tests are named |
 
+The 3,472 quick tests took 142 s and 494 s of CPU time with 12 processes, at a load average of 75. Each test's best time of three runs sums to 297 s,
+which extrapolates to about 40 s on an idle machine.
+
 Only `--quick` installs the hook. A library that starts a process on its first use must not fail the whole suite, in whichever test comes first.
 
 ## A planted bug that healed

@@ -246,6 +246,7 @@ def test_tables_share_one_scan_within_small_limits(run_both_plans, tags, monkeyp
     assert set(tags) == {ADDRESS_TAG, 0, 1, 2, 3, 5}
 
 
+@pytest.mark.slow
 def test_overflow_of_a_narrow_sum_is_computed_again(run_both_plans, tags):
     actual, _ = run_both_plans(f"SELECT sum(b + {2**126}) FROM Pool_Mint")
     assert list_encodings(actual) == {"b"} and tags[0]
