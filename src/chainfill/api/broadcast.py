@@ -13,7 +13,13 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 from typing import Protocol
 
-from chainfill.api.live_feed import MAX_SHARED_BLOCKS, WAKES_PER_ITERATION, LiveFeed, SharedRead
+from chainfill.api.live_feed import (
+    HEARTBEAT_SECONDS,
+    MAX_SHARED_BLOCKS,
+    WAKES_PER_ITERATION,
+    LiveFeed,
+    SharedRead,
+)
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.errors import QueryError
 from chainfill.query.filter_index import FilterIndex
@@ -23,6 +29,13 @@ from chainfill.query.snapshots import ChainReader
 from chainfill.query.transactions.scans import find_joinable_block, needs_transactions
 from chainfill.runtime.fairness.accounts import charge_cpu
 from chainfill.runtime.fairness.cpu_scheduler import TIME_SLICE_SECONDS
+
+MAX_PROMPT_MEMBERS = 256
+"""A larger group gets `finalized` messages with the next heartbeat, which saves a write for each member."""
+STATUS_SECONDS = 0.8 * HEARTBEAT_SECONDS
+STATUS_PAUSE_SECONDS = 0.001
+"""Between slices of status messages, while those would still be sent within `STATUS_SECONDS`. A loop that is
+never idle starves its threads of the GIL, and each step of reading the commit log waits for a slice."""
 
 
 class Subscriber(Protocol):
@@ -43,6 +56,7 @@ class _Member:
     context: contextvars.Context
     """Has the account that is charged."""
     release: asyncio.Future[None]
+    uncharged_seconds: float = 0.0
 
 
 def get_history_version(reader: ChainReader) -> Hashable | None:
@@ -79,6 +93,7 @@ class _Group:
         self._snapshot, self._complete_block = snapshot, last_block
         """Every member has its events through that block, although its cursor may not have moved yet."""
         self._members: dict[Hashable, set[_Member]] = {}
+        self._member_count = 0
         self._index = FilterIndex()
         self._status_queue: deque[_Member] = deque()
         self._slice_start = self._charge_time = 0.0
@@ -88,10 +103,12 @@ class _Group:
             self._members[member.filter_key] = set()
             self._index.add_filter(member.filter_key, event_filter)
         self._members[member.filter_key].add(member)
+        self._member_count += 1
 
     def remove_member(self, member: _Member) -> None:
         members = self._members[member.filter_key]
         members.remove(member)
+        self._member_count -= 1
         if not members:
             del self._members[member.filter_key]
             self._index.remove_filter(member.filter_key)
@@ -112,7 +129,10 @@ class _Group:
     def _charge_member(self, member: _Member) -> bool:
         """Return whether the time slice has ended."""
         previous_time, self._charge_time = self._charge_time, time.thread_time()
-        member.context.run(charge_cpu, self._charge_time - previous_time)
+        member.uncharged_seconds += self._charge_time - previous_time
+        if member.uncharged_seconds >= TIME_SLICE_SECONDS:
+            member.context.run(charge_cpu, member.uncharged_seconds)
+            member.uncharged_seconds = 0.0
         return self._charge_time - self._slice_start >= TIME_SLICE_SECONDS
 
     async def _send_blocks(self, snapshot: Snapshot, last_block: int) -> bool:
@@ -151,7 +171,8 @@ class _Group:
 
     async def _follow_chain(self) -> None:
         """New events go first. Status messages use the time between blocks, and a slice after each."""
-        status_version = None
+        sent_version: Hashable = None
+        start_time, member_count = 0.0, 0
         while self._members and self._start_slice():
             version, snapshot = self._feed.version, self._reader.get_active_snapshot()
             assert snapshot is not None
@@ -162,12 +183,32 @@ class _Group:
                 self._snapshot = snapshot
             elif not (await self._send_blocks(snapshot, last_block) and self._start_slice()):
                 return
-            if not self._status_queue and status_version != version:
-                status_version = version
+            status_version = self._get_status_version(version)
+            if not self._status_queue and sent_version != status_version:
                 self._status_queue.extend(self._list_members())
+                sent_version, start_time, member_count = (
+                    status_version,
+                    time.monotonic(),
+                    len(self._status_queue),
+                )
             self._send_status_slice(snapshot)
-            has_work = self._status_queue or status_version != version
-            await (asyncio.sleep(0) if has_work else self._feed.wait_for_update(version))
+            if self._status_queue:
+                due_time = start_time + STATUS_SECONDS * (1 - len(self._status_queue) / member_count)
+                is_early = time.monotonic() < due_time and version == self._feed.version
+                await asyncio.sleep(STATUS_PAUSE_SECONDS if is_early else 0)
+            else:
+                await (
+                    asyncio.sleep(0)
+                    if sent_version != status_version
+                    else self._feed.wait_for_update(version)
+                )
+
+    def _get_status_version(self, feed_version: int) -> Hashable:
+        """Return a value that changes when the members should get their status messages."""
+        feed = self._feed
+        if self._member_count <= MAX_PROMPT_MEMBERS:
+            return feed_version
+        return feed.heartbeat_count, feed.is_stale, feed.is_block_stale(self._complete_block)
 
     async def run(self) -> None:
         try:
@@ -223,4 +264,5 @@ class Broadcaster:
             await release
         finally:
             group.remove_member(member)
+            charge_cpu(member.uncharged_seconds)
         return True

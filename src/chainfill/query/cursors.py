@@ -18,7 +18,7 @@ _Block = Annotated[int, Meta(ge=-1, le=MAX_BLOCK + 1)]
 _Index = Annotated[int, Meta(ge=-1, le=AFTER_LAST)]
 
 
-class Cursor(Struct, frozen=True, array_like=True):
+class Cursor(Struct, frozen=True, array_like=True, gc=False):
     query_digest: int
     """Of the chain, the filters and the order."""
     config_version: str

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 
 import msgspec
@@ -10,7 +11,7 @@ from aiohttp import web
 from chainfill.api.broadcast import get_history_version, get_last_block
 from chainfill.api.context import CONTEXT, OPEN_REQUEST, Chain
 from chainfill.api.follower import Follower, Renderer, create_cursor
-from chainfill.api.live_feed import SharedRead
+from chainfill.api.live_feed import RenderedEvents, SharedRead
 from chainfill.api.parameters import STREAM_PARAMETERS, Query
 from chainfill.api.responses import (
     LARGE_RESPONSE_BYTES,
@@ -38,6 +39,9 @@ from chainfill.runtime.fairness.accounts import start_next_message
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
 
 routes = web.RouteTableDef()
+
+_get_shared_block_end = functools.lru_cache(maxsize=16)(get_block_end)
+"""A new tuple in the cursor of each stream would lengthen the garbage collector's pauses."""
 
 
 def _create_first_cursor(
@@ -78,13 +82,16 @@ class _Subscription:
         self._heartbeat_count = -1
         self._is_stale = False
         self._messages: list[bytes] = []
-        self._encoded_cursor: tuple[Cursor | None, bytes] = None, b""
+        self._encoded_cursor: Cursor | None = None
+        self._event_id = b""
 
     def _add_message(self, name: bytes, **fields: object) -> None:
-        if (cursor := self._follower.cursor) is not self._encoded_cursor[0]:
-            self._encoded_cursor = cursor, encode_cursor(cursor).encode()
-        event_id, data = self._encoded_cursor[1], msgspec.json.encode(fields)
-        self._messages.append(b"event: %b\nid: %b\ndata: %b\n\n" % (name, event_id, data))
+        self._add_encoded_message(name, msgspec.json.encode(fields))
+
+    def _add_encoded_message(self, name: bytes, data: bytes) -> None:
+        if (cursor := self._follower.cursor) is not self._encoded_cursor:
+            self._encoded_cursor, self._event_id = cursor, encode_cursor(cursor).encode()
+        self._messages += b"event: %b\nid: %b\ndata: " % (name, self._event_id), data, b"\n\n"
 
     def _follow_changes(self, snapshot: Snapshot) -> None:
         follower, state = self._follower, self._chain.reader.replica.state
@@ -123,17 +130,18 @@ class _Subscription:
         events, position = await self._follower.read_next_page(snapshot, last_block)
         self._request[OPEN_REQUEST].hold_response(len(events))
         self._follower.move_cursor(position, snapshot)
-        self._add_events(snapshot, events)
+        if events:
+            self._add_encoded_message(b"events", self._encode_events(snapshot, events))
         return True
 
-    def _add_events(self, snapshot: Snapshot, events: bytes | memoryview) -> None:
-        if events:
-            self._add_message(
-                b"events",
-                events=join_json_array(events),
-                to_block=self._follower.complete_block,
-                finalized_block=snapshot.finalized_block,
-            )
+    def _encode_events(self, snapshot: Snapshot, events: bytes | memoryview) -> bytes:
+        return msgspec.json.encode(
+            {
+                "events": join_json_array(events),
+                "to_block": self._follower.complete_block,
+                "finalized_block": snapshot.finalized_block,
+            }
+        )
 
     def _add_status_messages(self, snapshot: Snapshot) -> None:
         feed = self._chain.feed
@@ -164,7 +172,7 @@ class _Subscription:
 
     def skip_blocks(self, snapshot: Snapshot, last_block: int) -> None:
         if self._follower.cursor.covered_block <= last_block:
-            self._follower.move_cursor(get_block_end(last_block), snapshot)
+            self._follower.move_cursor(_get_shared_block_end(last_block), snapshot)
 
     def send_events(self, snapshot: Snapshot, scan_range: ScanRange, shared: SharedRead) -> bool:
         if self._follower.cursor.covered_block >= scan_range.last_block:
@@ -174,8 +182,13 @@ class _Subscription:
             return False
         if not events:
             return True
-        self._follower.move_cursor(get_block_end(scan_range.last_block), snapshot)
-        self._add_events(snapshot, events)
+        self._follower.move_cursor(_get_shared_block_end(scan_range.last_block), snapshot)
+        key = "message", self._filter_key, snapshot.finalized_block
+        if (message := shared.rendered.get(key)) is None:
+            shared.cache_events(
+                key, message := RenderedEvents(self._encode_events(snapshot, events), None, False)
+            )
+        self._add_encoded_message(b"events", message.content)
         return self.send_status(snapshot)
 
     def send_status(self, snapshot: Snapshot) -> bool:
