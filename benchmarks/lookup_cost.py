@@ -52,6 +52,8 @@ MAX_IDLE_INDEX_CORES = 0.03
 """For each index process."""
 FAULT_LOAD_SHARE = 0.7
 FAULT_SECONDS = 10
+BACKFILL_BLOCK_SHARE = 0.4
+"""Lookups beside the backfill start once the watermark has passed this share of the blocks."""
 
 _CONTENT_LENGTH = re.compile(rb"Content-Length: (\d+)")
 
@@ -70,6 +72,7 @@ def parse_options():
     add("--windows", type=int, default=400, help="block ranges that the keys are drawn from")
     add("--no-cold", action="store_true", help="omit the measurements with an evicted page cache")
     add("--faults", action="store_true", help="pause, then kill a holder at 70%% of the peak rate")
+    add("--backfill-rate", type=float, help="first send this many lookups a second beside the backfill")
     add("--directory", type=Path, help="keep the store here, and reuse it with the same --seed")
     add("--hold", action="store_true", help="start the deployment and wait, for --attach or a profiler")
     add("--attach", action="store_true", help="measure the deployment that --hold runs in --directory")
@@ -319,6 +322,30 @@ class Benchmark:
         print(f"{count} sampled answers match the ground truth")
 
 
+def measure_beside_backfill(options, deployment, chain, executor):
+    client = ApiClient(deployment.api_url, "sim")
+    keys = collect_keys(chain, random.Random(), options.windows, block_share=BACKFILL_BLOCK_SHARE)
+    queries = [
+        ({**parameters, "to_block": "watermark"}, block)
+        for kind in KINDS[:6]
+        for parameters, block in draw_queries(kind, keys, keys.last_block, 2000)
+    ]
+    random.shuffle(queries)
+    wait_until(
+        lambda: ((client.get_status() or {}).get("watermark") or 0) >= keys.last_block, "the keys", 3600
+    )
+    requests, start_count = [encode_request(item[0]) for item in queries], client.get_status()["event_count"]
+    schedule = options.backfill_rate, FAULT_SECONDS, time.time() + 1
+    responses = executor.submit(send_requests, [deployment.api_url], requests, *schedule, 40).result()
+    status, (p50, p99) = client.get_status(), np.percentile(responses.latencies, [50, 99]) * 1000
+    samples = [(*queries[number], body) for number, body in responses.bodies.items()]
+    print(
+        f"beside the backfill of {status['event_count'] - start_count} events, then {status['state']}: "
+        f"p50 {p50:.1f} p99 {p99:.1f} refused {np.count_nonzero(responses.statuses != 200)}, "
+        f"{check_samples(executor, chain, samples, len(samples))} sampled answers match"
+    )
+
+
 def wait_for_backfill(deployment):
     client, start_time = ApiClient(deployment.api_url, "sim"), time.monotonic()
     wait_until(lambda: (client.get_status() or {}).get("state") == "live", "the backfill", 3600)
@@ -342,11 +369,13 @@ def run_benchmark(options, stack):
         urls_path.write_text(" ".join(start_deployment(options, stack, directory)))
     api_url, simulator_url = urls_path.read_text().split()
     deployment, chain = Deployment(directory, api_url), SimulatorClient(simulator_url)
+    executor = stack.enter_context(ProcessPoolExecutor(4, multiprocessing.get_context("spawn")))
+    if options.backfill_rate:
+        measure_beside_backfill(options, deployment, chain, executor)
     if not options.attach:
         wait_for_backfill(deployment)
     if options.hold:
         signal.pause()
-    executor = stack.enter_context(ProcessPoolExecutor(4, multiprocessing.get_context("spawn")))
     benchmark = Benchmark(options, deployment, chain, executor)
     if options.kinds:
         benchmark.measure_costs()

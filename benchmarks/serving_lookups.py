@@ -38,9 +38,9 @@ class Keys:
     last_block: int
 
 
-def collect_keys(chain, generator, window_count=600, deadline=math.inf):
+def collect_keys(chain, generator, window_count=600, deadline=math.inf, block_share=1.0):
     """Draw from `window_count` block ranges, or from as many as the Unix time `deadline` allows."""
-    last_block = chain.get_status()["finalized_block"]
+    last_block = int(chain.get_status()["finalized_block"] * block_share)
     children = chain.list_children(to_block=last_block)
     events = []
     for _ in range(window_count):

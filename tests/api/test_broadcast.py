@@ -36,6 +36,7 @@ def members(monkeypatch):
 
     monkeypatch.setattr(broadcast.Broadcaster, "serve_subscriber", record_member)
     monkeypatch.setattr(broadcast, "TIME_SLICE_SECONDS", 0)
+    monkeypatch.setattr(broadcast, "MAX_PROMPT_MEMBERS", len(CASES) // 2)
     return members
 
 
