@@ -28,7 +28,7 @@ class Role(StrEnum):
 
 
 class ScanRole(StrEnum):
-    """The process that merges an API node's index, and those that scan a storage node's segments."""
+    """The process that builds a node's indexes, and those that scan a storage node's segments."""
 
     INDEX = "index"
     LOOKUP = "lookup"
