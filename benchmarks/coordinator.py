@@ -51,7 +51,8 @@ from chainfill.testbed.waiting import wait_until
 
 TIMEOUT_SECONDS = 800
 RAMP_SECONDS = 15
-FAILOVER_SECONDS = 10
+RECONNECTION_SECONDS = 20
+"""A process that simulates over a hundred workers can't fill the store during their TLS handshakes."""
 WORKER_PROCESS_COUNT = 8
 STORAGE_PROCESS_COUNT = 3
 WORKERS_PER_NODE = 7
@@ -104,7 +105,7 @@ class Measurement:
 
     async def measure_backfill(self):
         options = self._options
-        paced_seconds = RAMP_SECONDS + options.seconds + FAILOVER_SECONDS
+        paced_seconds = RAMP_SECONDS + options.seconds + RECONNECTION_SECONDS
         paced_event_count = options.calls_per_second * EVENTS_PER_CALL * paced_seconds
         paced_event_count += 2 * options.workers * TASKS_PER_WORKER * TASK_CALLS * EVENTS_PER_CALL
         await self._wait_for_state(lambda: self._count_events() >= EVENT_COUNT - paced_event_count)
@@ -112,6 +113,7 @@ class Measurement:
         await asyncio.sleep(RAMP_SECONDS)
         await self._measure_load("backfill")
         await self._measure_failover()
+        await asyncio.sleep(RECONNECTION_SECONDS)
         self._call_seconds.value = 0
         await self._wait_for_state(lambda: self._get_watermark() >= self._replica.state.backfill_end_block)
         self._pace_calls()

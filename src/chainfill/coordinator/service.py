@@ -56,6 +56,7 @@ GC_THRESHOLD = 20_000
 SWITCH_INTERVAL_SECONDS = 0.0005
 """While a thread plans the copies of a large store, the event loop waits this long after each TLS call."""
 TRIM_INTERVAL_SECONDS = 2.0
+CONNECTIONS_PER_COLLECTION = 400
 RETRY_SECONDS = 0.2
 RESTART_DELAY_SECONDS = 0.5
 """After a refused write. By then the table shows whether the chain has another leader."""
@@ -97,6 +98,8 @@ class Coordinator:
         """Both by chain key."""
         self._has_changes = asyncio.Event()
         self._is_store_upgraded = False
+        self._connection_count = 0
+        """Opened by workers since the last garbage collection."""
         self._monitor = LeaderMonitor(settings.name, self._terms, self._cache, permits, transport)
         self._publisher = ProgressPublisher(settings, store, self._terms, self._cache, self._dispatcher)
         self._resources = LeaderResources(
@@ -133,6 +136,7 @@ class Coordinator:
                 group.create_task(self._monitor.run(election))
                 group.create_task(self._publisher.run())
                 group.create_task(self._watch_config())
+                group.create_task(self._free_memory())
                 group.create_task(self._find_removed_chains())
                 self._has_changes.set()
                 while await self._has_changes.wait():
@@ -145,6 +149,7 @@ class Coordinator:
         if (version := request.headers.get(VERSION_HEADER)) != str(PROTOCOL_VERSION):
             logger.error("%s", describe_version_mismatch(f"The worker at {request.remote}", version))
             raise web.HTTPConflict(headers={VERSION_HEADER: str(PROTOCOL_VERSION)})
+        self._connection_count += 1
         store_id = (self._store.store_id or b"").decode()
         if request.headers.get(STORE_ID_HEADER, store_id) != store_id:
             raise web.HTTPPreconditionFailed
@@ -156,6 +161,16 @@ class Coordinator:
         with contextlib.closing(Channel(socket, WORKER_DECODER)) as channel:
             await self._dispatcher.serve_worker(channel)
         return socket
+
+    async def _free_memory(self) -> None:
+        """Closed connections keep their buffers in reference cycles, and checkpoints leave gaps in the heap."""
+        heap = Heap()
+        while True:
+            await asyncio.sleep(TRIM_INTERVAL_SECONDS)
+            if self._connection_count >= CONNECTIONS_PER_COLLECTION:
+                self._connection_count = 0
+                gc.collect()
+            heap.trim_if_large()
 
     def _set_view(self, view: ClusterView) -> None:
         previous, self._view = self._view, view
@@ -246,14 +261,6 @@ class Coordinator:
         asyncio.get_running_loop().call_soon(self._has_changes.set)
 
 
-async def _trim_heap() -> None:
-    """The checkpoints and inventories of a large store leave gaps of tens of megabytes."""
-    heap = Heap()
-    while True:
-        await asyncio.sleep(TRIM_INTERVAL_SECONDS)
-        heap.trim_if_large()
-
-
 async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
     gc.set_threshold(GC_THRESHOLD)
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
@@ -268,5 +275,4 @@ async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
         with contextlib.closing(LocalPermitSource({})) as permits:
             async with asyncio.TaskGroup() as group:
                 group.create_task(store.monitor_store_id())
-                group.create_task(_trim_heap())
                 await Coordinator(settings, active, store, objects, transport, permits).run(thread)

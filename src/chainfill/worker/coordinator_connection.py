@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 0.5
+MAX_CONNECTIONS_PER_SECOND = 250
+"""Of all workers to one coordinator. A thousand TLS handshakes at once would block its event loop."""
 INCOMPATIBLE_RETRY_SECONDS = 30.0
 CLOSE_SECONDS = 0.1
 CONNECT_TIMEOUT_SECONDS = 5.0
@@ -94,7 +96,8 @@ class CoordinatorConnection:
                 if (reason := self._describe_incompatibility(error)) is not None:
                     logger.error("%s", reason)
                     await asyncio.sleep(INCOMPATIBLE_RETRY_SECONDS)
-            await asyncio.sleep(delay * random.uniform(1, 2))
+            spread_seconds = self.worker_count / MAX_CONNECTIONS_PER_SECOND
+            await asyncio.sleep(delay * random.uniform(1, 2) + random.uniform(0, spread_seconds))
             delay = min(1.5 * delay, MAX_RETRY_SECONDS)
 
     def _describe_incompatibility(self, error: Exception) -> str | None:
