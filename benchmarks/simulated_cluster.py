@@ -9,8 +9,10 @@ import contextlib
 import os
 import random
 from dataclasses import replace
+from itertools import count, takewhile
 
 import numpy as np
+from msgspec import structs
 
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.connect import open_metadata_store
@@ -30,6 +32,7 @@ from chainfill.protocol import (
     Hello,
     JoinChain,
     LoadedChildren,
+    SplitTask,
     TaskFinished,
     TaskStatus,
     VerificationMethod,
@@ -62,6 +65,8 @@ BLOCKS_PER_CALL = BLOCK_COUNT * EVENTS_PER_CALL // EVENT_COUNT
 CALLS_PER_RECORD = 26
 BLOCKS_PER_CHILD_RECORD = BLOCK_COUNT // 250
 MAX_SEGMENT_BYTES = 20_000_000
+MAX_KEPT_RECORDS = 4
+"""Of a task that is split."""
 TASKS_PER_WORKER = 3
 ZONE_COUNT = 3
 
@@ -75,6 +80,7 @@ class SimulatedWorker:
         self.link = LeaderLink(store, settings.tls.create_client_context(), hello, self)
         self.has_joined = asyncio.Event()
         self._definition = self._namespace = None
+        self._split_ids = set()
         self._commit_slots = asyncio.Semaphore(UPLOAD_BYTES // MAX_SEGMENT_BYTES)
         self._tasks, self._runs, self._frontiers = {}, {}, {}
 
@@ -104,6 +110,8 @@ class SimulatedWorker:
                 self._tasks[task.id], self._runs[task.id] = task, asyncio.create_task(self._run_task(task))
             case AssignVerification(task):
                 self._runs[task.id] = asyncio.create_task(self._run_verification(task))
+            case SplitTask(task_id):
+                self._split_ids.add(task_id)
             case CancelTask(task_id) if task_id in self._runs:
                 self._tasks.pop(task_id, None)
                 self._runs.pop(task_id).cancel()
@@ -121,7 +129,13 @@ class SimulatedWorker:
     async def _run_task(self, task):
         step = BLOCKS_PER_CALL * CALLS_PER_RECORD if task.event_mask else BLOCKS_PER_CHILD_RECORD
         commits = []
-        for first_block in range(task.first_block, task.last_block + 1, step):
+        for first_block in takewhile(lambda number: number <= task.last_block, count(task.first_block, step)):
+            if task.id in self._split_ids and task.event_mask and task.last_block - first_block >= 2 * step:
+                self._split_ids.remove(task.id)
+                step_count = min(MAX_KEPT_RECORDS, (task.last_block - first_block) // step // 2)
+                task = self._tasks[task.id] = structs.replace(
+                    task, last_block=first_block + step_count * step - 1
+                )
             last_block = min(first_block + step - 1, task.last_block)
             for number in range(first_block, last_block + 1, BLOCKS_PER_CALL) if task.event_mask else ():
                 if self._call_seconds.value:
@@ -191,9 +205,11 @@ class SimulatedWorker:
     def _build_record(self, task, first_block, last_block):
         record_id, block_count, children = create_id(), last_block - first_block + 1, None
         if not task.event_mask:
-            count = block_count * CHILD_COUNT // BLOCK_COUNT
-            addresses = np.random.default_rng().integers(0, 256, (count, 20), np.uint8)
-            data = Children(addresses, np.full(count, first_block), np.ones(count, np.uint8)).to_bytes()
+            child_count = block_count * CHILD_COUNT // BLOCK_COUNT
+            addresses = np.random.default_rng().integers(0, 256, (child_count, 20), np.uint8)
+            data = Children(
+                addresses, np.full(child_count, first_block), np.ones(child_count, np.uint8)
+            ).to_bytes()
             key, disk_ids = self._write_copies(record_id, "children", data)
             children = ObjectBlob(key, len(data), compute_checksum(data), disk_ids=disk_ids)
         key, disk_ids = self._write_copies(record_id, "parquet")
