@@ -9,7 +9,6 @@ import contextlib
 import os
 import random
 from dataclasses import replace
-from itertools import count, takewhile
 
 import numpy as np
 from msgspec import structs
@@ -129,7 +128,9 @@ class SimulatedWorker:
     async def _run_task(self, task):
         step = BLOCKS_PER_CALL * CALLS_PER_RECORD if task.event_mask else BLOCKS_PER_CHILD_RECORD
         commits = []
-        for first_block in takewhile(lambda number: number <= task.last_block, count(task.first_block, step)):
+        for first_block in range(task.first_block, task.last_block + 1, step):
+            if first_block > task.last_block:
+                break
             if task.id in self._split_ids and task.event_mask and task.last_block - first_block >= 2 * step:
                 self._split_ids.remove(task.id)
                 step_count = min(MAX_KEPT_RECORDS, (task.last_block - first_block) // step // 2)

@@ -163,7 +163,7 @@ class Coordinator:
         return socket
 
     async def _free_memory(self) -> None:
-        """Closed connections keep their buffers in reference cycles, and checkpoints leave gaps in the heap."""
+        """Closed connections keep buffers in reference cycles, and checkpoints leave gaps in the heap."""
         heap = Heap()
         while True:
             await asyncio.sleep(TRIM_INTERVAL_SECONDS)

@@ -29,6 +29,10 @@ class BlockSet:
         """Return the number of ranges."""
         return len(self._firsts)
 
+    def get_bounds(self) -> tuple[int, ...]:
+        """Return a hashable value that equal sets share."""
+        return (*self._firsts, *self._lasts)
+
     def _find_overlap(self, first_block: int, last_block: int) -> tuple[int, int]:
         return bisect_left(self._lasts, first_block), bisect_right(self._firsts, last_block)
 

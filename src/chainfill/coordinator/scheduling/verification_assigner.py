@@ -1,7 +1,9 @@
 """Decides which worker runs each verification task of one chain. These take none of its slots."""
 
+import heapq
 import logging
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from itertools import islice
 
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.scheduling.sessions import WorkerSession
@@ -14,6 +16,7 @@ IDLE_SEARCH_INTERVAL_SECONDS = 5.0
 MAX_TASKS_PER_WORKER = 8
 """Of all chains and coordinators, which bounds its memory."""
 MAX_TASKS_PER_SEARCH = 16
+TASKS_PER_SEARCH_STEP, SEARCH_STEP_SECONDS = 100, 0.02
 
 
 class VerificationAssigner:
@@ -26,7 +29,7 @@ class VerificationAssigner:
         self._sessions = sessions
         self._owners: dict[str, WorkerSession] = {}
         """By task id."""
-        self._search_time = 0.0
+        self._search_time = self._min_search_time = 0.0
 
     def assign_tasks(self, now: float) -> None:
         if now < self._search_time:
@@ -39,8 +42,12 @@ class VerificationAssigner:
         for task_id in {*self._planner.find_obsolete_tasks(), *unreachable}:
             self._owners[task_id].channel.send(CancelTask(task_id))
             self.release_task(task_id)
-        for _ in range(MAX_TASKS_PER_SEARCH if chain.state.objects.namespace else 0):
-            if (session := self._choose_session()) is None or (task := self._planner.lease_task()) is None:
+        # A search visits all workers and tasks, so in a large cluster many finished tasks share one.
+        self._min_search_time = now + len(self._owners) // TASKS_PER_SEARCH_STEP * SEARCH_STEP_SECONDS
+        for session in islice(
+            self._iterate_sessions(), MAX_TASKS_PER_SEARCH if chain.state.objects.namespace else 0
+        ):
+            if (task := self._planner.lease_task()) is None:
                 break
             self._owners[task.id], self._sessions[session][task.id] = session, chain.key
             session.send_update(chain.key, chain.state, task.last_record_block)
@@ -53,14 +60,20 @@ class VerificationAssigner:
             logger.info("A verification task of chain %s failed: %s", self._chain.name, error)
         del self._sessions[self._owners.pop(task_id)][task_id]
         self._planner.release_task(task_id, error)
-        self._search_time = 0.0
+        self._search_time = self._min_search_time
         self._chain.on_change()
 
-    def _choose_session(self) -> WorkerSession | None:
-        sessions = (
-            session
-            for session in self._sessions
-            if len(self._sessions[session]) < max(1, MAX_TASKS_PER_WORKER // self.leader_count)
-            and not (session.error or self._chain.key in session.unreachable_chains)
-        )
-        return min(sessions, key=lambda item: len(self._sessions[item]) + len(item.task_chains), default=None)
+    def _iterate_sessions(self) -> Iterator[WorkerSession]:
+        """Yield the least loaded session each time, on the assumption that the previous one got a task."""
+        max_count = max(1, MAX_TASKS_PER_WORKER // self.leader_count)
+        heap = [
+            (len(tasks) + len(session.task_chains), index, session)
+            for index, (session, tasks) in enumerate(self._sessions.items())
+            if not (session.error or self._chain.key in session.unreachable_chains)
+        ]
+        heapq.heapify(heap)
+        while heap:
+            task_count, index, session = heapq.heappop(heap)
+            if len(self._sessions[session]) < max_count:
+                yield session
+                heapq.heappush(heap, (task_count + 1, index, session))

@@ -52,12 +52,18 @@ def list_promotions(
 ) -> list[SetAssurance]:
     """Return the blocks that have become rechecked: one pass has confirmed them, and none is awaited.
 
-    Each of `awaited_passes` has its name and the blocks that its endpoint cannot serve.
+    Each of `awaited_passes` is one of `pass_names`, with the blocks that its endpoint cannot serve.
     """
     get_coverage = state.assurance.get_coverage
     fingerprints = {source.fingerprint for definition in state.definitions for source in definition.sources}
     promoted: defaultdict[tuple[BlockRange, RecordKind], list[str]] = defaultdict(list)
+    # The sources mostly have the same marks, each with a range for every running task.
+    marks = [get_coverage(name) for name in (RECHECKED_MARK, UNDECIDED_MARK, *pass_names)]
+    groups: defaultdict[object, list[tuple[RecordKind, str]]] = defaultdict(list)
     for key in product(RecordKind, sorted(fingerprints)):
+        groups[tuple(mark.get_blocks(*key).get_bounds() for mark in marks)].append(key)
+    for keys in groups.values():
+        key = keys[0]
         rechecked = get_coverage(RECHECKED_MARK).get_blocks(*key)
         confirmed = BlockSet(blocks for name in pass_names for blocks in get_coverage(name).get_blocks(*key))
         if not (candidates := [gap for blocks in confirmed for gap in rechecked.list_gaps(*blocks)]):
@@ -66,9 +72,10 @@ def list_promotions(
         for name, lacked in awaited_passes:
             withheld += BlockSet([*get_coverage(name).get_blocks(*key), *lacked]).list_gaps(0, MAX_BLOCK)
         withheld_blocks = BlockSet(withheld)
-        for blocks in (gap for candidate in candidates for gap in withheld_blocks.list_gaps(*candidate)):
-            promoted[blocks, key[0]].append(key[1])
+        gaps = (gap for candidate in candidates for gap in withheld_blocks.list_gaps(*candidate))
+        for blocks, (kind, fingerprint) in product(islice(gaps, MAX_RANGE_COUNT), keys):
+            promoted[blocks, kind].append(fingerprint)
     return [
-        SetAssurance(tuple(keys), *blocks, AssuranceLevel.RECHECKED, (kind,))
-        for (blocks, kind), keys in islice(sorted(promoted.items()), MAX_RANGE_COUNT)
+        SetAssurance(tuple(sorted(names)), *blocks, AssuranceLevel.RECHECKED, (kind,))
+        for (blocks, kind), names in islice(sorted(promoted.items()), MAX_RANGE_COUNT)
     ]

@@ -1,0 +1,13 @@
+# All copies of a segment could be in one zone
+
+**Found by** reading the write path for the loss of a zone.
+
+**Cause.** A writer waited for any two nodes' statuses and then 0.25 s, and other nodes stood in for the late ones. A write
+was confirmed by any two copies. So a writer whose links to the other zones were slow, as in the seconds before a cut, put all copies in its own zone. The
+leader spreads copies again only while no backfill runs.
+
+**Fix.** With three or more failure domains, both waits and the confirmation need nodes in two of them. With two domains they don't, since the loss of either would then stop all writes.
+
+**Cost.** While two of three zones are down, nothing is written until their nodes are drained. etcd has no quorum then either, if it is spread over the same zones.
+
+**Test.** `test_write_is_not_confirmed_by_copies_in_one_of_three_zones`.
