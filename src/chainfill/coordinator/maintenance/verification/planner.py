@@ -10,6 +10,7 @@ Rules:
 
 import heapq
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -54,6 +55,8 @@ MIN_CHECK_BLOCKS = 24
 URGENT_CHECK_BLOCKS = 512
 CALLS_PER_SECOND_PER_TASK = 500
 URGENT_TASKS_PER_WORKER = 4
+MAX_BACKGROUND_TASK_COUNT = 256
+"""Of one pass. Each of their calls costs the leader a round trip, while it also follows the head."""
 GAP_EDGE_BLOCKS = 8
 MAX_GAP_COUNT = 1024
 MAX_REPAIRED_BLOCKS = 64
@@ -301,8 +304,13 @@ class VerificationPlanner:
         marks = [mark] if reads_proven_blocks else [mark, PROVEN_MARK]
         coverages = [self._state.assurance.get_coverage(name) for name in marks]
         skipped_blocks = BlockSet(skipped)
+        # Compared and leased blocks alternate once for each task, and mostly alike for all sources.
+        memos: defaultdict[object, BlockSet] = defaultdict(BlockSet)
         return [
-            timeline._replace(claimed=(*timeline.claimed, skipped_blocks))
+            timeline._replace(
+                claimed=(*timeline.claimed, skipped_blocks),
+                memo=memos[tuple(blocks.get_bounds() for blocks in timeline.claimed)],
+            )
             for timeline in list_timelines(definition, RecordKind, coverages)
         ]
 
@@ -320,6 +328,8 @@ class VerificationPlanner:
             return 1
         if is_check and not is_urgent:
             return min(load.worker_count, math.ceil(rate.rate / CALLS_PER_SECOND_PER_TASK))
+        if not is_urgent:
+            return min(load.worker_count, MAX_BACKGROUND_TASK_COUNT)
         return load.worker_count * (URGENT_TASKS_PER_WORKER if is_check else 1)
 
     def _lease_comparison(self, own_pass: Pass, definition: ChainDefinition) -> VerificationTask | None:
