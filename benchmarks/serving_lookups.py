@@ -25,6 +25,8 @@ SAMPLE_SHARE = 0.005
 MAX_CONNECTIONS = 4000
 REQUEST_TIMEOUT_SECONDS = 10
 WINDOW_BLOCKS = 4
+CHILD_WINDOW_COUNT = 200
+CHILD_WINDOW_BLOCKS = 5_000
 
 
 @dataclass
@@ -32,16 +34,27 @@ class Keys:
     pool_events: list
     """(address, block) of uniformly drawn events, so busy pools recur as in the chain's Zipf law."""
     cold_pools: list
-    """(address, creation block) of every child."""
+    """(address, creation block) of every child, or on a long chain of those in random windows."""
     wallets: list
     transactions: list
     last_block: int
 
 
+def sample_children(chain, generator, last_block):
+    first_blocks = range(0, last_block + 1, CHILD_WINDOW_BLOCKS)
+    return [
+        child
+        for block in generator.sample(first_blocks, min(len(first_blocks), CHILD_WINDOW_COUNT))
+        for child in chain.list_children(
+            from_block=block, to_block=min(block + CHILD_WINDOW_BLOCKS - 1, last_block)
+        )
+    ]
+
+
 def collect_keys(chain, generator, window_count=600, deadline=math.inf, block_share=1.0):
     """Draw from `window_count` block ranges, or from as many as the Unix time `deadline` allows."""
     last_block = int(chain.get_status()["finalized_block"] * block_share)
-    children = chain.list_children(to_block=last_block)
+    children = sample_children(chain, generator, last_block)
     events = []
     for _ in range(window_count):
         first_block = generator.randrange(last_block - WINDOW_BLOCKS)

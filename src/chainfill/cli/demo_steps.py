@@ -78,13 +78,13 @@ def run_steps(
 
         _print_heading(f"4. Reorg of {REORG_DEPTH} blocks")
         _show_reorg(indexer, chain)
-        chain.run_action("resume")
 
         _print_heading("5. Queries")
         pool = _show_queries(indexer.api)
 
         _print_heading("6. A maintained view")
         _show_view(indexer.api, chain, pool)
+        chain.run_action("resume")  # Until now, no reorg could come between a read and its ground truth.
 
         if not exit_when_done:
             _print_heading("Following the head")
