@@ -21,12 +21,14 @@ from chainfill.ingest.admission.witnesses import (
     choose_witness_events,
     select_rarest_event,
 )
+from chainfill.ingest.blocks.old_forks import read_header
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.findings import FilterShape, Finding, ReferenceLog, Workaround
 from chainfill.rpc.endpoints.observations import NonemptyResponses, Omission
 from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
 from chainfill.rpc.validation import MIN_HIDDEN_CAP, is_possibly_truncated, is_suspicious_count
@@ -207,6 +209,9 @@ class _Search:
             self._query = original
             if not self._is_proven or not await self._is_reproducible():
                 return None
+        if self._is_intermittent and header is not None and await self._has_two_hashes(header):
+            reader.void_blocks.add(self._block)
+            return None
         if (workaround := await self._change_query()) is None:
             if header is None or not await self._needs_last_resort(may_wait):
                 return None
@@ -231,6 +236,12 @@ class _Search:
         if (workaround := await reader.find_block_route(header, self._expected, log_filter)) is not None:
             return replace(finding, workaround=workaround, is_last_resort=True)
         return replace(finding, history_start=MAX_BLOCK, is_last_resort=True)
+
+    async def _has_two_hashes(self, header: BlockHeader) -> bool:
+        """A backend on another branch lacks the log, but omits nothing."""
+        # A batch would go to one backend.
+        reads = (read_header(self._reader.client, header.number) for _ in range(RATE_TRIAL_COUNT))
+        return any(other is not None and other.hash != header.hash for other in await asyncio.gather(*reads))
 
     async def has_ceased(self, allows_noise: bool) -> bool:
         results: Counter[bool | None] = Counter()

@@ -39,7 +39,8 @@ from chainfill.metastore.source_dependencies import (
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
 MIN_RETRY_SECONDS = 1.0
-MAX_RETRY_SECONDS = 60.0
+MAX_RETRY_SECONDS = 20.0
+"""The watermark waits for a repair, so a stall outlasts its cause by up to this long."""
 STALL_FAILURE_COUNT = 3
 
 

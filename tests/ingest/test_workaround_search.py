@@ -1,5 +1,6 @@
-"""The search for a workaround, on an endpoint with a hidden cap and a pruned backend."""
+"""The search for a workaround, on an endpoint whose backends differ."""
 
+import itertools
 import random
 
 from chainfill.ingest.admission.reader import WitnessReader
@@ -7,7 +8,7 @@ from chainfill.ingest.admission.witnesses import Query
 from chainfill.ingest.admission.workarounds import find_workaround
 from chainfill.rpc.log_filter import UNFILTERED
 from tests.ingest.faulty_node import FaultyNode, get_block
-from tests.rpc.fake_provider import open_client
+from tests.rpc.fake_provider import format_hash, open_client
 
 QUERY = Query(UNFILTERED, range(1, 301))
 HIDDEN_CAP = 100
@@ -29,3 +30,26 @@ async def test_response_of_a_pruned_backend_does_not_refute_a_cap():
         for number in sorted(set(witnesses.slice_blocks(150, 160).block_number.tolist()))[:3]:
             missing = witnesses.slice_blocks(number, number)
             assert await find_workaround(reader, QUERY, witnesses, missing, is_proven=False) is None
+
+
+async def test_log_that_a_backend_on_another_branch_lacks_is_no_omission():
+    node, generator = FaultyNode(1, head_block=400), random.Random(1)
+    number = min(number for number in node.blocks if number > 150)
+    header_counter = itertools.count()
+
+    def edit_header(header):
+        is_forked = header["number"] == hex(number) and next(header_counter) % 2
+        return header | {"hash": format_hash(2**40)} if is_forked else header
+
+    async with open_client(node) as (client, _):
+        reader = WitnessReader(client.select_endpoint(0, 0), UNFILTERED)
+        await reader.client.get_tagged_header("latest")
+        query = Query(UNFILTERED, range(number - 5, number + 6))
+        witnesses = (await reader.send_query(query)).logs
+        node.edit_header = edit_header
+        node.corrupt = lambda logs, *_: (
+            [log for log in logs if get_block(log) != number] if generator.random() < 0.5 else logs
+        )
+        missing = witnesses.slice_blocks(number, number)
+        assert await find_workaround(reader, query, witnesses, missing) is None
+        assert number in reader.void_blocks
