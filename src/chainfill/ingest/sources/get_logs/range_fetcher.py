@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 
 REPLAN_GAIN = 0.98
 """A task changes its plan when the other one costs at most this share of the calls."""
+TIERED_REPLAN_GAIN = 0.9
+"""From one set of tiers to another, since the estimates of both follow the noise of the topic shares."""
 REPLAN_INTERVAL = 6
 """Plans are compared after each of the first ranges, and then once in this many."""
 MIN_SPLIT_CALLS_PER_FILTER = 6
@@ -328,5 +330,7 @@ class RangeFetcher:
         remaining_calls = self._estimate_calls(plan) - plan.filter_count + 1
         # A change discards what they have fetched ahead, and starts from guessed densities.
         other_calls = self._estimate_calls(other_plan) + plan.filter_count - 1
-        if is_over_share or (other_calls < REPLAN_GAIN * remaining_calls and not self._is_burst(other_plan)):
+        are_tiered = all(any(group.has_tiers for group in item.groups) for item in (plan, other_plan))
+        gain = TIERED_REPLAN_GAIN if are_tiered and self._get_limits().has_rate_limit else REPLAN_GAIN
+        if is_over_share or (other_calls < gain * remaining_calls and not self._is_burst(other_plan)):
             self._plan = other_plan
