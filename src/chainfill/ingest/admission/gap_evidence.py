@@ -12,7 +12,8 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.verification.verdicts import Proven, VerifiedBlock
 
 MAX_HEADER_COUNT = 768
-MAX_BLOCK_COUNT = 64
+MAX_BLOCK_COUNT, MAX_BLOCK_LOG_COUNT = 32, 500
+"""Each task retains the logs of these blocks."""
 
 
 class GapEvidence:
@@ -38,7 +39,9 @@ class GapEvidence:
         self._proven_blocks |= {
             item.block.header.hash: item.block
             for item in readings
-            if item.number in gap and isinstance(item.block.verdict, Proven)
+            if item.number in gap
+            and isinstance(item.block.verdict, Proven)
+            and len(item.block.logs) <= MAX_BLOCK_LOG_COUNT
         }
         _drop_oldest(self._headers, MAX_HEADER_COUNT)
         _drop_oldest(self._proven_blocks, MAX_BLOCK_COUNT)
