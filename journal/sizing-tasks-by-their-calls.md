@@ -42,7 +42,7 @@ The next 15 s had over 20 tasks of 12,000 to 50,000 blocks instead of one, each 
 |---|---|
 | A task reports the calls that it has made, and the density is those over its scanned blocks. Under a rate limit it is not oversized before it has made a task's calls | `children-180000`: 2.038 to 1.745. `results-1000`: 1.453 to 1.446, within the noise |
 | A task with tiers changes to other tiers only for a tenth fewer calls, not 2%. A change discards what 100 filters have read ahead, and the estimates differ by the noise of the topic shares | `children-180000`, seed 2: 1.850 to 1.738. No gain on seeds without such a change |
-| The filters of a task share the receipts of a gap, if those reproduce the root | `children-180000`: only 118 of 270 such calls were for distinct blocks, so at most 0.019. Measured 0.007 to 0.01 |
+| The filters of a task share the receipts of a gap, if those reproduce the root | `children-180000`: 251 such calls to 120, which is 0.016 |
 | Under a range cap a finished task pays for the next split, and 2 GiB may wait for the frontier however few the workers. With three, a gap had stayed unleased for 12 s | Not separated. Idle time of `blocks-2000`: 0.045 before, and 0.036 on another seed. Its time is unchanged |
 
 ## What failed
