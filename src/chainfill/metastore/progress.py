@@ -58,6 +58,7 @@ class ChainProgress(Struct, frozen=True):
     verification: VerificationProgress = VerificationProgress()
     portal: PortalProgress | None = None
     derived_stall_reason: str | None = None
+    saved_event_count: int = 0
 
 
 class ChainTerm(Struct, frozen=True, array_like=True):

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.progress import get_progress
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
@@ -24,9 +25,10 @@ from chainfill.query.holders.shard_placement import ALL_INDEX_SHARDS, list_shard
 from chainfill.query.key_runs.builder import NodeRuns, RunBuilder
 from chainfill.query.key_runs.extents import get_runs_root
 from chainfill.query.key_runs.jobs import assign_shards
-from chainfill.query.shard_index.builder import NodeIndexes, maintain_index
+from chainfill.query.shard_index.builder import MIN_STEP_SECONDS, NodeIndexes, maintain_index
 from chainfill.query.shard_index.local_indexes import get_chain_directory, get_indexes_root
 from chainfill.runtime.fault_isolation import FaultBoundary
+from chainfill.runtime.heap import Heap
 from chainfill.settings import DirectoryLocation, ProcessSettings, ReplicatedLocation
 from chainfill.storage import BlobStore
 from chainfill.storage.key_runs.runs import ALL_SHARDS
@@ -39,9 +41,47 @@ MAX_HEAD_DISTANCE = 256
 QUIET_SECONDS = 3.0
 """Key runs are built only once the watermark has been that near the head for this long, so that neither the
 backfill nor the shard index has to share its cores."""
+MAX_UNCONDITIONAL_HOLDERS = 8
+MIN_EVENTS_PER_HOLDER = 50_000
+"""Each holder reads the whole commit log of a chain that it indexes. So a larger cluster indexes only chains
+with this many events for each holder. A lookup on a smaller chain probes its few segments."""
+HEAP_CHECK_SECONDS = 1.0
 
 
-async def _index_chain(replica: ChainReplica, indexes: NodeIndexes, runs: NodeRuns | None) -> None:
+class _ChainSizes:
+    """The event counts that the leaders have published."""
+
+    def __init__(self, store: MetadataStore, indexes: NodeIndexes) -> None:
+        self._store = store
+        self._indexes = indexes
+        self._event_counts: dict[str, int] = {}
+        self._expiry = 0.0
+
+    async def wait_until_large(self, chain_key: str) -> None:
+        indexes = self._indexes
+        while indexes.shards is None or (
+            indexes.holder_count > MAX_UNCONDITIONAL_HOLDERS
+            and await self._get_event_count(chain_key) < MIN_EVENTS_PER_HOLDER * indexes.holder_count
+        ):
+            await asyncio.sleep(MIN_STEP_SECONDS)
+
+    async def _get_event_count(self, chain_key: str) -> int:
+        if time.monotonic() >= self._expiry:
+            self._expiry = time.monotonic() + max(MAX_MEMBERSHIP_AGE_SECONDS, self._indexes.step_seconds)
+            with contextlib.suppress(MetadataUnavailableError):
+                if (progress := await get_progress(self._store)) is not None:
+                    self._event_counts = {
+                        key: progress.chains[term.name].saved_event_count
+                        for key, term in progress.terms.items()
+                        if term.name in progress.chains
+                    }
+        return self._event_counts.get(chain_key, 0)
+
+
+async def _index_chain(
+    replica: ChainReplica, sizes: _ChainSizes, indexes: NodeIndexes, runs: NodeRuns | None
+) -> None:
+    await sizes.wait_until_large(replica.chain_key)
     backfill_time = time.monotonic()
 
     def get_snapshot() -> Snapshot | None:
@@ -84,6 +124,7 @@ async def _follow_shards(
             holders.set_nodes(nodes := await list_storage_nodes(store))
             if nodes != known_nodes:
                 known_nodes, shard_holders = nodes, list_shard_holders(nodes)
+                indexes.holder_count = len(holders.list_all_holders())
                 if settings.is_storage_node and not any(
                     node.name == settings.node and node.lookup_port for node in nodes
                 ):
@@ -95,6 +136,13 @@ async def _follow_shards(
                 if runs is not None:
                     runs.shards = indexes.shards and assign_shards(nodes, settings.node)
         await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS)
+
+
+async def _trim_heap() -> None:
+    heap = Heap()
+    while True:
+        await asyncio.sleep(HEAP_CHECK_SECONDS)
+        heap.trim_if_large()
 
 
 def _delete_other_directories(parent: Path, kept_paths: set[Path]) -> None:
@@ -121,12 +169,14 @@ async def run_index_service(settings: ProcessSettings, config: Config) -> None:
             indexes.shards, runs = ALL_INDEX_SHARDS, NodeRuns(blobs, settings.node, ALL_SHARDS)
         elif has_shards:
             tasks.create_task(_follow_shards(settings, store, holders, indexes, runs))
+        tasks.create_task(_trim_heap())
+        sizes = _ChainSizes(store, indexes)
         running: dict[str, asyncio.Task[None]] = {}
         while True:
             names = {chain.definition.key: name for name, chain in active.config.chains.items()}
             for key in names.keys() - running.keys() if has_shards else ():
                 boundary = FaultBoundary(f"The shard index of chain {names[key]}")
-                run = partial(_index_chain, ChainReplica(store, key), indexes, runs)
+                run = partial(_index_chain, ChainReplica(store, key), sizes, indexes, runs)
                 running[key] = tasks.create_task(boundary.run_with_restarts(run))
             for key in running.keys() - names.keys():
                 running.pop(key).cancel()

@@ -10,7 +10,9 @@ import numpy as np
 import pytest
 
 from chainfill.metastore.manifest import RecordKind, RemoveRecords
+from chainfill.metastore.progress import ChainProgress, ChainTerm, Progress
 from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.query import index_service
 from chainfill.query.filters import build_event_filter
 from chainfill.query.holders.lookup_messages import IndexReply, LookupReply
 from chainfill.query.holders.scatter import HedgeDelay
@@ -167,3 +169,22 @@ def test_slices_and_probes_of_a_segment_index_equal_its_postings(group_count):
         assert index.select_shards(shards.tobytes()).decode_postings().tolist() == expected.tolist()
         clauses = [Clause(0, np.unique(random.choice(keys, 1 + int(30 * share))))]
         assert index.probe(clauses) == mark_row_groups(postings, group_count, clauses)
+
+
+async def test_large_cluster_follows_only_chains_with_enough_events(monkeypatch):
+    event_counts = iter([None, 0, 20 * index_service.MIN_EVENTS_PER_HOLDER - 1, 10**9])
+
+    async def get_progress(_):
+        if (count := next(event_counts)) is None:
+            return None
+        chain = ChainProgress([], 0, 0, None, [], saved_event_count=count)
+        return Progress("node", 1, 0, {}, {"name": chain}, terms={"key": ChainTerm("name", "node", 1)})
+
+    monkeypatch.setattr(index_service, "get_progress", get_progress)
+    for name in ("MIN_STEP_SECONDS", "MAX_MEMBERSHIP_AGE_SECONDS"):
+        monkeypatch.setattr(index_service, name, 0)
+    monkeypatch.setattr(builder.NodeIndexes, "step_seconds", 0)
+    for holder_count in (3, 20):
+        indexes = builder.NodeIndexes(None, "node", b"\1", holder_count)
+        await index_service._ChainSizes(None, indexes).wait_until_large("key")
+    assert not list(event_counts)

@@ -86,6 +86,7 @@ class ProgressReporter:
         if self._estimate.saved_fraction is None:
             self._idle_time = now
         tasks = (lease.task for lease in leases if lease.task.event_mask)
+        definition = self._state.query_definition
         return ChainProgress(
             in_flight_ranges=sorted((task.first_block, task.last_block) for task in tasks),
             task_count=len(leases),
@@ -94,6 +95,7 @@ class ProgressReporter:
             endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self._name)),
             saved_fraction=self._estimate.saved_fraction,
             assurance_warning=self.get_assurance_warning(),
+            saved_event_count=self._state.get_snapshot(definition).saved_event_count if definition else 0,
         )
 
     def _estimate_seconds_left(self) -> float | None:

@@ -23,7 +23,6 @@ from chainfill.query.shard_index.local_indexes import delete_damaged_run, get_ch
 from chainfill.query.shard_index.lookups import compute_partition_id
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.storage.blob_store import gather_or_cancel
-from chainfill.storage.cache.disk import measure_directory
 from chainfill.storage.format.index_keys import INDEX_SHARD_COUNT
 from chainfill.storage.reader import is_segment
 from chainfill.storage.shard_index.manifest import (
@@ -54,21 +53,23 @@ logger = logging.getLogger(__name__)
 NEW_RUN_BYTES = 256 << 20
 """Segment bytes per new run of all shards. Building needs about a third of it in memory."""
 NEW_RUN_SEGMENTS = 1024
-CONCURRENT_RUNS = 3
+CONCURRENT_RUNS = 2
 RUN_SIZE_RATIO = 8
 """Segments are at least this many times as large as their run of all shards."""
-BUSY_MERGE_GROWTH = 24.0
+BUSY_MERGE_GROWTH = 96.0
 IDLE_MERGE_GROWTH = 3.0
 """The inputs of a merge together are this many times as large as the largest. Each run costs a search a read,
 but during a backfill few large merges are cheaper."""
-BUSY_SECONDS = 5.0
+BUSY_STEPS = 5
 """After a step that has added several segments."""
-MAX_MERGED_RUNS = 128
+MAX_MERGED_RUNS = 256
 MIN_LIVE_SHARE = 0.5
 """A run is rewritten once fewer of its row groups are still in use."""
 MAX_CACHE_SHARE = 0.8
 MIN_STEP_SECONDS = 1.0
-"""Segments that arrive within this time share a run."""
+HOLDERS_PER_STEP_SECOND = 24
+"""Segments that arrive within a step share a run. A step asks all holders, so many make it longer."""
+MEASUREMENT_SECONDS = 5.0
 POLL_INTERVAL_SECONDS = 0.25
 MAX_POLL_INTERVAL_SECONDS = 1.0
 """For a chain that has had no work for ten times as long."""
@@ -84,6 +85,26 @@ class NodeIndexes:
     node: str
     shards: bytes | None
     """A byte per shard, which is 1 if this node holds it. None while that is unknown."""
+    holder_count: int = 0
+    _used_bytes: int = 0
+    _measurement_expiry: float = 0.0
+
+    @property
+    def step_seconds(self) -> float:
+        return max(MIN_STEP_SECONDS, self.holder_count / HOLDERS_PER_STEP_SECOND)
+
+    def get_free_bytes(self, cache_share: float) -> float:
+        cache = self.client.reader.blobs.cache
+        if time.monotonic() >= self._measurement_expiry:
+            cache.evict()  # It measures the files, and the capacity, which follows the disk's free space.
+            self._used_bytes, self._measurement_expiry = (
+                cache.index_bytes,
+                time.monotonic() + MEASUREMENT_SECONDS,
+            )
+        return cache.capacity * cache_share - self._used_bytes
+
+    def record_write(self, size: int) -> None:
+        self._used_bytes += size
 
 
 def summarize_segments(snapshot: Snapshot) -> object:
@@ -134,6 +155,7 @@ class IndexBuilder:
         self, node: NodeIndexes, chain_key: str, shards: bytes, get_snapshot: Callable[[], Snapshot | None]
     ) -> None:
         self._client, self._blobs = node.client, node.client.reader.blobs
+        self._node = node
         self._chain_key = chain_key
         self._shards = shards
         self._share = shards.count(1) / INDEX_SHARD_COUNT
@@ -177,14 +199,18 @@ class IndexBuilder:
                     continue
                 now = time.monotonic()
                 work_time = now if has_worked or has_merged else work_time
-                if merge is None and now < work_time + RETRY_SECONDS:
+                if merge is None and now < max(work_time, self._busy_expiry) + RETRY_SECONDS:
                     merge = asyncio.create_task(self.merge_runs())
                 if not has_worked:
                     await asyncio.sleep(
                         min(max(POLL_INTERVAL_SECONDS, (now - work_time) / 10), MAX_POLL_INTERVAL_SECONDS)
                     )
                 elif not self._has_backlog:
-                    await asyncio.sleep(start_time + MIN_STEP_SECONDS - now)
+                    await asyncio.sleep(
+                        start_time
+                        + (self._node.step_seconds if now < self._busy_expiry else MIN_STEP_SECONDS)
+                        - now
+                    )
         finally:
             if merge is not None:
                 merge.cancel()
@@ -205,7 +231,7 @@ class IndexBuilder:
         added_count = sum(await gather_or_cancel(map(self._add_run, batches)))
         self._publish_manifest()
         if added_count > 1:
-            self._busy_expiry = time.monotonic() + BUSY_SECONDS
+            self._busy_expiry = time.monotonic() + BUSY_STEPS * self._node.step_seconds
         if not batches:
             self._idle_version, self._idle_expiry = version, time.monotonic() + RETRY_SECONDS
         if not missing or self._is_full:
@@ -221,7 +247,7 @@ class IndexBuilder:
         segments, run_ids = self.segments, self.segments[:, RUN_ID].copy()
         live_counts = {key: int(segments[run_ids == key, GROUP_COUNT].sum()) for key in self.runs}
         runs = [run for run in self.runs.values() if live_counts[run.id]]
-        if not (chosen := choose_merge(runs, live_counts, self._measure_free_bytes(1.0), growth)):
+        if not (chosen := choose_merge(runs, live_counts, self._node.get_free_bytes(1.0), growth)):
             return False
         old = segments[np.isin(run_ids, [run.id for run in chosen])]
         old = old[old[:, FIRST_BLOCK].argsort()]
@@ -259,7 +285,7 @@ class IndexBuilder:
 
     def _choose_batches(self, missing: Sequence[tuple[int, ManifestEntry]]) -> list[dict[int, ManifestEntry]]:
         batches: list[dict[int, ManifestEntry]] = []
-        free_bytes = RUN_SIZE_RATIO * self._measure_free_bytes(MAX_CACHE_SHARE) if missing else 0.0
+        free_bytes = RUN_SIZE_RATIO * self._node.get_free_bytes(MAX_CACHE_SHARE) if missing else 0.0
         batch_bytes = 0.0
         for digest, record in missing:
             size = _get_blob(record).size * self._share
@@ -314,7 +340,7 @@ class IndexBuilder:
     def _register_run(self, info: RunInfo, segments: Integers) -> None:
         segments[:, RUN_ID] = info.id
         self.runs, self.segments = {**self.runs, info.id: info}, np.concatenate([self.segments, segments])
-        self._blobs.cache.record_write(info.size)
+        self._node.record_write(info.size)
 
     def _publish_manifest(self) -> None:
         """Also drop the segments that the chain no longer has, and the runs that are then unused."""
@@ -339,12 +365,6 @@ class IndexBuilder:
         for path in self.directory.parent.glob("*"):
             if path.name.startswith(self._name_prefix) and path != self.directory:
                 shutil.rmtree(path, ignore_errors=True)
-
-    def _measure_free_bytes(self, cache_share: float) -> float:
-        cache = self._blobs.cache
-        return cache.capacity * cache_share - sum(
-            size for _, size, _ in measure_directory(cache.index_directory)
-        )
 
     def _log_progress(self, missing_count: int) -> None:
         if missing_count >= MIN_LOGGED_BACKLOG and time.monotonic() > self._next_log_time:

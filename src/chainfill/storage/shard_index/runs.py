@@ -30,8 +30,8 @@ from chainfill.storage.format.segment_index import GROUP_BITS, GROUP_MASK, Segme
 RUN_SUFFIX = ".run"
 PAGE_SIZE = 2048
 MAX_PAGE_ENTRIES = PAGE_SIZE
-MAX_ROW_GROUPS = 1 << 23
-MERGE_STEP_PAGES = 1024
+MAX_ROW_GROUPS = 1 << 22
+MERGE_STEP_PAGES = 512
 """A merge holds the entries of about this many pages in memory."""
 OUTPUT_PAGES = 512
 
