@@ -15,6 +15,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Literal
 
 import typer
 
@@ -35,8 +36,9 @@ SETTINGS = {
     "chain.event_count": 2_000_000,
     "chain.density_ratio": 1,
     "provider.max_results": 1_000,
-    "provider.requests_per_second": 30,
 }
+LIMITS = {"rate": {"provider.requests_per_second": 30}, "latency": {"provider.latency_ms": 1_000}}
+"""What makes the backfill last. While a rate limit is used up, records are committed up to 20 s apart."""
 CUT_BLOCK = BLOCK_COUNT // 5
 PROBE_SECONDS = 25
 PROBE_BLOCK_COUNT = 20
@@ -82,14 +84,16 @@ def get_longest_gap(times, start_time, end_time):
     return max(later - earlier for earlier, later in itertools.pairwise(bounds))
 
 
-def run_benchmark(directory: Path, seed: int = secrets.randbelow(1 << 30)) -> None:
+def run_benchmark(
+    directory: Path, limit: Literal["rate", "latency"] = "rate", seed: int = secrets.randbelow(1 << 30)
+) -> None:
     directory.mkdir(parents=True)
     with contextlib.ExitStack() as cleanups:
         deployment = Deployment(
             cleanups,
             directory,
             seed,
-            SETTINGS,
+            SETTINGS | LIMITS[limit],
             is_isolated=True,
             node_count=NODE_COUNT,
             zone_count=ZONE_COUNT,
@@ -118,7 +122,7 @@ def run_benchmark(directory: Path, seed: int = secrets.randbelow(1 << 30)) -> No
         assert get_watermark() < BLOCK_COUNT, "the backfill has ended during the probes"
         chain.post("provider", outage="http")
         saved_count = verify_ranges(clients, [chain], split_blocks(0, saved_block, 8))
-        chain.post("provider", outage="none", requests_per_second=None)
+        chain.post("provider", outage="none", requests_per_second=None, latency_ms=0)
         deployment.api_urls = [client.url for client in clients]
         assert (failure := deployment.compare_chain(chain)) is None, failure
     read_times, refusal_counts = zip(*(future.result() for future in reads), strict=True)
@@ -128,6 +132,8 @@ def run_benchmark(directory: Path, seed: int = secrets.randbelow(1 << 30)) -> No
     print(
         f"longest time without a commit: {commit_gap:.1f} s; without a read on one server: {read_gap:.1f} s"
     )
+    times = (item - cut_time for item in commits[0].result())
+    print("commits, in seconds after the cut:", *(f"{seconds:.1f}" for seconds in times))
     print(f"reads: {sum(map(len, read_times))} answered, {sum(refusal_counts)} refused")
 
 
