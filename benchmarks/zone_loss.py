@@ -37,7 +37,10 @@ SETTINGS = {
     "chain.density_ratio": 1,
     "provider.max_results": 1_000,
 }
-LIMITS = {"rate": {"provider.requests_per_second": 30}, "latency": {"provider.latency_ms": 1_000}}
+LIMITS = {
+    "rate": {"provider.requests_per_second": 30},
+    "latency": {"provider.latency_ms": 200, "provider.max_results": 60},
+}
 """What makes the backfill last. While a rate limit is used up, records are committed up to 20 s apart."""
 CUT_BLOCK = BLOCK_COUNT // 5
 PROBE_SECONDS = 25
@@ -122,7 +125,7 @@ def run_benchmark(
         assert get_watermark() < BLOCK_COUNT, "the backfill has ended during the probes"
         chain.post("provider", outage="http")
         saved_count = verify_ranges(clients, [chain], split_blocks(0, saved_block, 8))
-        chain.post("provider", outage="none", requests_per_second=None, latency_ms=0)
+        chain.post("provider", outage="none", requests_per_second=None, latency_ms=0, max_results=10_000)
         deployment.api_urls = [client.url for client in clients]
         assert (failure := deployment.compare_chain(chain)) is None, failure
     read_times, refusal_counts = zip(*(future.result() for future in reads), strict=True)
