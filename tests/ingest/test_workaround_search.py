@@ -53,3 +53,25 @@ async def test_log_that_a_backend_on_another_branch_lacks_is_no_omission():
         missing = witnesses.slice_blocks(number, number)
         assert await find_workaround(reader, query, witnesses, missing) is None
         assert number in reader.void_blocks
+
+
+async def test_empty_responses_of_a_lagging_backend_are_no_shard_boundary():
+    node, generator = FaultyNode(3, head_block=400), random.Random(1)
+    get_result = node._get_result
+
+    def get_lagging_result(method, parameter=None, option=None):
+        last_block = parameter.get("toBlock", "0") if isinstance(parameter, dict) else parameter or "0"
+        if (
+            last_block not in ("latest", "finalized")
+            and 200 < int(last_block, 16) <= 400
+            and generator.random() < 0.5
+        ):
+            return [] if method == "eth_getLogs" else None
+        return get_result(method, parameter, option)
+
+    async with open_client(node) as (client, _):
+        reader = WitnessReader(client.select_endpoint(0, 0), UNFILTERED)
+        await reader.client.get_tagged_header("latest")
+        witnesses = (await reader.send_query(QUERY)).logs
+        node._get_result = get_lagging_result
+        assert await find_workaround(reader, QUERY, witnesses, witnesses.slice(10, 11)) is None

@@ -25,10 +25,11 @@ from chainfill.ingest.blocks.old_forks import read_header
 from chainfill.ingest.blocks.other_log_hashes import is_log_of_header
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoint_client import is_conclusive
 from chainfill.rpc.endpoints.findings import FilterShape, Finding, ReferenceLog, Workaround
 from chainfill.rpc.endpoints.observations import NonemptyResponses, Omission
 from chainfill.rpc.endpoints.permits import Outcome
-from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
 from chainfill.rpc.validation import MIN_HIDDEN_CAP, is_possibly_truncated, is_suspicious_count
@@ -358,6 +359,8 @@ class _Search:
             return False
         logs = {self._log, limits.lowest_reference_log, limits.highest_reference_log}
         controls: list[_Trial] = [partial(request_known_log, self._reader, log) for log in logs if log]
+        if not any(log and log.block_number >= self._query.blocks[-1] for log in logs):
+            controls.append(self._request_last_header)
         results, *control_results = await self._run_trials(
             [send_query, *controls], RATE_TRIAL_COUNT, self._is_noise
         )
@@ -376,6 +379,12 @@ class _Search:
         if results[False] and not is_persistent:
             self._reader.client.report(Omission())
         return is_persistent
+
+    async def _request_last_header(self) -> bool | None:
+        """A backend that lags may answer `[]` for a whole range whose last block it lacks."""
+        call = build_header_call(self._query.blocks[-1])
+        [result] = await self._reader.client.call([call], is_conclusive)
+        return None if result.failure is not None else result.value is not None
 
     async def _is_served(self, query: Query, accepts_refusal: bool = False) -> bool:
         results: Counter[bool | None] = Counter()

@@ -280,7 +280,9 @@ class FilterStream:
         )
         if self._lag_time is not None:  # The blocks below the lag need not wait.
             last_block = min(last_block, self._header_block)
-        if not (blocks := range(self.next_block, last_block + 1)):
+        # The last servable block of a lagging endpoint rises with its head, and a search reads 4,096 headers.
+        first_block = max(self.next_block, self._indexed_blocks.get(endpoint_index, -1) + 1)
+        if not (blocks := range(first_block, last_block + 1)):
             return
         self._attempts.set_hedge_delay(None)
         client = self._select_endpoint(endpoint_index)
@@ -303,7 +305,7 @@ class FilterStream:
             endpoint_index, blocks, found
         ):
             return
-        else:
+        elif found is not None or first_block == self.next_block:
             self._indexed_logs.pop(endpoint_index, None)
         self._indexed_blocks[endpoint_index], self._index_failure_count = blocks[-1], 0
 
