@@ -18,7 +18,7 @@ from chainfill.storage.child_set_loader import ChildSetLoader
 
 CONCURRENT_READS = 16
 MAX_BATCH_RECORDS = 256
-MAX_BATCH_ROWS = 400_000
+MAX_BATCH_ROWS = 200_000
 ROW_BYTES = 20
 """Addresses do not compress, and the other columns almost vanish."""
 
