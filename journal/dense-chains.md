@@ -57,6 +57,23 @@ and the simulator's four processes were not varied. With an outage of 900 blocks
 A catch-up now links its headers to the head before it confirms a block. One run after that took 17.0 s, on 6 cores of a machine with a load average of 52, which says nothing about the target.
 In it the first head was reported after 1.6 s, the leader used 0.58 cores, and the simulator's four processes 1.4. A first round of 512 headers had delayed the first commit to 6.8 s in another loaded run, so a round has at most 128.
 
+## The outage, profiled
+
+The same outage on three cores that other work shared, so that only CPU times count. The catch-up read about 1,750 blocks.
+
+| | ms of CPU a block | Blocks a second that this allows |
+|---|---|---|
+| The leader's event loop | 4.8 | 208 |
+| Its three threads for kernels | 3.2 | 930 |
+| The simulator's four processes | 16.8 | 238, if its connections are spread evenly |
+
+With a tenth of the events in as many blocks, `latest` returned after 2.9 s, and the first head was reported after 0.8 s. So round trips are not the limit, and 8 s needs about 160 blocks a second.
+**Two stages in series are each within a factor of 1.5 of that, and one of them is the benchmark's provider.** The loop receives 2.9 MB for each block, which includes the query for logs outside the root.
+
+Of the samples that held the GIL, 18% were `trace_branch`: each choice walked the whole backlog, and looked every block up among the stored hashes and the fork marks.
+Above the tip it now follows only the parents, which takes 0.16 to 0.18 ms for 900 blocks instead of 0.8 to 1.3 (three alternating runs). The rest of the profile is flat.
+**The 9.1 s were not measured again**, since no idle machine was free.
+
 ## Small blocks
 
 `python -m benchmarks.block_reads`, for blocks of 20 events, one run each on a loaded machine: the logs took 3.1 ms before and 2.4 after, and on a known chain 2.4 and 1.5.

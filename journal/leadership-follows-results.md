@@ -54,3 +54,18 @@ Now two of six commits above 50 ms start a comparison, and the probes are 0.2 s 
 
 **The target of 10 s is missed.** In runs 2 and 3 commits stayed below 50 ms for the first 8 s, and the decision then took 3 s. A lower threshold would move the leadership on busy machines too.
 In run 3 no member answered reads for 3 s after the transfer. The probable cause is the dropped ReadIndex request of etcd 3.4, which a client with a raised hedge delay does not check for. That was not traced, and etcd 3.6 was not tried.
+
+### A transfer that fails
+
+Raft gives a transfer up after one election timeout, 0.5 s, but the call waited for 3 s, and the probes and comparisons then began again. That fits the 6 s between the two moves of run 2.
+The call now has 1 s, and is repeated at once, up to three times, while the member still leads. Only a test with a scripted member covers that: no transfer failed in the runs below.
+
+These had three nodes in network namespaces on three shared cores, 2,000 events a second, and `tc tbf` at 10 Mbit/s in both directions of one node. Each server was asked for `latest` four times a second.
+
+| The slow node leads | Raft moves after | The chain moves after | The other servers refuse |
+|---|---|---|---|
+| Only etcd | Not within 30 s | | Nothing, and neither does the slow one |
+| etcd and the chain, three runs | 4.4, 3.2 and 4.3 s | 6.8, 5.8 and 7.9 s | From 3 or 4 s until 8.4, 7.1 and 9.4 s |
+
+So the target holds where the link is full at once. The miss remains where it fills slowly, as in runs 2 and 3 above, which these runs did not reproduce: no commit is slow meanwhile, so nothing shows the fault.
+From 21 to 26 s on, the slow node's own server refused again in all three runs. What filled its link then was not traced.

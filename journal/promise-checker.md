@@ -290,3 +290,17 @@ every 4 s, one was held in a backfill of 100,000 events, and none had the large 
 **No violation** in 1,100 faults of nodes, 423 of the sink or its database, 1,928 reorgs, 841,230 answers and 8,801 sink snapshots.
 Only 45 of the nodes' faults fell in a backfill, and 227 at a switch. Three runs of `operate` on one machine (seeds 1120 to 1122: repairs,
 other networks and restores) had no violation in 32 operations and 112,496 answers.
+
+## Few answered head probes
+
+Two runs with `--derived` on an overloaded machine had only 8 to 13% of their head probes answered. A probe asks for `latest` with `timeout=0`.
+These runs had `--fault-count 6 --node-count 3 --no-other-chains` and three shared cores, and no violation.
+
+| | Answered in all | Between the faults, without a rate limit |
+|---|---|---|
+| Without `--derived` | 1,750 of 3,428 | All of 1,061 |
+| With it, two runs | 920 of 4,028, and 879 of 3,287 | 674 of 725, and 465 of 497 |
+
+The share is that of the workload. The refusals between the faults are new blocks whose transaction fields are a round trip away, for which a request with a timeout waits.
+Nearly all others fall into the backfill, the faults, and the two phases at 30 calls a second, in which a burst of 577 blocks or a reorg of 157 takes 20 to 50 s of the provider's whole rate.
+With derived data, the first phase ended about 30 s later. The likely cause is that its calls reach the limit, and a learned limit is given up only slowly once the provider has lifted it. That was not traced.

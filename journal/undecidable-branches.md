@@ -112,6 +112,7 @@ The head is over 128 blocks above the tip, and all polls and 16 samples show it.
 This is case 2 above the tip: only the parent hash of block s + 1 differs, and any block can be s. So either the honest node's blocks are refused until all are linked, as they were for 34 s with 600 blocks at 25 calls a second, or the fork is served meanwhile.
 **chainfill** refuses them, as 311ec84 did. It fetches the headers up to 1,024 blocks ahead of the logs, but both share the rate limit, so on an idle chain the refusal lasts for nearly all of the catch-up. On a growing one it ends earlier: after 55 s of 145 s in `test_head_simulation.py`, behind a provider that is barely faster than the chain.
 Serving the blocks as they were linked was tried, and gave abandoned blocks in 7 of 55 reads.
+`latest` itself needs the logs of all blocks, so no rule can return it sooner than the rate allows. After a failover and a reorg of 157 blocks at 30 calls a second, it took 21 s, in which the provider served about 620 calls.
 
 ## 8. A longer branch appears while a backend is still below the old head
 
@@ -141,6 +142,17 @@ This one is a stall. A new leader has a prompt endpoint at the stored tip, and o
 They are equal until the call ends, since the prompt one may also replay the abandoned branch. So chainfill waits for the timeouts, 21 s, unless the endpoint was already silent under the last leader.
 Ending the wait at a new block served abandoned blocks in 27 of 120 reads beside a right endpoint with 4 s of latency, and ending it after 5 s in 16 of 103. With the full wait it was 0 of 90.
 [A wait of 5 s served abandoned blocks](bug-hanging-endpoint-holds-up-the-head.md). An empty store always waits, since it has no stored hash by which to notice another history.
+
+| Further evidence that was considered | Why it decides nothing |
+|---|---|
+| The endpoint was prompt under the last leader | It can become slow while no leader runs, together with the reorg |
+| Two prompt endpoints agree | Both can be behind the same stopped node |
+| The prompt head's timestamp is under a second old, so no reorg can have abandoned it 5 s ago | A node that mines alone has such timestamps too, and no answer may depend on a clock |
+| `apply` keeps the process, so the new term could inherit its polls | It would be as right as a running leader, but it would serve what is refused today, to shorten a refusal that needs the hang to begin within seconds of the `apply` |
+
+One case was no pair. A new leader forgot that an endpoint was silent until its own poll had hung for 5 s, so a second failover or `apply` in that time waited 21 s again. The mark now lasts until the endpoint answers,
+which is what a leader that had kept running would know (`test_endpoint_stays_silent_across_short_terms_until_it_answers`).
+
 **Remedy:** remove the endpoint.
 
 **Tests.** `test_deep_reorg_evidence.py`, `test_saved_fork_repair.py`. The pairs are expected failures in `test_stopped_backend_limits.py`, `test_follower.py`, `test_overruled_forks.py` and `test_head_delays.py`.
