@@ -11,7 +11,7 @@ from typing import Annotated
 import typer
 
 from tests.promises.configs import CONFIG_VARIANTS
-from tests.promises.node import Node
+from tests.promises.node import METADATA_NODE_COUNT, Node
 from tests.promises.schedule import ScheduleClock, run_schedule
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -21,6 +21,9 @@ EndpointOptions = Annotated[list[str] | None, typer.Option(help="As for `chainfi
 NodeOptions = Annotated[list[str] | None, typer.Option(help="Added to `chainfill node`. Repeatable.")]
 RateOption = Annotated[float | None, typer.Option(help="Start the block check at once, at this call rate.")]
 DerivedOption = Annotated[bool, typer.Option(help="Add transaction fields, calls and a view of senders.")]
+ZonesOption = Annotated[bool, typer.Option(help="Divide the nodes among three zones, which fail whole.")]
+WebSocketOption = Annotated[bool, typer.Option(help="Give each endpoint a websocket_url.")]
+ProfileOptions = Annotated[list[str] | None, typer.Option(help="Another simulator profile, such as portal.")]
 NodeCountOption = Annotated[int, typer.Option(min=3, help="All store segments; the first three run etcd.")]
 
 
@@ -38,6 +41,9 @@ def run_locally(
     required_assurance: str | None = None,
     block_check_rate: RateOption = None,
     derived: DerivedOption = False,
+    zones: ZonesOption = False,
+    websocket: WebSocketOption = False,
+    profile: ProfileOptions = None,
 ):
     """Start a simulator and the nodes, inject faults, record and check.
 
@@ -59,6 +65,9 @@ def run_locally(
             node_count=node_count,
             required_assurance=required_assurance,
             block_check_rate=block_check_rate,
+            zone_count=METADATA_NODE_COUNT if zones else 0,
+            has_websocket=websocket,
+            profiles=profile or (),
         )
     )
     check_directory(directory)
@@ -77,6 +86,9 @@ def run_operations(
     required_assurance: str | None = None,
     block_check_rate: RateOption = None,
     derived: DerivedOption = False,
+    zones: ZonesOption = False,
+    websocket: WebSocketOption = False,
+    profile: ProfileOptions = None,
 ):
     """Like `run`, with repairs, restores, config changes, a rerouted provider and disk replacements."""
     from tests.promises.operations import run_random_operations
@@ -94,6 +106,9 @@ def run_operations(
             node_count=node_count,
             required_assurance=required_assurance,
             block_check_rate=block_check_rate,
+            zone_count=METADATA_NODE_COUNT if zones else 0,
+            has_websocket=websocket,
+            profiles=profile or (),
         )
     )
     check_directory(directory)

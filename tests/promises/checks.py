@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from tests.promises.availability import Availability
 from tests.promises.config_timeline import ConfigTimeline
 from tests.promises.derived import VIEW_KEYS, create_expected_calls, create_expected_groups
 from tests.promises.filters import parse_conditions
@@ -32,6 +33,7 @@ from tests.promises.history import (
     LogFault,
     Operation,
     ProviderSample,
+    RequiredAssurance,
     SinkSnapshot,
     create_aggregate_rows,
     get_address_id,
@@ -41,6 +43,7 @@ from tests.promises.log_faults import AffectedRows
 from tests.promises.node import ROLES
 from tests.promises.phases import PHASES, count_faults, count_recheck_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
+from tests.promises.reported_watermarks import ReportedWatermarks
 from tests.promises.sink_checks import SinkChecker
 from tests.promises.truth import REDUCED_CONFIG_CONDITION, TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
 
@@ -48,6 +51,8 @@ REFUSALS = {(409, "reorg"), (503, "incomplete_range"), (503, "stale_head"), (503
 ROLLBACK_REASONS = ("reorg", "repair", "config", "restore")
 RPC_UNAVAILABLE, RPC_TOO_MANY_RESULTS, RPC_UNCOVERED = -32002, -32005, -32602
 ASSURED_BLOCK_FIELDS = ("proven_block", "rechecked_block", "watermark")
+ASSURANCE_LEVELS = ("proven", "rechecked", "fetched")
+"""In the order of `ASSURED_BLOCK_FIELDS`."""
 MAX_RPC_RESULTS = 10_000
 MAX_NULL_COUNT_SECONDS = 60
 """Counting rows after a config change may wait for several node faults, but not for good."""
@@ -67,6 +72,7 @@ class Report:
     audit_counts: Counter = field(default_factory=Counter)
     head_probe_counts: Counter = field(default_factory=Counter)
     """By whether the probe was answered."""
+    availability: Availability = field(default_factory=Availability)
     action_counts: Counter = field(default_factory=Counter)
     operation_counts: Counter = field(default_factory=Counter)
     operation_fault_counts: Counter = field(default_factory=Counter)
@@ -114,6 +120,7 @@ class Report:
             f"refusals: {dict(self.refusal_counts)}",
             f"audits: {dict(self.audit_counts)}",
             f"head probes answered: {self.head_probe_counts[True]} of {self.head_probe_counts.total()}",
+            *self.availability.format_lines(),
             f"reorgs that a server had not rolled back within the limit: {len(self.late_rollback_times)}",
             f"latest request answered from an abandoned branch: {self.max_staleness:.2f} s after its reorg",
         ]
@@ -180,8 +187,21 @@ def create_expected_rows(exchange, items):
 
 
 class Checker:
-    def __init__(self, tree, provider, configs, report, operations=(), log_faults=(), damage_time=math.inf):
+    def __init__(
+        self,
+        tree,
+        provider,
+        configs,
+        report,
+        operations=(),
+        log_faults=(),
+        damage_time=math.inf,
+        required_assurance="fetched",
+        reported_watermarks=None,
+    ):
         """`log_faults` are `AffectedRows`. No disk and no provider had wrong data before `damage_time`."""
+        self._required_assurance = required_assurance
+        self._reported_watermarks = reported_watermarks
         self._damage_time = damage_time
         self._operations = operations
         self._log_faults = log_faults
@@ -369,6 +389,11 @@ class Checker:
             for item in (status, previous.response)
         )
         require(blocks == sorted(blocks), Promise.ASSURED, f"expected ascending {ASSURED_BLOCK_FIELDS}")
+        require(
+            blocks[ASSURANCE_LEVELS.index(self._required_assurance)] == blocks[-1],
+            Promise.REQUIRED,
+            f"the config requires {self._required_assurance}",
+        )
         is_changed = self._has_operation(["restore"], previous.sent, exchange.received) or any(
             status[name] != previous.response[name] for name in ("rollback_count", "config_version")
         )
@@ -480,6 +505,9 @@ class Checker:
 
     def _check_range_end(self, exchange):
         requested, to_block = exchange.request["to_block"], exchange.response["to_block"]
+        if requested in ("latest", "watermark") and self._reported_watermarks:
+            watermark = self._reported_watermarks.get_minimum(exchange)
+            require(to_block >= watermark, Promise.REPORTED, f"a status had the watermark {watermark}")
         if isinstance(requested, int):
             require(to_block == requested, Promise.RANGE, "to_block is not the requested one")
         elif requested == "latest":
@@ -642,7 +670,7 @@ def check_history(directory):
     truth = msgspec.msgpack.decode((directory / TRUTH_FILE_NAME).read_bytes(), type=Truth)
     report = Report(reorg_count=len(truth.reorgs))
     samples, statuses, faults, clock_offsets, initial_config = [], [], [], [], None
-    operations, log_faults = [], []
+    operations, log_faults, actions, required_assurance = [], [], [], "fetched"
     for entry in read_history(directory):
         if isinstance(entry, ProviderSample):
             samples.append(entry)
@@ -657,11 +685,14 @@ def check_history(directory):
             log_faults.append(AffectedRows(entry, truth))
         elif isinstance(entry, InitialConfig):
             initial_config = entry
+        elif isinstance(entry, RequiredAssurance):
+            required_assurance = entry.level
         elif isinstance(entry, Audit):
             report.audit_counts[entry.promise] += 1
             if entry.failure:
                 report.violations.append(Violation(Promise[entry.promise], entry.time, entry.failure))
         elif isinstance(entry, ChainAction):
+            actions.append(entry)
             report.action_counts[entry.kind] += 1
             if entry.simulator_time is not None:
                 clock_offsets.append(entry.simulator_time - (entry.sent + entry.received) / 2)
@@ -677,10 +708,22 @@ def check_history(directory):
     damage_times = [fault.start for fault in faults if fault.kind.startswith(DISK_FAULT_KINDS)]
     damage_time = -math.inf if truth.provider_fault_count else min(damage_times, default=math.inf)
     configs = ConfigTimeline(initial_config, statuses)
-    checker = Checker(tree, provider, configs, report, operations, log_faults, damage_time)
+    report.availability = Availability(faults, operations, actions, statuses)
+    checker = Checker(
+        tree,
+        provider,
+        configs,
+        report,
+        operations,
+        log_faults,
+        damage_time,
+        required_assurance,
+        ReportedWatermarks(statuses, faults),
+    )
     for entry in read_history(directory):
         if isinstance(entry, Exchange):
             checker.check_exchange(entry)
+            report.availability.add_exchange(entry)
         elif isinstance(entry, ConsumerCopy):
             checker.check_copy(entry)
         elif isinstance(entry, SinkSnapshot):

@@ -141,6 +141,12 @@ class RecordingClient:
             self.unreachable_servers.add(server)
         return self._record(exchange)
 
+    async def is_key_served(self, server, api_key):
+        exchange = Exchange("key probe", "events", server, {"to_block": "watermark", "limit": 1}, time.time())
+        url = self._get_url(server, "/events")
+        await self._send(exchange, "GET", url, params=exchange.request, headers=get_headers(api_key))
+        return exchange.status == 200
+
     async def list_replicas(self, server):
         """Return an empty list unless `server` answers."""
         exchange = Exchange("operator", "cluster", server, {}, time.time())

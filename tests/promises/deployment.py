@@ -1,7 +1,6 @@
 """A simulator and several `chainfill node` commands on this machine."""
 
 import contextlib
-import itertools
 import json
 import os
 import re
@@ -17,13 +16,11 @@ from chainfill.testbed.verification import GroundTruthMismatchError, verify_rang
 from chainfill.testbed.waiting import WaitTimeoutError, wait_until
 from tests.promises.configs import OTHER_CHAINS_MARKER, VIEW_CONFIG
 from tests.promises.derived import add_derived_config
-from tests.promises.node import METADATA_NODE_COUNT, Node
+from tests.promises.node import METADATA_NODE_COUNT, START_TIMEOUT_SECONDS, Node
 
 PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 SECRET = "promise-checker-cluster-secret-0123456789"
-START_TIMEOUT_SECONDS = 300
-"""Includes the first compilation of the kernels and the installation of etcd."""
 OTHER_SETTINGS = {"chain.block_time": 1, "chain.live_events_per_block": 5}
 SUBNET = "192.168.231"
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:ff"
@@ -117,8 +114,10 @@ class Deployment:
         has_other_chains=False,
         has_derived_data=False,
         zone_count=0,
+        profiles=(),
+        has_websocket=False,
     ):
-        """`settings` and `endpoints` are the simulator's.
+        """`settings`, `profiles` and `endpoints` are the simulator's.
 
         planted_bugs/sitecustomize.py applies `planted_bug`, and `collection_interval` in seconds.
         """
@@ -127,14 +126,18 @@ class Deployment:
         host = self.machines.client_host if self.machines else "127.0.0.1"
         arguments = ["--host", host, *(f"--endpoint={profiles}" for profiles in endpoints)]
         self.simulator = cleanups.enter_context(
-            Simulator(directory, "small,nested", settings, seed=seed, arguments=arguments)
+            Simulator(
+                directory, ",".join(["small,nested", *profiles]), settings, seed=seed, arguments=arguments
+            )
         )
         config = self.simulator.config_path.read_text()
         if required_assurance:
             config = config.replace("chain_id =", f'required_assurance = "{required_assurance}"\nchain_id =')
-        if block_check_rate:
-            endpoint = rf"{{ url = \1, block_check_calls_per_second = {block_check_rate} }}"
-            config = re.sub(r'("http[^"]+")', endpoint, config)
+        endpoint_keys = [r'websocket_url = "ws\1"'] if has_websocket else []
+        endpoint_keys += [f"block_check_calls_per_second = {block_check_rate}"] if block_check_rate else []
+        if endpoint_keys:
+            endpoint = rf'{{ url = "http\1", {", ".join(endpoint_keys)} }}'
+            config = re.sub(r'"http(://[^"]+/rpc/[^"]+)"', endpoint, config)
         if has_derived_data:
             config = add_derived_config(config)
         config += f"{VIEW_CONFIG}\n[api]\npublic = {json.dumps(is_public)}\n"
@@ -177,6 +180,7 @@ class Deployment:
             environment["COLLECTION_INTERVAL_SECONDS"] = str(collection_interval or "")
             environment["PLANTED_BUG_MARKER"] = str(self.marker_path)
         self.indexes = list(range(node_count))
+        self.zones = [self.indexes[zone::zone_count] for zone in range(zone_count)]
         self.nodes = []
         for index, host in enumerate(hosts):
             name, command = (
@@ -202,7 +206,8 @@ class Deployment:
             cleanups.callback(node.kill)
             node.start()
             self.nodes.append(node)
-        self.api_key = None if is_public else self._create_api_key()
+        self.api_key = None if is_public else self.nodes[0].create_api_key("checker")[1]
+        self.revoked_key = None if is_public else self.nodes[0].create_revoked_key()
 
     def compare_chain(self, chain):
         """Stop `chain`, and return None once every server has its events, or else the difference."""
@@ -221,10 +226,3 @@ class Deployment:
         except (WaitTimeoutError, GroundTruthMismatchError) as error:
             return str(error)
         return None
-
-    def _create_api_key(self):
-        # An attempt that fails may still have taken its name.
-        names = (f"checker{index}" for index in itertools.count())
-        return wait_until(
-            lambda: self.nodes[0].create_api_key(next(names)), "an API key", START_TIMEOUT_SECONDS
-        )

@@ -152,6 +152,12 @@ class InitialConfig(msgspec.Struct, tag=True):
         return not any(source.startswith("Lending") for source, _, _ in self.events)
 
 
+class RequiredAssurance(msgspec.Struct, tag=True):
+    """The `required_assurance` of every config of the run."""
+
+    level: str
+
+
 Entry = (
     Exchange
     | ProviderSample
@@ -159,6 +165,7 @@ Entry = (
     | Audit
     | Fault
     | InitialConfig
+    | RequiredAssurance
     | Operation
     | LogFault
     | ConsumerCopy

@@ -5,6 +5,7 @@ Its state is in files, so that it outlasts a power loss that ends the process wh
 
 import contextlib
 import errno
+import itertools
 import json
 import os
 import re
@@ -17,6 +18,7 @@ from pathlib import Path
 import psutil
 
 from chainfill.supervisor.data_directory import read_store_locations
+from chainfill.testbed.waiting import wait_until
 from tests.promises.configs import create_config
 
 METADATA_NODE_COUNT = 3
@@ -29,6 +31,8 @@ ROLES = ("metadata", "storage", "coordinator", "worker", "api", "lookup", "task"
 DISK_ROLES = ("metadata", "storage", "api")
 FILLER_FILE_NAME = "filler"
 APPLY_TIMEOUT_SECONDS = 20
+START_TIMEOUT_SECONDS = 300
+"""Includes the first compilation of the kernels and the installation of etcd."""
 
 
 def is_running(process):
@@ -102,10 +106,26 @@ class Node:
         command = self._settings["command"]
         return [*command[: command.index("node")], *arguments, "--data-dir", self._data_directory]
 
-    def create_api_key(self, name):
-        """Return an empty string while the cluster has not formed."""
-        command = self._build_command("keys", "create", name, "--rate", "100000")
-        return subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
+    def create_api_key(self, name_prefix):
+        """Return its name and the key, once the cluster has formed."""
+        # An attempt that fails may still have taken its name.
+        names = (f"{name_prefix}{index}" for index in itertools.count())
+
+        def run_create_command():
+            command = self._build_command("keys", "create", name := next(names), "--rate", "100000")
+            key = subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
+            return key and (name, key)
+
+        return wait_until(run_create_command, "an API key", START_TIMEOUT_SECONDS)
+
+    def create_revoked_key(self):
+        name, key = self.create_api_key("revoked")
+        wait_until(
+            lambda: not self.run_command("keys", "revoke", name, timeout=START_TIMEOUT_SECONDS),
+            f"the revocation of the key {name}",
+            START_TIMEOUT_SECONDS,
+        )
+        return key
 
     def run_command(self, *arguments, timeout):
         """Return None if `chainfill` exits with 0, and otherwise a description of the failure."""
@@ -135,6 +155,10 @@ class Node:
         """`name` is in the data directory of the stopped node."""
         with contextlib.suppress(FileNotFoundError):
             shutil.rmtree(self._data_directory / name)
+
+    def list_stored_objects(self):
+        paths = (self._data_directory / "storage" / "segments").glob("*/*/*")
+        return {path.relative_to(self._data_directory) for path in paths}
 
     def read_metadata_location(self):
         return read_store_locations(self._data_directory).metadata

@@ -398,6 +398,40 @@ class Operator:
                 await self._run_command("drain", node.name, "--cancel")
         await self._audit_copies("drain")
 
+    def _list_unspread_objects(self):
+        """Return those that some zone lacks."""
+        objects_by_zone = [
+            set().union(*(self._nodes[index].list_stored_objects() for index in zone))
+            for zone in self._scenario.deployment.zones
+        ]
+        return sorted(set.union(*objects_by_zone) - set.intersection(*objects_by_zone))
+
+    async def lose_zone(self):
+        """Erase all nodes of one zone at once. It needs three zones, each with one etcd member."""
+        scenario, statuses = self._scenario, self.recorder.client.statuses
+        zone = self._generator.choice(scenario.deployment.zones)
+        async with self._record_operation("zone loss", zone), self._role_fault_lock:
+            await self.wait_for_replicas()
+            async with self._chain.hold_outage("http"):
+                is_spread = await self.recorder.wait_until(lambda: not self._list_unspread_objects())
+            self._require(Promise.ZONED, None if is_spread else f"{self._list_unspread_objects()[:3]}")
+            with scenario.record_fault("empty-disk zone", zone):
+                for index in zone:
+                    self._nodes[index].kill()
+                    self._nodes[index].delete_directory("")
+                block, others = self._chain.highest_head_block + 20, set(self._indexes) - set(zone)
+                has_advanced = await self.recorder.wait_until(
+                    lambda: all((statuses[index]["watermark"] or 0) >= block for index in others)
+                )
+                await self.recorder.audit_export(Promise.ZONED, "watermark", others)
+                for index in zone:
+                    self._nodes[index].start()
+            self._require(Promise.ZONED, None if has_advanced else f"no watermark {block} in {statuses}")
+            for index in zone:
+                await self._wait_for_restart(index)
+            await self.wait_for_replicas()
+        await self._audit_copies("zone loss")
+
     async def _wait_for_restart(self, server):
         deadline = time.monotonic() + self.recorder.recovery_timeout
         while not await self.recorder.client.list_replicas(server):
@@ -406,7 +440,7 @@ class Operator:
             await asyncio.sleep(0.05)
 
 
-def list_operations():
+def list_operations(has_zones):
     """(method of `Operator`, its arguments, the method that injects faults meanwhile)"""
     any_faults, role_faults = Operator.run_process_faults, Operator.run_role_faults
     operations = [(Operator.repair_logs, fault, any_faults) for fault in LOG_FAULTS]
@@ -423,6 +457,7 @@ def list_operations():
     ]
     operations += [(Operator.replace_disks, (role,), role_faults) for role in (None, "storage")]
     operations += [(method, (), role_faults) for method in (Operator.collect_garbage, Operator.drain_nodes)]
+    operations += [(Operator.lose_zone, (), role_faults)] if has_zones else []
     methods = [Operator.change_config, Operator.cancel_config_change, Operator.add_unused_address]
     methods += [Operator.prune_sources, Operator.repair_unchanged_logs]
     return operations + [(method, (), any_faults) for method in methods]
@@ -453,7 +488,7 @@ async def run_random_operations(
 ):
     """Each round has every operation whose method name contains `name_pattern` once."""
     generator = random.Random(f"{seed} operations")
-    operations = [operation for operation in list_operations() if name_pattern in operation[0].__name__]
+    operations = [item for item in list_operations(options["zone_count"]) if name_pattern in item[0].__name__]
     rounds = (generator.sample(operations, len(operations)) for _ in itertools.count())
     async with start_operations(
         directory,

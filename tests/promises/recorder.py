@@ -23,6 +23,8 @@ from tests.promises.readers import Readers
 from tests.promises.sink import SinkConsumer
 from tests.promises.truth import TRUTH_FILE_NAME, download_truth
 
+KEY_PROBE_INTERVAL_SECONDS = 0.2
+
 
 @dataclass(frozen=True)
 class Workload:
@@ -195,6 +197,11 @@ class Recorder:
             failure = f"{consumer} got {needless} from {operation}, which changed block {first_changed_block}"
             self.record_audit(Promise.CONTINUES, failure if needless else None)
 
+    async def run_revoked_key_probe(self, server, revoked_key):
+        while not await self.client.is_key_served(server, revoked_key):
+            await asyncio.sleep(KEY_PROBE_INTERVAL_SECONDS)
+        self.record_audit(Promise.AUTHORIZED, f"server {server} has served the revoked key")
+
     async def read_initial_config(self):
         for server in itertools.cycle(self._servers):
             if self.client.initial_config:
@@ -202,9 +209,9 @@ class Recorder:
             await self.client.read_sources(server)
             await asyncio.sleep(0.05)
 
-    async def audit_export(self, promise, to_block):
-        """Demand everything through `to_block` from each server."""
-        for server in self._servers:
+    async def audit_export(self, promise, to_block, servers=None):
+        """Demand everything through `to_block` from each of `servers`, by default all."""
+        for server in servers or self._servers:
             deadline, failure = time.monotonic() + self._export_timeout, None
             while True:
                 export = await self.client.export_events(
@@ -253,7 +260,7 @@ class Recorder:
 
 
 @contextlib.asynccontextmanager
-async def record_history(directory, api_urls, simulator_url, workload, api_key=None):
+async def record_history(directory, api_urls, simulator_url, workload, api_key=None, revoked_key=None):
     """Record while the body runs, then audit the final state and save the ground truth."""
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0), headers=get_headers(api_key)
@@ -280,6 +287,8 @@ async def record_history(directory, api_urls, simulator_url, workload, api_key=N
                     for run_reader in readers.list_probes() + readers.list_clients() + derived_clients:
                         generator = random.Random(f"{workload.seed} {server} {run_reader.__name__}")
                         tasks.append(group.create_task(run_reader(server, generator)))
+                    if revoked_key:
+                        tasks.append(group.create_task(recorder.run_revoked_key_probe(server, revoked_key)))
                 if workload.has_log_watchers:
                     recorder.log_watchers = await create_log_watchers(recorder.client, recorder.chain.control)
                     tasks += [group.create_task(watcher.run()) for watcher in recorder.log_watchers]

@@ -14,7 +14,7 @@ from chainfill.metastore.store import MetadataUnavailableError
 from tests.promises.client import get_headers
 from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.deployment import START_TIMEOUT_SECONDS, Deployment
-from tests.promises.history import Fault
+from tests.promises.history import Fault, RequiredAssurance
 from tests.promises.node import FAULT_SECONDS, SLOW_FAULT_FACTOR, draw_nodes, list_node_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
 from tests.promises.recorder import create_long_workload, record_history
@@ -22,6 +22,8 @@ from tests.promises.schedule import get_chain_leader
 
 CONFIG_INTERVAL_SECONDS = 15
 RECHECK_FAULT_COUNT = 8
+FAULT_FREE_SECONDS = 45
+"""At the end of a run, so that its availability is measured."""
 CHAIN_SETTINGS = {
     "chain.block_count": 20_000,
     "chain.event_count": 60_000,
@@ -189,6 +191,7 @@ class Scenario:
     def list_faults(self):
         """Every fault on every role, as (kind, role or direction, target)."""
         faults = list_node_faults()
+        faults += [(kind, None, "zone") for kind in ("kill", "pause") if self.deployment.zones]
         if not self.deployment.machines:
             return [fault for fault in faults if fault[0] != "full-disk"]
         faults += [
@@ -202,6 +205,8 @@ class Scenario:
         indexes = draw_nodes(self.generator, role, target, len(self.deployment.nodes))
         if target == "leader":
             indexes = [await self.find_leader()]
+        elif target == "zone":
+            indexes = self.generator.choice(self.deployment.zones)
         print(f"{time.time():.3f} {kind} {role or 'node'} on {indexes} for {seconds} s", flush=True)
         if kind == "partition":
             fault = self.partition_node(role, indexes[0], seconds)
@@ -354,11 +359,17 @@ async def start_scenario(directory, workload, settings, **options):
             **options,
         )
         async with record_history(
-            directory, deployment.api_urls, deployment.simulator.url, workload, deployment.api_key
+            directory,
+            deployment.api_urls,
+            deployment.simulator.url,
+            workload,
+            deployment.api_key,
+            deployment.revoked_key,
         ) as recorder:
             assert await recorder.wait_for_status(bool, START_TIMEOUT_SECONDS), "the nodes did not start"
             assert deployment.marker_path.exists() == deployment.is_patched, f"cannot plant {options}"
             await recorder.read_initial_config()
+            recorder.history.append(RequiredAssurance(options.get("required_assurance") or "fetched"))
             yield Scenario(deployment, recorder, workload.seed)
 
 
@@ -388,3 +399,5 @@ async def run_random_faults(directory, seed, fault_count, settings, has_derived_
         await scenario.apply_config("full")
         await fail_during_recheck(scenario, settings["provider.requests_per_second"])
         await scenario.audit_other_chains()
+        await scenario.chain.control.post("/provider", requests_per_second=None)
+        await asyncio.sleep(FAULT_FREE_SECONDS)

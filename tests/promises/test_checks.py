@@ -11,11 +11,13 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from tests.promises.availability import Availability
 from tests.promises.checks import Checker, Report
 from tests.promises.config_timeline import ConfigTimeline
 from tests.promises.consumers import PollConsumer
 from tests.promises.history import (
     COMMAND_TIMEOUT_FAILURE,
+    ChainAction,
     ConsumerCopy,
     Exchange,
     Fault,
@@ -31,6 +33,7 @@ from tests.promises.history import (
 from tests.promises.log_faults import AffectedRows
 from tests.promises.phases import count_faults
 from tests.promises.promises import Promise
+from tests.promises.reported_watermarks import ReportedWatermarks
 from tests.promises.truth import Block, BlockTree, Branch, Item, ProviderTimeline, Reorg, Truth
 
 
@@ -523,3 +526,42 @@ SNAPSHOTS = {
 @pytest.mark.parametrize(("snapshot", "is_valid"), SNAPSHOTS.values(), ids=SNAPSHOTS)
 def test_sink_snapshot_must_be_one_chain_through_its_watermarks(snapshot, is_valid):
     assert find_broken_promises([], snapshots=[snapshot]) == (set() if is_valid else {Promise.SINK})
+
+
+@pytest.mark.parametrize(
+    ("level", "expected_promises"), [("fetched", set()), ("rechecked", set()), ("proven", {Promise.REQUIRED})]
+)
+def test_watermark_must_have_the_required_assurance(level, expected_promises):
+    status = create_status(0, 10, "old", 11, proven_block=9, rechecked_block=10)
+    assert find_broken_promises([status], required_assurance=level) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("to_block", "later_epoch", "faults", "expected_promises"),
+    [
+        (10, 0, [], set()),
+        (9, 0, [], {Promise.REPORTED}),
+        (9, 1, [], set()),
+        (9, 0, [Fault("pause metadata", [0], 90, 95)], set()),
+        (9, 0, [Fault("kill sink", [], 90, 95)], {Promise.REPORTED}),
+    ],
+)
+def test_query_must_see_the_watermark_of_an_earlier_status(to_block, later_epoch, faults, expected_promises):
+    statuses = [
+        replace(create_status(epoch, 10, "old", 11), sent=time, received=time)
+        for epoch, time in [(0, 97), (later_epoch, 99)]
+    ]
+    page = create_page(98, create_rows(6, to_block), to_block)
+    watermarks = ReportedWatermarks(statuses, faults)
+    assert find_broken_promises([page], reported_watermarks=watermarks) == expected_promises
+
+
+def test_availability_leaves_out_the_backfill_faults_and_outages():
+    live_status = replace(create_status(0, 10, "old", 11, state="live"), received=20)
+    outage = [ChainAction("http outage", 80, 80), ChainAction("end of outage", 85, 85)]
+    availability = Availability([Fault("kill api", [0], 50, 55)], [], outage, [live_status])
+    for time in (10, 40, 52, 64, 70, 82, 94):
+        availability.add_exchange(create_page(time, OLD, 10))
+    availability.add_exchange(create_refusal(503, code="stale_head"))
+    availability.add_exchange(create_refusal(409, code="reorg"))
+    assert availability.outcome_counts == {"other reads": {"answered": 2, "stale_head": 1}}

@@ -10,15 +10,21 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from tests.upgrade.commits import install_commit
-from tests.upgrade.rolling import check_rolling_upgrade
+from tests.upgrade.rolling import Variant, check_rolling_upgrade
 from tests.upgrade.stores import check_store
 
 LAST_RELEASE = "311ec84"
 STORE_COMMITS = ("182fc0e", "f1caf36", LAST_RELEASE, "4f4c0ca")
 """One for each stored format."""
 CASES = {
-    "rolling": (check_rolling_upgrade, LAST_RELEASE, False),
-    "rolling-early-takeover": (check_rolling_upgrade, LAST_RELEASE, True),
+    "rolling": (check_rolling_upgrade, LAST_RELEASE, Variant()),
+    "rolling-early-takeover": (check_rolling_upgrade, LAST_RELEASE, Variant(has_early_takeover=True)),
+    "backfill": (check_rolling_upgrade, LAST_RELEASE, Variant(is_backfilling=True)),
+    "backfill-early-takeover": (
+        check_rolling_upgrade,
+        LAST_RELEASE,
+        Variant(has_early_takeover=True, is_backfilling=True),
+    ),
     **{
         f"store-{commit}-{mode}": (check_store, commit, mode)
         for mode in ("cluster", "run")

@@ -130,6 +130,26 @@ def join_first_transaction():
     )
 
 
+def ignore_required_assurance():
+    from chainfill.model.config.model import AssuranceLevel
+
+    level = AssuranceLevel.from_name("fetched")
+    replace("chainfill.model.config.model.ChainDefinition.required_level", property(lambda _: level))
+
+
+def ignore_zones():
+    replace("chainfill.metastore.storage_nodes.StorageNode.failure_domain", property(lambda _: ""))
+
+
+def skip_revocation():
+    replace("chainfill.api.auth.keys.revoke_key", mock.AsyncMock(return_value=None))
+
+
+def ignore_reported_statuses():
+    """A query does not wait for the entries that another API process of its node has described."""
+    replace("chainfill.api.reported_sequences.ReportedSequences.read_highest_sequence", lambda _: 0)
+
+
 # The sandboxed SQL processes start without these variables.
 if interval := os.environ.get("COLLECTION_INTERVAL_SECONDS"):
     replace("chainfill.metastore.object_keys.MAX_SNAPSHOT_AGE_SECONDS", float(interval))
