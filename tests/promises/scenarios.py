@@ -121,7 +121,10 @@ class Scenario:
         for node in itertools.cycle(self.deployment.nodes):
             if await asyncio.to_thread(node.apply_config, variant, seed):
                 return
-            assert time.monotonic() < deadline, f"no node confirmed the {variant} config"
+            if time.monotonic() > deadline:
+                # An exception would leave the history without its ground truth.
+                self.recorder.record_audit(Promise.RECOVERS, f"no node confirmed the {variant} config")
+                return
 
     async def run_config_changes(self, generator, stop):
         """Apply random variants, whatever the state of the nodes, until `stop` is set."""
