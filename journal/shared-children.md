@@ -44,6 +44,13 @@ What stands in the way there is the indexes that only serve to find repeats: bui
 
 Loading the sources concurrently, and reading during sealing, took a restarted leader from 3.3-3.6 s to 2.5-2.6 s.
 
+Under `cluster` with 12 workers on 32 idle cores, three runs before the change took 50 to 51 s for the backfill, with 453 to 463 CPU s in the workers. The one run after it
+that finished took 34 s and 339 CPU s, with an exact digest. A worker reached 522 MiB after the backfill, so a batch of reads now has half the rows; that gave 499 MiB with 12 million children.
+The two other runs lost an export during the final comparison, and their logs were not kept. Earlier runs had hit their timeout and may have left their data in the same tmpfs, and a run of the old code was refused there too.
+Three runs with 12 or 30 million children on another machine did not repeat it, so the cause is unknown.
+
+A killed coordinator restarts before a standby's timeout, so these failovers include a load. With a standby that takes over, there is none.
+
 ## Wrong guesses
 
 - The worker's heap is trimmed above a resident size, which now included 1.2 GiB of shared pages. That cost 4% of its CPU time until they were subtracted.

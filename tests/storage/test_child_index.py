@@ -19,7 +19,7 @@ from chainfill.runtime.shared_memory import SharedMemory
 from chainfill.storage import ObjectStoreError, child_index, child_set_loader
 from chainfill.storage.child_index import ChildIndex
 from tests.coordinator.model import DEFINITION
-from tests.model.logs.builders import stack_bytes
+from tests.model.logs.builders import Log, build_batch, stack_bytes
 
 CHUNK_LENGTH = 16
 ROOT, CHILD, GRANDCHILD = DEFINITION.sources
@@ -200,6 +200,30 @@ async def test_children_above_a_lost_record_stay_out_of_private_memory(tmp_path)
     blobs.lost_blobs.clear()
     assert await index.load(records) == []
     history.check_index(index, PARTS)
+
+
+async def test_logs_match_sealed_children_from_their_creation_blocks(tmp_path):
+    history, index = History(6, 1_500), ChildIndex(Blobs(tmp_path))
+    history.extend(90)
+    await index.synchronize(history.build_snapshot(PARTS))
+    index.truncate(FIRST_BLOCK + 80)
+    matcher, block = index.create_matcher(PARTS), FIRST_BLOCK + 60
+    assert len(matcher.child_sets["part"].sealed.indexes) > 1
+    topics = (CHILD.events[0].topic0,)
+    logs = build_batch([Log(block, address=address, topics=topics) for address in history.addresses])
+    announced = {row for rows in history.blocks[: block + 1] for row in rows}
+    expected = [2 * ((item, 0) in announced) + 4 * ((item, 1) in announced) for item in history.addresses]
+    assert matcher.match(logs, 0b110).tolist() == expected
+
+
+async def test_sealed_sets_tell_whether_they_have_a_common_child(tmp_path):
+    sealed_sets = []
+    for seed in 7, 8:
+        history, index = History(seed, 300), ChildIndex(Blobs(tmp_path))
+        history.extend(30)
+        await index.synchronize(history.build_snapshot(PARTS))
+        sealed_sets += (child_set.sealed for child_set in index.get_child_sets(PARTS).values())
+    assert [sealed_sets[0].has_common_child(other) for other in sealed_sets[1:]] == [True, False, False]
 
 
 async def test_an_earlier_announcement_moves_a_sealed_child(tmp_path):
