@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import os
+from pathlib import Path
 from random import Random
 
 import numpy as np
@@ -276,6 +277,21 @@ async def test_a_wrong_holder_is_ignored(tmp_path, defect):
     (tmp_path / "key" / holder).touch()
     assert (await SharedMemory(tmp_path).obtain_array("key", 100, fill_with_sevens)).tolist() == [7] * 100
     os.close(descriptor)
+
+
+async def test_a_holder_is_listed_although_its_new_directory_is_removed(tmp_path, monkeypatch):
+    create_directory, calls = Path.mkdir, []
+
+    def create_and_remove_directory(path, **options):
+        create_directory(path, **options)
+        calls.append(path)
+        if len(calls) in (1, 3):
+            path.rmdir()
+
+    monkeypatch.setattr(Path, "mkdir", create_and_remove_directory)
+    array = await SharedMemory(tmp_path).obtain_array("key", 100, fill_with_sevens)
+    assert len(calls) == 4
+    assert SharedMemory(tmp_path).find_array("key", 100).tolist() == array.tolist()
 
 
 async def test_a_paused_builder_or_an_unusable_directory_only_costs_a_copy(tmp_path, monkeypatch):

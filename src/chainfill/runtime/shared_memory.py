@@ -25,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 Bytes = NDArray[np.uint8]
 
+OPEN_ATTEMPTS = 5
 POLL_SECONDS = 0.01
 HEARTBEAT_SECONDS = 0.25
 BUILDER_TIMEOUT_SECONDS = 2.0
@@ -71,6 +72,15 @@ def _release_memfd(descriptor: int, holder_path: Path) -> None:
         holder_path.unlink()
         holder_path.parent.rmdir()
     os.close(descriptor)
+
+
+def _open_in_directory(directory: Path, path: Path, flags: int) -> int:
+    """Create `directory` and open `path`. Another process may remove the empty directory in between."""
+    for _ in range(OPEN_ATTEMPTS):
+        with suppress(FileNotFoundError):
+            directory.mkdir(parents=True, exist_ok=True)
+            return os.open(path, flags, 0o600)
+    raise FileNotFoundError(f"cannot open {path} in {OPEN_ATTEMPTS} attempts")
 
 
 def _list_holders(directory: Path) -> list[str]:
@@ -120,8 +130,7 @@ class SharedMemory:
         while (array := self.find_array(key, size)) is None:
             with ExitStack() as stack:
                 try:
-                    (self._directory / key).mkdir(parents=True, exist_ok=True)
-                    lock = os.open(self._directory / key, os.O_RDONLY)
+                    lock = _open_in_directory(self._directory / key, self._directory / key, os.O_RDONLY)
                     stack.callback(os.close, lock)
                     fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 except BlockingIOError:
@@ -173,8 +182,7 @@ class SharedMemory:
         weakref.finalize(mapping, _release_memfd, descriptor, holder_path)
         self._mappings[key] = mapping
         try:
-            holder_path.parent.mkdir(parents=True, exist_ok=True)
-            holder_path.touch()
+            os.close(_open_in_directory(holder_path.parent, holder_path, os.O_WRONLY | os.O_CREAT))
         except OSError as error:
             self._warn_once(error)
         return np.frombuffer(mapping, np.uint8)
