@@ -8,6 +8,7 @@ import contextlib
 import os
 import shutil
 import time
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
@@ -19,7 +20,7 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import Config
-from chainfill.query.holders.directory import HolderDirectory
+from chainfill.query.holders.directory import HolderDirectory, is_reachable
 from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.holders.shard_placement import ALL_INDEX_SHARDS, list_shard_holders
 from chainfill.query.key_runs.builder import NodeRuns, RunBuilder
@@ -110,6 +111,20 @@ async def _index_chain(
             )
 
 
+async def choose_index_shards(settings: ProcessSettings, nodes: Sequence[StorageNode]) -> bytes | None:
+    """Until a storage node has registered its shards are unknown, and its files are left as they are."""
+    holders = [node for node in nodes if node.lookup_port]
+    if settings.is_storage_node:
+        if not any(node.name == settings.node for node in holders):
+            return None
+        return bytes(settings.node in names for names in list_shard_holders(nodes))
+    # Only a bucket's API nodes get here. Its last storage node stays registered after it has stopped.
+    for node in holders:
+        if await is_reachable(node):
+            return bytes(len(ALL_INDEX_SHARDS))
+    return ALL_INDEX_SHARDS
+
+
 async def _follow_shards(
     settings: ProcessSettings,
     store: MetadataStore,
@@ -117,24 +132,14 @@ async def _follow_shards(
     indexes: NodeIndexes,
     runs: NodeRuns | None,
 ) -> None:
-    """Until a storage node has registered its shards are unknown, and its files are left as they are."""
     known_nodes: list[StorageNode] | None = None
     while True:
         with contextlib.suppress(MetadataUnavailableError):
             holders.set_nodes(nodes := await list_storage_nodes(store))
-            if nodes != known_nodes:
-                known_nodes, shard_holders = nodes, list_shard_holders(nodes)
-                indexes.holder_count = len(holders.list_all_holders())
-                if settings.is_storage_node and not any(
-                    node.name == settings.node and node.lookup_port for node in nodes
-                ):
-                    indexes.shards = None
-                elif settings.is_api_node and not any(shard_holders):
-                    indexes.shards = ALL_INDEX_SHARDS
-                else:
-                    indexes.shards = bytes(settings.node in names for names in shard_holders)
-                if runs is not None:
-                    runs.shards = indexes.shards and assign_shards(nodes, settings.node)
+            indexes.holder_count = len(holders.list_all_holders())
+            indexes.shards = await choose_index_shards(settings, nodes)
+            if runs is not None and nodes != known_nodes:
+                known_nodes, runs.shards = nodes, indexes.shards and assign_shards(nodes, settings.node)
         await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS)
 
 

@@ -17,11 +17,11 @@ from chainfill.metastore.storage_nodes import (
     replace_storage_node,
 )
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.query.holders.directory import is_reachable
 from chainfill.settings import ProcessSettings
 from chainfill.storage.format.layout import compute_checksum
 
 CHECK_INTERVAL_SECONDS = 10.0
-CONNECT_TIMEOUT_SECONDS = 5.0
 
 
 async def update_membership(store: MetadataStore, settings: ProcessSettings) -> None:
@@ -37,11 +37,7 @@ async def update_membership(store: MetadataStore, settings: ProcessSettings) -> 
     )
     await register_storage_node(store, node)
     peer = random.choice([node, *await list_storage_nodes(store)])
-    try:
-        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-            _, writer = await asyncio.open_connection(peer.address.rpartition(":")[0], peer.lookup_port)
-        writer.close()
-    except OSError:
+    if not await is_reachable(peer):
         await replace_storage_node(store, peer.name, msgspec.json.encode(peer), None)
 
 

@@ -19,9 +19,11 @@ from chainfill.query.holders.scatter import HedgeDelay
 from chainfill.query.holders.shard_placement import list_shard_holders
 from chainfill.query.positions import ScanRange
 from chainfill.query.shard_index import builder, lookups
+from chainfill.settings import S3Location
 from chainfill.storage.format.index_keys import INDEX_SHARD_COUNT, INDEX_SHARD_SHIFT, Clause
 from chainfill.storage.format.segment_index import GROUP_BITS, SegmentIndex, mark_row_groups
 from chainfill.storage.shard_index import runs
+from chainfill.storage.shard_index.manifest import MANIFEST_NAME
 from tests.model.logs.builders import build_batch, format_hex
 from tests.query.holders.holder_cluster import HolderCluster
 from tests.query.test_scan import (
@@ -188,3 +190,22 @@ async def test_large_cluster_follows_only_chains_with_enough_events(monkeypatch)
         indexes = builder.NodeIndexes(None, "node", b"\1", holder_count)
         await index_service._ChainSizes(None, indexes).wait_until_large("key")
     assert not list(event_counts)
+
+
+async def test_damaged_manifest_is_written_again(cluster, chain, entries):
+    indexes = await cluster.build_shard_indexes(chain)
+    for name, index in indexes.items():
+        (index.directory / MANIFEST_NAME).write_bytes(b"damaged")
+        index._idle_expiry = 0
+        await index.add_segments()
+        cluster.servers[name].indexes.refresh()
+    await assert_finds_transaction(chain, entries, ABSENT_HASH)
+    assert take_counts(cluster) == (1, 0)
+
+
+async def test_api_node_holds_all_shards_of_a_bucket_while_no_holder_is_reachable(cluster):
+    settings = replace(cluster.settings, objects=S3Location((), "bucket", "region"), is_api_node=True)
+    assert 1 not in await index_service.choose_index_shards(settings, cluster.holders.nodes)
+    for server in cluster.servers.values():
+        await server.stack.aclose()
+    assert 0 not in await index_service.choose_index_shards(settings, cluster.holders.nodes)

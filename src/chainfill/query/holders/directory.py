@@ -22,6 +22,17 @@ FAILOVER_SECONDS = 1.0
 """For this long, a holder that failed or was overtaken by a hedge is asked last."""
 HOT_REQUEST_COUNT = 24
 """Beyond this many requests between two updates, a segment's requests rotate among its holders."""
+CONNECT_TIMEOUT_SECONDS = 5.0
+
+
+async def is_reachable(node: StorageNode) -> bool:
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            _, writer = await asyncio.open_connection(node.address.rpartition(":")[0], node.lookup_port)
+    except OSError:
+        return False
+    writer.close()
+    return True
 
 
 class Holder:

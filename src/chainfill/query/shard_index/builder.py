@@ -169,7 +169,6 @@ class IndexBuilder:
             [np.empty((0, COLUMN_COUNT), np.int64), *map(manifest.get_segments, manifest.partitions)]
         )
         """The table of the indexed segments of all partitions, in any order."""
-        self._manifest = manifest
         self._catalogs: dict[PartitionKey, PartitionCatalog] = {}
         self._retry_times: dict[int, float] = {}
         """By the digest of a segment that could not be read."""
@@ -353,10 +352,10 @@ class IndexBuilder:
         live_ids = set(np.unique(self.segments[:, RUN_ID]).tolist())
         if live_ids != old_runs.keys():
             self.runs = {key: run for key, run in old_runs.items() if key in live_ids}
-        if (manifest := IndexManifest(self._shards, list(self.runs.values()), tables)) != self._manifest:
+        manifest = IndexManifest(self._shards, list(self.runs.values()), tables)
+        if manifest != (read_manifest(self.directory) or IndexManifest(self._shards, [], {})):
             self.directory.mkdir(parents=True, exist_ok=True)
             write_manifest(self.directory, manifest)
-            self._manifest = manifest
         for run_id in old_runs.keys() - live_ids:
             get_run_path(self.directory, run_id).unlink(missing_ok=True)
 
