@@ -9,7 +9,8 @@ import pytest
 from chainfill.metastore.backends.etcd import store as etcd_store
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
 from chainfill.metastore.backends.etcd.store import EtcdStore
-from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.checksums import add_checksum
+from chainfill.metastore.store import MetadataUnavailableError, get_key_range
 
 pytestmark = pytest.mark.xdist_group("etcd")
 
@@ -106,3 +107,27 @@ async def test_slow_member_gets_no_stall_check(store, member):
     member.methods.clear()
     assert await store.get("a") == b"1"
     assert member.methods == ["KV/Range"]
+
+
+@pytest.mark.parametrize("key", ["a", "config/current"])
+async def test_large_value_is_sent_again_only_after_a_change(store, monkeypatch, key):
+    received_sizes, relay_call = [], EtcdClient.call
+
+    async def call(client, url, request, timeout):
+        reply = await relay_call(client, url, request, timeout)
+        received_sizes.extend(len(item.value) for item in getattr(reply, "items", ()))
+        return reply
+
+    monkeypatch.setattr(EtcdClient, "call", call)
+    size = etcd_store.MIN_CACHED_VALUE_BYTES
+    for content in (b"x" * size, b"y" * size, b"small", b"y" * size):
+        value = add_checksum(key, content)
+        assert await store.transact({}, {key: value})
+        assert await store.get(key) == value
+        received_sizes.clear()
+        assert await store.get(key) == value
+        assert await store.wait_for_value(key, value.__eq__, 30)
+        assert received_sizes
+        assert max(received_sizes) < size
+    assert await store.transact({}, {}, [get_key_range(key)])
+    assert await store.get(key) is None

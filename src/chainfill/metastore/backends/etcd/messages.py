@@ -58,6 +58,7 @@ class RangeRequest(Request[RangeResponse]):
     is_serializable: Annotated[bool, Field(7)] = False
     revision: Annotated[int, Field(4)] = 0
     """0 is the latest."""
+    omits_values: Annotated[bool, Field(8)] = False
 
 
 @dataclass

@@ -27,6 +27,7 @@ from chainfill.metastore.backends.etcd.messages import (
     COMPARE_VALUE,
     Comparison,
     DeleteRange,
+    KeyValue,
     Operation,
     Put,
     RangeRequest,
@@ -42,13 +43,21 @@ from chainfill.metastore.checksums import (
     DamagedMetadataError,
     is_damaged,
 )
-from chainfill.metastore.store import Items, KeyRange, MetadataUnavailableError, OutcomeUnknownError
+from chainfill.metastore.store import (
+    Items,
+    KeyRange,
+    MetadataUnavailableError,
+    OutcomeUnknownError,
+    get_key_range,
+)
 from chainfill.settings import EtcdLocation
 
 PROBE_KEY = "probe"
 """Never written."""
 MAX_COMPARED_VALUE_BYTES = 1 << 12
 """A larger condition is read and compared by revision, since it would count toward etcd's request limit."""
+MIN_CACHED_VALUE_BYTES = 1 << 14
+MAX_CACHED_VALUE_COUNT = 4
 MIN_HEDGE_DELAY_SECONDS = 0.2
 MAX_HEDGE_DELAY_SECONDS = 2.0
 TRIAL_INTERVAL_SECONDS = 2.0
@@ -87,6 +96,8 @@ class EtcdStore(CheckedStore):
         self._stall_end_time = self._trial_time = 0.0
         self._read_index_term = 0
         """The Raft term of the last read that did not go through the log."""
+        self._large_items: dict[tuple[bytes | None, str], KeyValue] = {}
+        """By store id and key, the oldest first."""
 
     @contextlib.asynccontextmanager
     async def open_snapshot(self) -> AsyncIterator[StoreSnapshot]:
@@ -97,8 +108,25 @@ class EtcdStore(CheckedStore):
     async def _get_stored_range(
         self, start: str, end: str, limit: int = 0, revision: int = 0
     ) -> list[tuple[str, bytes]]:
+        if not revision and (start, end) == get_key_range(start):
+            return self._decode_items(await self._read_key(start))
         request = RangeRequest(self._encode_key(start), self._encode_key(end), limit, revision=revision)
         return self._decode_items(await self._read(request))
+
+    async def _read_key(self, key: str) -> RangeResponse:
+        """A large value is sent again only if its revision has changed. Every process polls the config."""
+        cache_key, encoded_key = (self.store_id, key), self._encode_key(key)
+        if (cached := self._large_items.get(cache_key)) is not None:
+            reply = await self._read(RangeRequest(encoded_key, omits_values=True))
+            if [item.mod_revision for item in reply.items] == [cached.mod_revision]:
+                return RangeResponse(reply.header, [cached])
+        reply = await self._read(RangeRequest(encoded_key))
+        self._large_items.pop(cache_key, None)
+        if reply.items and len(reply.items[0].value) >= MIN_CACHED_VALUE_BYTES:
+            self._large_items[cache_key] = reply.items[0]
+            if len(self._large_items) > MAX_CACHED_VALUE_COUNT:
+                del self._large_items[next(iter(self._large_items))]
+        return reply
 
     async def _get_stored_ranges(self, ranges: Sequence[KeyRange]) -> list[Items]:
         """A transaction that only reads is as linearizable as a range request, and no Raft entry either."""
@@ -213,6 +241,7 @@ class EtcdStore(CheckedStore):
         pending: dict[asyncio.Task[Any], str] = {}
         errors: dict[str, EtcdCallError] = {}
         is_logged = time.monotonic() < self._stall_end_time
+        has_values = not (isinstance(request, RangeRequest) and request.omits_values)
         next_delay = self._choose_first_delay(hedge_delay)
         while (queue or pending) and time.monotonic() < deadline:
             if not is_logged and time.monotonic() < self._stall_end_time:
@@ -228,7 +257,7 @@ class EtcdStore(CheckedStore):
             for task in done:
                 url = pending.pop(task)
                 try:
-                    return self._accept_reply(url, task.result(), is_logged)
+                    return self._accept_reply(url, task.result(), is_logged, has_values)
                 except EtcdCallError as error:
                     errors[url] = error
             if not done and not set(queue).difference(pending.values()):
@@ -263,7 +292,7 @@ class EtcdStore(CheckedStore):
             self._stall_end_time = time.monotonic() + READ_INDEX_TIMEOUT_SECONDS
 
     def _accept_reply(
-        self, url: str, reply: RangeResponse | TransactionResponse, is_logged: bool
+        self, url: str, reply: RangeResponse | TransactionResponse, is_logged: bool, has_values: bool
     ) -> list[RangeResponse]:
         """Raise `EtcdCallError` for a damaged item, so that another member is asked."""
         if isinstance(reply, RangeResponse):
@@ -271,7 +300,7 @@ class EtcdStore(CheckedStore):
         else:
             ranges = (item.range for item in reply.responses if item.range is not None)
             results = [RangeResponse(reply.header, item.items) for item in ranges]
-        for item in (item for result in results for item in result.items):
+        for item in (item for result in results for item in result.items if has_values):
             key = item.key[len(self._prefix) :].decode(errors="replace")
             # The checksums of a deployment with a nested prefix depend on its own, shorter keys.
             if key.startswith(CHECKED_ITEM_PREFIXES + CHECKED_RECORD_PREFIXES) and is_damaged(
@@ -313,7 +342,7 @@ class EtcdStore(CheckedStore):
         await asyncio.sleep(self._get_hedge_delay() / 2)
 
     async def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
-        reply = await self._read(RangeRequest(self._encode_key(key)))
+        reply = await self._read_key(key)
         # The stream of a paused member stays open and silent, so it ends when the reads move on.
         failover = asyncio.create_task(self._preference_changed.wait())
         values = self._client.watch_key(self._preferred_url, self._encode_key(key), reply.header.revision + 1)
