@@ -1,5 +1,7 @@
 # Indexes and the cache
 
+[Shard indexes](shard-indexes.md) have since replaced the merged runs.
+
 ## Problem
 
 No lookup may scan history, on 8,000 segments and two billion events, and a transaction hash that does not exist

@@ -33,7 +33,7 @@ changes the backfill's writer. As a second copy they are no smaller than the run
   page stands alone, and every address topic is a key, so no setting has to name the wallets. A table of blocks would save about 30 bytes an entry, for
   50 more random reads.
 - **No key for transaction hashes.** Each is unique, so the limit would not apply, and the copies would double. Those lookups still use the merged index, which
-  every API node therefore still needs.
+  [shard indexes](shard-indexes.md) have since replaced.
 - **A run names objects, not blocks.** A record counts as covered only if the run lists its object's checksum. Reorgs, repairs, merges, restores and config changes
   need no code, and unfinalized segments can be included.
 - **One kind of failure.** A missing run, a damaged page, a truncated key and a silent holder all return a gap, which the scan reads from the segments.

@@ -79,3 +79,35 @@ which no client waits for. Lookups of one key fail over to a holder that has bee
 
 That meets the goal of 100 ms with nothing refused, but the test is weak. The peak was that of the one API process, so the holders had cores to spare, and 311ec84 refused nothing in the faults either.
 The refusals of the full-scale run came from holders without spare CPU or memory. Lookups that read the segments can still meet that.
+
+## A second pass
+
+One node with 20 million events, on four cores of a busy machine, in three runs that alternate with 4f4c0cae. The changes were measured together.
+
+| CPU ms | 4f4c0cae | Now | Target |
+|---|---|---|---|
+| Pool, Zipf | 0.84-1.01 | 0.76-0.84 | 0.3 |
+| Pool, uniform | 0.96-1.11 | 0.75-0.91 | 0.3 |
+| Wallet, Zipf | 1.03-1.24 | 0.83-0.97 | 0.3 |
+| Transaction hash | 1.13-1.45 | 1.11-1.18 | 0.2 |
+| Poll | 0.66-0.85 | 0.65-0.66 | 0.15 |
+
+That is 2 to 18% less at the medians, and **every target is still missed**. The cache of filters helps only keys that repeat, and this benchmark's uniform pools do.
+
+Sampling profilers were useless on shared cores, since they charge a preemption to the `write` that caused it. So I counted bytecodes with `sys.settrace`, before the changes:
+
+| Bytecodes of a lookup | Poll | Wallet | Change |
+|---|---|---|---|
+| All, with about 1,000 of following the commit log | 11,900 in 560 calls | 15,400 in 690 calls | |
+| aiohttp | 1,700 | 1,700 | |
+| The scheduler, slots, keys and quotas | 1,900 | 1,900 | |
+| Parameters and the filter | 1,200 | 3,000 | Filters are cached by their text |
+| The snapshot and its freshness | 1,000 | 1,100 | A report's age is cached until the next read of the log. `guard_reads` is a class |
+| Batches and their buffers | 650 | 1,500 | One multiplication gives all addresses. A decoded batch creates its arrays on demand |
+| The scan and the key runs | 1,300 | 1,400 | |
+
+No function has over 3% of them. A bytecode costs about 55 ns here, ten times its cost in a hot loop. I attribute that to cache misses, since each function runs once in a request, but did not measure them.
+A poll at 0.15 ms would have to fit in 2,700 bytecodes, of which aiohttp takes 1,700. That needs another HTTP server and the admission rules in compiled code.
+
+On the path through the segments, perf gave the interpreter 75% of an API process and 53% of a holder, whose request takes 4,500 bytecodes. With a holder killed on that path, one run had 32 refusals of about 1,800, and a
+second none. The refusals were fast, which fits the overload rule on four saturated cores, but their messages were not recorded.
