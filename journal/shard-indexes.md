@@ -37,7 +37,9 @@ The first lookup after a commit still compares the partition with its previous v
 ## What failed
 
 - A rehearsal with 2 billion events on 24 machines showed the index processes at 14.5% of all CPU time, 1.3 µs an event. Merges were 39% of that, and measuring the cache for each of 50 chains 12%. Merges now wait
-  for 96 runs or the backfill's end, and the cache is measured every 5 s. The gain was not measured on a cluster.
+  for 96 runs or the backfill's end, and the cache is measured every 5 s. With 20.2 billion events on 240 machines, the index processes then took 3.2%.
+- In that larger run the lookup processes took 9.5% instead, against 2.3% with 24 nodes, presumably because each segment was read, verified and decoded for 240 slices. A lookup process now keeps
+  96 MiB of decoded indexes, about 40 s of that backfill. A slice of 4 shards of a synthetic index then takes 0.22 ms instead of 0.93. That was not measured on a cluster.
 - Half of that profile was NumPy's sort. A radix sort took 30 to 40 ns an entry, against 10 to 14 for NumPy with AVX-512 and 23 to 29 with AVX2, so it was dropped. The old runs needed no order, and took 47 ns an event; these take
   90 on one busy node, with one merge.
 - Every storage node followed the commit log of every chain, at 0.4 MB/s of etcd's output for each. A large cluster now indexes only chains that the leader's progress shows to be large.
@@ -49,4 +51,5 @@ The first lookup after a commit still compares the partition with its previous v
 
 - A lookup that reads the segments asks one holder for each of them, at about 0.2 ms on the server and 0.5 ms on the holder. The latest 20 events of a quiet pool are in up to 20 segments. Only copies in key order avoid that.
 - Keys have 32 bits. At 20 billion events, a transaction hash has an estimated 7 false row groups, extrapolated from 0.7 at 2 billion. More bits need a new segment format.
+- The index process peaked at 1.2 GB of private memory in the run with 20 billion events, where it also holds the manifest and builds key runs. That was not profiled.
 - A node whose shards change builds all of them again.

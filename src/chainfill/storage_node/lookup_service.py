@@ -37,7 +37,9 @@ from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.heap import Heap
 from chainfill.settings import ProcessSettings, S3Location
 from chainfill.storage import BlobStore, MissingObjectError, ObjectStore
+from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.cache.readahead import Readahead
+from chainfill.storage.format.segment_index import IndexSlicer
 from chainfill.storage.key_runs.layout import RunInfo
 from chainfill.storage.key_runs.search import KeyResult
 from chainfill.storage.object_store.factory import open_object_store
@@ -49,6 +51,9 @@ logger = logging.getLogger(__name__)
 
 LISTEN_BACKLOG = 1024
 RUN_REFRESH_SECONDS = 0.5
+SLICER_CACHE_BYTES = 96 << 20
+MAX_CACHED_SLICE_SHARDS = 48
+"""A request for so few shards is from a large cluster, whose other nodes soon ask for the same segments."""
 
 _encoder = msgspec.msgpack.Encoder()
 _request_decoder = msgspec.msgpack.Decoder(Request)
@@ -95,6 +100,7 @@ class LookupService:
         )
         self._scheduler = CpuScheduler()
         self._readahead = Readahead()
+        self._slicers: LruCache[IndexSlicer] = LruCache(SLICER_CACHE_BYTES)
         self.key_runs = LocalRuns(self._reader.blobs, settings.node)
         self.indexes = LocalIndexes(self._reader.blobs)
 
@@ -177,10 +183,15 @@ class LookupService:
     async def _read_slices(self, request: SliceRequest) -> SliceReply:
         reader, indexes = self._reader, {}
         for blob in request.blobs:
-            self._find_copy(blob)
-            reader.prefetch_local_index(blob)
+            if self._slicers.get(blob.checksum) is None:
+                self._find_copy(blob)
+                reader.prefetch_local_index(blob)
         for blob in request.blobs:
-            index = (await reader.read_index(await reader.open_segment(blob))).select_shards(request.shards)
+            if (slicer := self._slicers.get(blob.checksum)) is None:
+                slicer = IndexSlicer(await reader.read_index(await reader.open_segment(blob)))
+                if request.shards.count(1) <= MAX_CACHED_SLICE_SHARDS:
+                    self._slicers.put(blob.checksum, slicer, slicer.nbytes)
+            index = slicer.select_shards(request.shards)
             indexes[blob.checksum] = bytes(index.data), index.row_group_count, index.key_count
             await asyncio.sleep(0)
         return SliceReply(request.request_id, indexes)

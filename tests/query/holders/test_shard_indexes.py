@@ -48,6 +48,7 @@ def entries():
 async def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(HedgeDelay, "get_seconds", lambda *_: 60)
     monkeypatch.setattr(builder, "NEW_RUN_SEGMENTS", 4)
+    monkeypatch.setattr("chainfill.storage_node.lookup_service.MAX_CACHED_SLICE_SHARDS", INDEX_SHARD_COUNT)
     monkeypatch.setattr(runs, "MERGE_STEP_PAGES", 2)
     async with contextlib.aclosing(HolderCluster(tmp_path)) as cluster:
         await cluster.start_holders("abcde")

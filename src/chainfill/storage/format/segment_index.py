@@ -158,13 +158,11 @@ class SegmentIndex(NamedTuple):
 
     def select_shards(self, shards: bytes) -> "SegmentIndex":
         """`shards` has a byte per shard, which is 1 if its keys are kept."""
-        if 0 not in shards:
-            return self._replace(data=bytes(self.data))
-        keys, codes = self._decode_keys()
-        starts = keys.searchsorted(np.arange(INDEX_SHARD_COUNT + 1) << INDEX_SHARD_SHIFT)
-        bounds = np.stack([starts[:-1], starts[1:]], 1)[np.frombuffer(shards, np.bool_)]
-        postings, count = self._select_keys(keys, codes, bounds)
-        return self._encode_postings(postings[: count + 2 * MINIBLOCK_LENGTH], count, self.row_group_count)
+        return (
+            self._replace(data=bytes(self.data))
+            if 0 not in shards
+            else IndexSlicer(self).select_shards(shards)
+        )
 
     def _decode_keys(self) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
         """Return the distinct keys, and the packed codes."""
@@ -195,6 +193,21 @@ class SegmentIndex(NamedTuple):
             np.frombuffer(self.data, np.uint8), self.row_group_count.bit_length() + 1, keys, postings
         )
         return postings
+
+
+class IndexSlicer:
+    """Holds the decoded keys of an index, which are most of the cost of one slice."""
+
+    def __init__(self, index: SegmentIndex) -> None:
+        keys, self._codes = index._decode_keys()
+        starts = keys.searchsorted(np.arange(INDEX_SHARD_COUNT + 1) << INDEX_SHARD_SHIFT)
+        self._index, self._keys, self._bounds = index, keys.copy(), np.stack([starts[:-1], starts[1:]], 1)
+        self.nbytes = len(index.data) + keys.nbytes
+
+    def select_shards(self, shards: bytes) -> SegmentIndex:
+        index, bounds = self._index, self._bounds[np.frombuffer(shards, np.bool_)]
+        postings, count = index._select_keys(self._keys, self._codes, bounds)
+        return index._encode_postings(postings[: count + 2 * MINIBLOCK_LENGTH], count, index.row_group_count)
 
 
 @kernel
