@@ -380,6 +380,8 @@ class FilterStream:
             self._record_overdue_request()
         elif self._attempts.running_count == 1:
             await self._update_sentinels()
+        if self._has_new_blocks():
+            return  # Another attempt has ended before this one's task first ran, and no gap may be left.
         limits = self._client.limits.get(self._endpoint_index) or EndpointLimits()
         request = self._client.build_request(
             self._cursor.proof.next_block,
