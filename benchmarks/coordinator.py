@@ -34,7 +34,6 @@ from benchmarks.simulated_cluster import (
 )
 from chainfill.api.server import run_api
 from chainfill.coordinator.scheduling.task_sizer import TASK_CALLS
-from chainfill.metastore.assurance import RECHECKED_MARK
 from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.coordinators import read_table
 from chainfill.metastore.replica import ChainReplica
@@ -112,8 +111,9 @@ class Measurement:
         self._pace_calls()
         await asyncio.sleep(RAMP_SECONDS)
         await self._measure_load("backfill")
-        await self._measure_failover()
-        await asyncio.sleep(RECONNECTION_SECONDS)
+        if options.failover:
+            await self._measure_failover()
+            await asyncio.sleep(RECONNECTION_SECONDS)
         self._call_seconds.value = 0
         await self._wait_for_state(lambda: self._get_watermark() >= self._replica.state.backfill_end_block)
         self._pace_calls()
@@ -123,14 +123,16 @@ class Measurement:
         print_row("etcd database", f"{max(sizes) >> 20} MiB")
 
     async def measure_recheck(self):
-        await self._wait_for_state(
-            lambda: self._replica.state.assurance.get_coverage(RECHECKED_MARK).list_sets()
-        )
+        call_count = self._count_calls()
+        await self._wait_for_state(lambda: self._count_calls() > call_count)
         await asyncio.sleep(RAMP_SECONDS)
         await self._measure_load("recheck")
 
     def _pace_calls(self):
         self._call_seconds.value = self._options.workers * TASKS_PER_WORKER / self._options.calls_per_second
+
+    def _count_calls(self):
+        return sum(count.value for count in self._call_counts)
 
     def _count_events(self):
         state = self._replica.state
@@ -155,7 +157,7 @@ class Measurement:
     async def _measure_load(self, phase):
         def read_counters():
             seconds = [sum(sum(item.cpu_times()[:2]) for item in group) for group in groups]
-            return [sum(count.value for count in self._call_counts), *seconds]
+            return [self._count_calls(), *seconds]
 
         leader, term = await self._find_leader()
         standby = next(item for item in self._list_processes("coordinator") if item != leader)
@@ -277,6 +279,7 @@ def main():
     parser.add_argument("--storage-nodes", type=int, default=150)
     parser.add_argument("--log-readers", type=int, default=150, help="storage nodes that follow the log")
     parser.add_argument("--calls-per-second", type=float, default=5000, help="of all workers together")
+    parser.add_argument("--no-failover", dest="failover", action="store_false", help="for under 8 cores")
     parser.add_argument("--seconds", type=float, default=20)
     options = parser.parse_args()
     settings = {"chain.block_count": BLOCK_COUNT, "chain.event_count": 1000, "chain.block_time": 0}

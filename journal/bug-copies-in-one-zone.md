@@ -11,3 +11,9 @@ leader spreads copies again only while no backfill runs.
 **Cost.** While two of three zones are down, nothing is written until their nodes are drained. etcd has no quorum then either, if it is spread over the same zones.
 
 **Test.** `test_write_is_not_confirmed_by_copies_in_one_of_three_zones`.
+
+## Timing the loss of a zone
+
+`benchmarks/zone_loss.py` cuts off the zone that leads both the chain and etcd. Its first run, under a rate limit of 30 calls a second, had 10.5 s without a commit, against a target of 10 s.
+The new leader had been elected after about 2 s. While a rate limit is used up, records are verified only every 1,000 calls or 20 s, which probably explains the gap; it was not traced. That workload
+stays as `--limit rate`. With `--limit latency`, where commits come several times a second, the gap was 2.3 s.
