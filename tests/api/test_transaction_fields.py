@@ -12,14 +12,21 @@ import pyarrow.parquet
 import pytest
 
 from chainfill.metastore.derived import get_transaction_spec
-from chainfill.metastore.manifest import Change, ChangeReason, PublishChanges, SaveDerivedPages
+from chainfill.metastore.manifest import (
+    ActivateDefinition,
+    Change,
+    ChangeReason,
+    PublishChanges,
+    SaveDerivedPages,
+)
+from chainfill.metastore.stored_config import apply_config
 from chainfill.metastore.timestamp_requests import receive_timestamp_requests
 from chainfill.model.config.derived import TRANSACTION_FIELDS
 from chainfill.model.transactions.rows import build_schema
 from chainfill.query.transactions import scans
 from chainfill.storage.derived_pages import write_pages
 from tests.api import scripted_leader
-from tests.api.deployment import Deployment
+from tests.api.deployment import CONFIG_KEY, Deployment
 from tests.api.test_openapi import check_response
 
 pytestmark = pytest.mark.slow
@@ -145,6 +152,36 @@ async def test_a_read_waits_for_missing_transactions_or_is_refused(server, leade
             break
     await save_transactions(leader, 65, 66)
     assert (await waiting)["events"] == list_events(leader, 65, 66)
+
+
+@pytest.mark.parametrize(
+    ("new_fields", "parameters", "keeps_config"),
+    [
+        (["from"], {}, False),
+        (["from"], {"order": "desc"}, False),
+        (["from"], {"to_block": 59}, True),
+        (["from"], {"source": "Token"}, True),
+        ([], {}, True),
+    ],
+    ids=["ascending", "descending", "complete range", "source without fields", "same timeline"],
+)
+async def test_a_cursor_leaves_a_config_whose_missing_transactions_are_no_longer_fetched(
+    server, leader, deployment, monkeypatch, new_fields, parameters, keeps_config
+):
+    first_page = await server.get("events", limit=10, **parameters)
+    text = scripted_leader.CONFIG_TEXT.replace("uint256 value", "uint256 amount")
+    text += f"transaction_fields = {new_fields}\n" if new_fields else ""
+    monkeypatch.setattr(scripted_leader, "CONFIG_TEXT", text)
+    await apply_config(deployment.store, CONFIG_KEY, config := scripted_leader.build_config())
+    await leader.propose_config(config)
+    await leader.commit(ActivateDefinition())
+    await server.wait_for_status(config_version=leader.definition.version)
+
+    parameters = parameters | {"cursor": first_page["next_cursor"], "limit": 10}
+    if keeps_config:
+        assert (await server.get("events", **parameters))["config_version"] == first_page["config_version"]
+    else:
+        assert (await server.get_error("events", 409, **parameters))["reason"] == "config"
 
 
 @pytest.mark.parametrize("senders", [(), SENDERS[:1]])

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from chainfill.metastore.chain_state import RETAINED_DEFINITIONS, ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope, find_deepest_change
+from chainfill.metastore.derived import get_timeline, get_transaction_spec
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.metastore.shared_logs import add_timestamp_changes
@@ -13,6 +14,7 @@ from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.cursors import Cursor
 from chainfill.query.positions import Position, translate_position
 from chainfill.query.selection import FilterT, Selection
+from chainfill.query.transactions.scans import needs_transactions
 
 
 def _list_feed_changes(state: ChainState, position: FeedPosition) -> list[Change]:
@@ -96,6 +98,22 @@ def find_last_kept_block(state: ChainState, cursor: Cursor, definition: ChainDef
     return min([definition.end_block or MAX_BLOCK, *cuts])
 
 
+def _has_abandoned_gap(
+    state: ChainState, selection: Selection[FilterT], previous: ChainDefinition, blocks: tuple[int, int]
+) -> bool:
+    """Tell whether `blocks` lack transaction fields that `selection` needs and nobody fetches."""
+    spec = get_transaction_spec(previous)
+    fetched_specs = filter(None, map(get_transaction_spec, state.query_definitions))
+    if (
+        spec is None
+        or selection.kind is not RecordKind.EVENTS
+        or spec.key in (item.key for item in fetched_specs)
+    ):
+        return False
+    gaps = get_timeline(state.derived, spec).list_gaps(max(blocks[0], spec.start_block), blocks[1])
+    return bool(gaps) and needs_transactions(selection.get_log_filter(previous))
+
+
 def choose_cursor_definition(
     state: ChainState,
     cursor: Cursor,
@@ -116,10 +134,13 @@ def choose_cursor_definition(
         to_block is None and cursor.last_block > find_last_kept_block(state, cursor, previous)
     ):
         return definition
-    if (state.get_watermark(previous) or -1) < (cursor.last_block if to_block is None else to_block):
+    last_block = cursor.last_block if to_block is None else to_block
+    if (state.get_watermark(previous) or -1) < last_block:
         return definition
     if selection.prefers_cursor_definition:
         return previous
+    if _has_abandoned_gap(state, selection, previous, (cursor.first_block, last_block)):
+        return definition
     scope = selection.get_scope(previous, definition)
     scope = scope._replace(first_block=cursor.first_block, last_block=cursor.last_block)
     has_changes = find_deepest_change(find_row_changes(state, previous, definition), scope) is not None
