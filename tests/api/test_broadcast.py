@@ -1,10 +1,14 @@
+import asyncio
+import gc
 import random
+from unittest import mock
 
 import pytest
 
 from chainfill.api import broadcast, follower
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.routes import stream
+from chainfill.query.errors import UnavailableError
 from tests.api.scripted_leader import POOL_A, POOL_B, WALLETS
 from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import format_hex
@@ -114,3 +118,25 @@ async def test_released_members_neither_skip_nor_repeat(
             await subscribers[0].read_until("events")
     await leader.mine_blocks(1)
     await check_events(subscribers, leader)
+
+
+async def test_failed_shared_read_without_waiters_is_not_logged(monkeypatch):
+    contexts, has_started, may_fail = [], asyncio.Event(), asyncio.Event()
+
+    async def fail_read(*_):
+        has_started.set()
+        await may_fail.wait()
+        raise UnavailableError("The object store cannot be reached.")
+
+    monkeypatch.setattr(LiveFeed, "_read_range", fail_read)
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: contexts.append(context))
+    waiter = asyncio.create_task(LiveFeed(None, None).read_shared(mock.Mock(), None, is_joined=True))
+    await has_started.wait()
+    waiter.cancel()
+    await asyncio.wait([waiter])
+    may_fail.set()
+    del waiter
+    for _ in range(3):
+        await asyncio.sleep(0)
+    gc.collect()
+    assert not contexts

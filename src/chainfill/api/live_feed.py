@@ -178,6 +178,8 @@ class LiveFeed:
         task = self._reads.get(key)
         if task is None or (task.done() and task.exception()):
             task = self._reads[key] = asyncio.create_task(self._read_range(snapshot, scan_range, is_joined))
+            # Its waiters may all be cancelled before it fails.
+            task.add_done_callback(lambda item: item.cancelled() or item.exception())
             if len(self._reads) > RETAINED_READS:
                 self._reads.popitem(last=False)
         return task.result() if task.done() else await asyncio.shield(task)
