@@ -119,6 +119,20 @@ async def test_transactions_of_a_lagging_backend_are_retried_until_all_have_rece
         assert (block.verdict, len(block.logs)) == (Proven(), 203)
 
 
+@pytest.mark.parametrize("route", [Route.TRANSACTION_RECEIPT, Route.HEADER])
+async def test_first_calls_for_the_transactions_of_a_block_are_repeated_beside_a_lagging_backend(route):
+    flags = []
+    lag = When(lambda call: call.route in route | Route.HEADER and flags and flags.pop(), Lag(5))
+    async with open_network(CHAIN, [NO_BLOCK_RECEIPTS, lag]) as network:
+        client = network.client.get_head_client(0)
+        headers = await client.get_headers(NUMBERS)
+        await fetch_verified_blocks(client, headers[:1])
+        flags.append(True)
+        await client.get_tagged_header("latest")
+        flags += [True, True, *[False] * (route is Route.TRANSACTION_RECEIPT)]
+        check_proven(network, [(await fetch_verified_blocks(client, [item]))[0] for item in headers])
+
+
 async def test_probe_of_damaged_blocks_is_not_final_and_damage_never_downgrades():
     damage = Alter(lambda log, _: log.block not in NUMBERS, {"data": ZERO_HASH}, Route.RECEIPTS)
     async with open_network(CHAIN, [damage]) as network:

@@ -276,7 +276,7 @@ class _Reader:
                 if not (reads := [read for read in reads if read.is_pending]):
                     return
                 if method is _Method.BY_TRANSACTION:
-                    await asyncio.gather(*map(self._read_transactions, reads))
+                    await asyncio.gather(*map(self._read_transactions_with_retries, reads))
                 elif method is _Method.BY_HASH or _Method.BY_HASH not in state.served_methods:
                     await self._read_block_receipts(reads, method)
                     # The batch may have been too large, or from a backend that lags.
@@ -299,6 +299,15 @@ class _Reader:
                 self._record_failure(read, _BLOCK_METHOD, result)
             else:
                 await self._record_receipts(read, receipts, method, is_exact_answer=method is _Method.BY_HASH)
+
+    async def _read_transactions_with_retries(self, read: _BlockRead) -> None:
+        """A block without any receipts fails a whole step, whose other blocks are then read again."""
+        for _ in range(BLOCK_ATTEMPTS):
+            await self._read_transactions(read)
+            may_lag = read.block.header.number > self._client.limits.lowest_head
+            is_served = _Method.BY_TRANSACTION in self._state.served_methods
+            if not (may_lag and is_served and read.is_pending) or len(read.receipts.table):
+                return
 
     async def _read_transactions(self, read: _BlockRead) -> None:
         header = read.block.header
