@@ -1,7 +1,7 @@
 # Sizing rate-limited tasks by the calls that they make
 
 A third pass over the floor, after [floor-accounting.md](floor-accounting.md), under one condition: no check may be dropped, weakened or postponed.
-**It gains on the row with many children, and nothing measurable on the others. Every target is still missed.**
+**It removes one cause of slow runs on the row with many children, and gains nothing measurable on the others. Every target is still missed.**
 
 ## Accounting
 
@@ -58,6 +58,24 @@ Cells of `results-1000` are its forward and refused queries, 1.25 to 1.26 withou
 | Splits after a quarter of the unused calls | Idle time of `blocks-10-quiet` 0.083 to 0.029, in one run with the first change. `results-1000` was split ten times for no gain, so only the rule for finished tasks was kept |
 
 **Wrong guess.** The head's 300 calls seemed to wait for the pacing to end, while the last task sent its checks one by one. They wait for the discovery frontier, which under one scan arrives with the last task.
+
+## End to end
+
+Time over the floor with real processes and exact digests, on three fresh seeds for each pair of columns. The two versions of a pair ran at the same time.
+
+| Row | Idle 32 cores | 311ec84 | Four saturated cores of a shared machine | 4f4c0cae |
+|---|---|---|---|---|
+| `blocks-2000` | 1.52, 1.59, 1.69 | 1.63, 1.66, 1.69 | 1.55, 1.66, 1.84 | 1.66, 1.64, 1.78 |
+| `results-1000` | 1.48, 1.54, 1.54 | 1.58, 1.64, 1.56 | 1.55, 1.54, 1.56 | 1.54, 1.53, 1.56 |
+| `results-10000`, in calls | 1.42, 1.38, 1.40 | 1.46, 1.51, 1.43 | Not run | |
+| `children-180000` | 1.83, 2.00, 1.76 | 2.31, 2.45, 2.51 | 2.30, 1.95, 2.03 | 2.00, 1.94, 2.63 |
+| `blocks-10-quiet` | 2.08, 2.01, 2.03 | 2.24, 2.11, 2.19 | 2.03, 2.13, 2.08 | 2.01, 2.11, 2.11 |
+
+Against 4f4c0cae no gain is established: `children-180000` was once much faster, once equal and once slower. Its earlier runs on idle cores took 1.78 to 2.25.
+The slower run (seed 721486017) made 1.83 floors of backfill calls, and under 1.5 in virtual time. `blocks-2000` at 4f4c0cae once took 1.95 with eight jobs on four cores, and 1.61 on the same seed with four.
+So a shortage of CPU time costs calls too. The cause was not found.
+
+On the idle machine admission took 0.02 to 0.28 of the floor. Most of it is the abrupt stops, which grow with the history, so the target of 200 fixed calls stays missed.
 
 ## What stands in the way
 
