@@ -105,6 +105,22 @@ def test_busy_chain_gets_a_member_of_its_own():
     assert not cluster.run_rounds(100)
 
 
+def test_balancing_moves_the_live_chains_away_from_a_backfill():
+    cluster = start_cluster(24)
+    backfilling_chain, *live_chains = sorted(cluster.list_chains("b"))
+    loads = {backfilling_chain: 0.3, **dict.fromkeys(live_chains, 0.1)}
+    cluster.set_status("b", chain_loads=loads, backfilling_chains=frozenset([backfilling_chain]))
+    moved_chains = cluster.run_rounds(6)
+    assert moved_chains & set(live_chains) and backfilling_chain not in moved_chains
+
+
+def test_two_backfills_of_one_member_are_separated():
+    cluster = start_cluster(6)
+    chains = frozenset(cluster.list_chains("b"))
+    cluster.set_status("b", chain_loads=dict.fromkeys(chains, 0.5), backfilling_chains=chains)
+    assert len(cluster.run_rounds(6) & chains) == 1
+
+
 def test_handover_goes_to_the_named_peer_and_is_not_undone():
     cluster = start_cluster(6)
     chains = cluster.list_chains("b")

@@ -131,7 +131,7 @@ class ChainLeader:
         self.update_count = 0
         """Rises when a commit may change what workers need to know."""
         self._backlog_check = float("-inf"), True
-        """The last result of `_has_backlog`, after the time at which it expires."""
+        """The last result of `has_backlog`, after the time at which it expires."""
         self._chain = chain
         self._permits = permits
         self._head = HeadDriver(
@@ -142,7 +142,7 @@ class ChainLeader:
             blobs,
             transport,
             permits,
-            self._has_backlog,
+            self.has_backlog,
             lambda: self.scheduler.sizer.ignores_slow_start,
             poll_pace,
         )
@@ -174,7 +174,7 @@ class ChainLeader:
             self._client,
             blobs,
             self._head.network_guard.call_when_verified,
-            self._has_backlog,
+            self.has_backlog,
         )
         self.calls = CallDelegator(replica.chain_key, self._client)
         self.derived = DerivedDriver(
@@ -182,7 +182,7 @@ class ChainLeader:
             self.committer,
             blobs,
             partial(create_fetcher, self._client, self.calls),
-            self._has_backlog,
+            self.has_backlog,
         )
         self.verification = VerificationDriver(
             chain,
@@ -220,9 +220,7 @@ class ChainLeader:
             group.create_task(self.verification.run())
             group.create_task(self.portal.run())
             group.create_task(
-                maintain_copies(
-                    self.key, self.state.objects, self.committer, self._objects, self._has_backlog
-                )
+                maintain_copies(self.key, self.state.objects, self.committer, self._objects, self.has_backlog)
             )
             while True:
                 await self.committer.commit(self._decide_maintenance)
@@ -424,7 +422,7 @@ class ChainLeader:
         """Whether readers should get answers for `latest`."""
         return not (self.state.definition is None or self.scheduler.has_work() or self._is_finished())
 
-    def _has_backlog(self) -> bool:
+    def has_backlog(self) -> bool:
         expiry_time, has_backlog = self._backlog_check
         if (now := time.monotonic()) >= expiry_time:
             has_backlog = self.state.definition is None or self.scheduler.has_backlog(self.state.definition)

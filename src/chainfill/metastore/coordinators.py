@@ -44,6 +44,7 @@ class MemberStatus(Struct, frozen=True, omit_defaults=True):
     """The names of the members that would do better."""
     account_demands: dict[str, float] = {}
     """By account, the share of its rate that this member's chains would use."""
+    backfilling_chains: frozenset[str] = frozenset()
 
 
 class Member(Struct, frozen=True):

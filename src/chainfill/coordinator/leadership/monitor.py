@@ -133,6 +133,7 @@ class LeaderMonitor:
                     dict(prober.probe_seconds),
                     dict(self._policy.handovers),
                     self._measure_demands(seconds, weight),
+                    frozenset(key for key, meter in self._meters.items() if meter.leader.has_backlog()),
                 )
 
     def _measure_loads(self, seconds: float, weight: float, now: float) -> dict[str, float]:

@@ -158,6 +158,18 @@ class Placement:
                 loads[chosen] += self._get_load(group)
         return handovers
 
+    def _find_pinned_groups(
+        self, leaders: Mapping[ChainGroup, str | None], members: Mapping[str, Member]
+    ) -> set[ChainGroup]:
+        """Return each member's heaviest backfilling group. A move would restart all its running tasks."""
+        heaviest = {
+            name: group
+            for group in sorted(leaders, key=self._get_load)
+            if (name := leaders[group]) is not None
+            and not members[name].status.backfilling_chains.isdisjoint(group.keys)
+        }
+        return set(heaviest.values())
+
     def _balance_groups(self, leaders: dict[ChainGroup, str | None], members: Mapping[str, Member]) -> None:
         targets = [
             name
@@ -176,11 +188,12 @@ class Placement:
             for seconds, load, difference in BALANCE_RULES
         )
         self._balanced_members |= identities
+        pinned_groups = self._find_pinned_groups(leaders, members) if is_due else set()
         while is_due:
             target = _choose_member(targets, members, loads)
             gains = {}
             for group, name in leaders.items():
-                if name is not None and (load := self._get_load(group)) > 0:
+                if name is not None and group not in pinned_groups and (load := self._get_load(group)) > 0:
                     difference = loads[name] - loads[target]
                     if load <= MAX_MOVED_SHARE * difference:
                         gains[group, name] = load * (difference - load)

@@ -12,6 +12,7 @@ import msgspec
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.replication.node_watch import get_node_watch
 from chainfill.coordinator.maintenance.replication.planner import (
+    MAX_TRANSFERS_PER_TARGET,
     ClusterView,
     ReplicationPlan,
     ReplicationPlanner,
@@ -33,6 +34,7 @@ from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.storage import MissingObjectError, ObjectStore, ObjectStoreError
 from chainfill.storage.object_store.replicated.fan_out import ask_nodes
 from chainfill.storage.object_store.replicated.messages import Deletion, Inventory
+from chainfill.storage.object_store.replicated.pacing import get_sweep_seconds, stagger_requests
 from chainfill.storage.object_store.replicated.store import (
     MAX_DELETION_KEY_COUNT,
     STATUS_GRACE_SECONDS,
@@ -51,6 +53,8 @@ BACKFILL_OBJECTS_PER_SECOND, REPAIR_OBJECTS_PER_SECOND = 10_000, 100_000
 STATUS_REQUESTS_PER_SECOND = 50
 IDLE_SECONDS_PER_CHAIN = 0.5
 """A round asks every node, so idle rounds are also rarer if a coordinator leads many chains."""
+IDLE_SWEEP_SHARE = 0.25
+"""Of the pacer's rate, for the idle rounds of all chains together."""
 
 
 class ReplicationDriver:
@@ -70,8 +74,11 @@ class ReplicationDriver:
         self._watch = get_node_watch(objects)
         self._has_backlog = has_backlog
         self._answer_times: dict[int, float] = {}
+        self._answered_ids: set[int] = set()
+        """The disks with an inventory in the last round."""
         self._given_up_nodes: set[StorageNode] = set()
-        self._has_copied = False
+        self._copied_count = 0
+        """Objects with a new placement in the last round."""
         self._failed_targets: set[StorageNode] = set()
         self._failure_counts: Counter[str] = Counter()
         self._nodes: tuple[StorageNode, ...] = ()
@@ -101,9 +108,13 @@ class ReplicationDriver:
 
     async def run_round(self) -> bool:
         """Return whether a copy was made."""
+        # A large repair or drain is not paced, since each of its rounds makes only a few copies per node.
+        if is_paced := self._copied_count < MAX_TRANSFERS_PER_TARGET or self._has_backlog():
+            nodes = self._nodes or await self._objects.membership.get_nodes(self._chain_key)
+            await self._objects.pacer.wait_for_slot(len(nodes))
         await self._record_disks()
         blobs = list(map(self._catalog.locate_blob, self._catalog.blobs))
-        view = await self._take_inventories()
+        view = await self._take_inventories(is_paced)
         may_rebalance = not self._has_backlog()
         # The head follower shares this event loop, and a large store takes a good part of a second.
         plan = await asyncio.to_thread(
@@ -122,15 +133,21 @@ class ReplicationDriver:
             disk_ids = {key: value for key, value in placements.items() if key in self._catalog.blobs}
             return [SetPlacements(disk_ids)] if disk_ids else []
 
-        self._has_copied = await self._committer.commit(decide_placements)
-        return self._has_copied
+        has_copied = await self._committer.commit(decide_placements)
+        self._copied_count = len(placements) if has_copied else 0
+        return has_copied
 
     async def _wait_for_next_round(self) -> None:
         """Return early when a node joins, drains, restarts, fails or discards a copy."""
         report = self._report
         seconds = len(self._catalog.blobs) / PLANNED_OBJECTS_PER_SECOND
         if report is not None and not (report.under_replicated_count or report.lagging_nodes):
-            seconds = max(seconds, (self._watch.chain_count - 1) * IDLE_SECONDS_PER_CHAIN)
+            chain_count = self._watch.chain_count
+            seconds = max(
+                seconds,
+                (chain_count - 1) * IDLE_SECONDS_PER_CHAIN,
+                chain_count * get_sweep_seconds(len(self._nodes)) / IDLE_SWEEP_SHARE,
+            )
         if report is None or seconds <= MIN_ROUND_INTERVAL_SECONDS:
             await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
             return
@@ -163,14 +180,18 @@ class ReplicationDriver:
                 lambda: [SetReplication(copy_count, registered_ids), SetReplication(copy_count, disk_ids)]
             )
 
-    async def _take_inventories(self) -> ClusterView:
+    async def _take_inventories(self, is_paced: bool) -> ClusterView:
         def is_sufficient(answered: Collection[StorageNode]) -> bool:
             # Each round of a repair would otherwise wait out the timeout of the node that it replaces.
-            return self._has_copied and self._given_up_nodes.union(answered).issuperset(nodes)
+            return self._copied_count > 0 and self._given_up_nodes.union(answered).issuperset(nodes)
 
         nodes = self._nodes
         get_inventory = partial(self._objects.client.get_inventory, prefix=self._chain_key)
-        inventories, _ = await ask_nodes(nodes, get_inventory, is_sufficient, STATUS_GRACE_SECONDS)
+        # The interval between two rounds is no evidence against a node that answered in the first.
+        self._answer_times |= dict.fromkeys(self._answered_ids, time.monotonic())
+        send_request = stagger_requests(get_inventory) if is_paced else get_inventory
+        inventories, _ = await ask_nodes(nodes, send_request, is_sufficient, STATUS_GRACE_SECONDS)
+        self._answered_ids = {node.disk_id for node in inventories}
         now = time.monotonic()
         self._answer_times = {
             node.disk_id: now if node in inventories else self._answer_times.get(node.disk_id, now)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.storage.object_store.replicated.fan_out import ask_nodes
+from chainfill.storage.object_store.replicated.pacing import stagger_requests
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
 
 
@@ -45,7 +46,7 @@ class NodeWatch:
         await asyncio.sleep(delay)
         self._next_read = None
         nodes = await self._objects.membership.read_nodes("")
-        statuses, _ = await ask_nodes(nodes, self._objects.client.get_status)
+        statuses, _ = await ask_nodes(nodes, stagger_requests(self._objects.client.get_status))
         return NodeStates(nodes, {node.name: status.incarnation for node, status in statuses.items()})
 
 

@@ -29,6 +29,8 @@ from chainfill.storage.object_store.replicated.shared_content import (
 )
 
 STATUS_TIMEOUT_SECONDS = 3.0
+LATE_STATUS_SECONDS = 15.0
+"""How long a status request may outlive the timeout of its caller."""
 INVENTORY_TIMEOUT_SECONDS = 30.0
 TRANSFER_TIMEOUT_SECONDS = 15.0
 TRANSFER_TIMEOUT_BYTES_PER_SECOND = 500e3
@@ -44,6 +46,10 @@ async def _split_content(data: bytes) -> AsyncIterator[memoryview]:
 
 def get_transfer_timeout(size: int) -> float:
     return TRANSFER_TIMEOUT_SECONDS + min(size, MAX_TIMED_BYTES) / TRANSFER_TIMEOUT_BYTES_PER_SECOND
+
+
+def _create_timeout_error(node: StorageNode, key: str, timeout: float) -> ObjectStoreError:
+    return ObjectStoreError(key, f"{node.name} did not answer within {timeout:.0f} s")
 
 
 class _ShieldedConnector(aiohttp.TCPConnector):
@@ -92,6 +98,7 @@ class StorageClient:
         self._key_prefix = get_key_prefix(location.metadata)
         context = location.tls.create_client_context()
         self._session = _create_session(_ShieldedConnector(ssl=context, limit=0, keepalive_timeout=60))
+        self._status_requests: set[asyncio.Task[bytes]] = set()
         self._descriptors = contextlib.ExitStack()
         self._memory_files = self._descriptors.enter_context(contextlib.closing(MemoryFiles()))
         self._local_sessions = {
@@ -105,13 +112,25 @@ class StorageClient:
 
     async def close(self) -> None:
         with self._descriptors:
+            for request in self._status_requests:
+                request.cancel()
             for session in (self._session, *self._local_sessions.values()):
                 await session.close()
 
     async def get_status(self, node: StorageNode, timeout: float = STATUS_TIMEOUT_SECONDS) -> NodeStatus:
-        return msgspec.msgpack.decode(
-            await self._request(node, "GET", "status", "", timeout), type=NodeStatus
-        )
+        """The request goes on after a timeout or cancellation, which would close its connection."""
+        request = asyncio.create_task(self._request(node, "GET", "status", "", timeout + LATE_STATUS_SECONDS))
+        self._status_requests.add(request)
+        request.add_done_callback(self._remove_status_request)
+        await asyncio.wait([request], timeout=timeout)
+        if not request.done() or request.cancelled():
+            raise _create_timeout_error(node, "", timeout)
+        return msgspec.msgpack.decode(request.result(), type=NodeStatus)
+
+    def _remove_status_request(self, request: asyncio.Task[bytes]) -> None:
+        self._status_requests.discard(request)
+        if not request.cancelled():
+            request.exception()  # Otherwise asyncio logs it if the caller has stopped waiting.
 
     async def get_inventory(self, node: StorageNode, prefix: str) -> Inventory:
         # A large inventory needs a long timeout, which a silent node must not use up.
@@ -177,7 +196,7 @@ class StorageClient:
             ) as response:
                 body = await response.read()
         except TimeoutError:
-            raise ObjectStoreError(key, f"{node.name} did not answer within {timeout:.0f} s") from None
+            raise _create_timeout_error(node, key, timeout) from None
         except (aiohttp.ClientError, OSError) as error:
             raise ObjectStoreError(key, f"cannot reach {node.name}: {error}") from None
         if response.status == MISSING_STATUS:

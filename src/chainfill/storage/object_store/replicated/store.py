@@ -18,6 +18,7 @@ from chainfill.storage.object_store.replicated.client import StorageClient
 from chainfill.storage.object_store.replicated.fan_out import ask_nodes
 from chainfill.storage.object_store.replicated.membership import Membership
 from chainfill.storage.object_store.replicated.messages import MAX_OBJECT_BYTES, Deletion
+from chainfill.storage.object_store.replicated.pacing import SweepPacer, stagger_requests
 from chainfill.storage.object_store.replicated.placement import (
     Copyset,
     WriteQuorum,
@@ -39,6 +40,7 @@ class ReplicatedStore(ObjectStore):
         self.replication_factor = location.replication_factor
         self.client = StorageClient(location)
         self.membership = Membership(location)
+        self.pacer = SweepPacer()
         self._location = location
         self._reader = ReplicaReader(self.client, self.membership, location.local_node)
         self._random = Random()
@@ -158,7 +160,9 @@ class ReplicatedStore(ObjectStore):
         self, nodes: Sequence[StorageNode], prefix: str
     ) -> tuple[list[str], set[StorageNode]]:
         """Return the sorted keys, and the nodes that did not answer."""
-        inventories, _ = await ask_nodes(nodes, lambda node: self.client.get_inventory(node, prefix))
+        await self.pacer.wait_for_slot(len(nodes))
+        get_inventory = stagger_requests(partial(self.client.get_inventory, prefix=prefix))
+        inventories, _ = await ask_nodes(nodes, get_inventory)
         keys = {key for inventory in inventories.values() for key in inventory.keys}
         return sorted(keys), set(nodes) - inventories.keys()
 
