@@ -75,6 +75,7 @@ class _Connection(FrameProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._service.transports.discard(self.transport)
+        super().connection_lost(exc)
         for task in self._tasks:
             task.cancel()
 

@@ -12,6 +12,14 @@ FRAME_HEADER = struct.Struct("<Q")
 Buffer = bytes | memoryview
 
 
+class _ClosedTransport(asyncio.Transport):
+    def is_closing(self) -> bool:
+        return True
+
+    def abort(self) -> None:
+        pass
+
+
 class FrameProtocol(asyncio.BufferedProtocol, ABC):
     transport: asyncio.Transport
 
@@ -28,6 +36,11 @@ class FrameProtocol(asyncio.BufferedProtocol, ABC):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        # uvloop's TLS transport keeps referring to its protocol. With that cycle, the received frames would
+        # stay until a full garbage collection, which a process with a large manifest hardly ever runs.
+        self.transport = _ClosedTransport()
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._remainder

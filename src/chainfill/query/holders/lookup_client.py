@@ -116,6 +116,7 @@ class _Connection(FrameProtocol):
             future.set_result(reply)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
         self._is_closed = True
         while self._replies:
             if not (future := self._replies.popitem()[1]).cancelled():

@@ -116,5 +116,6 @@ class TaskConnection(FrameProtocol):
             self._received_frame.set_result(frame)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
         self.handle_frame(None)
         self.closed.set_result(None)
