@@ -10,3 +10,5 @@ and a hidden cap of 100 keeps logs by contract. The audit stored a boundary at b
 **Not tried.** Confirming a boundary with a narrow range across it, which no cap can cut.
 
 **Test.** `test_shard_boundary_is_exact_under_a_cap_that_drops_inner_logs`, an expected failure.
+
+**Since admission replaced the audit** the seed was right in 9 of 9 runs, and the log that was read had the boundary at block 20,015. The marker stays, since no run has traced the cause.

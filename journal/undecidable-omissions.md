@@ -47,6 +47,6 @@ and as receipts, while older blocks of other contracts are complete. `honest/two
 in each of them, and gives the same answer to every call. This stays wrong for good. From three such blocks on, both are refused until `history_start_block` decides.
 With a root one block suffices, since a failed transaction then has a receipt.
 
-## Open bugs
+## Rows that were worse than 311ec84
 
-- **Four rows can be wrong until verification, where 311ec84 was right with the same seed.** They are in [scenario-table.md](scenario-table.md).
+[Four rows](scenario-table.md) were wrong until verification where 311ec84 was right. At 9a33a4af they are exact or refused with seeds 2, 3 and 4, in both variants.

@@ -79,3 +79,47 @@ On a machine at a load of 25 to 110. No run had a wrong digest.
 | None, at c27948d0, after the last change | 233017437 to 233017556 | 102 | 14 | 233017438, 233017472, 233017478 and 233017523, not traced |
 
 The promise checker with `--derived` at c27948d0 had no violation in 198,492 answers, with 106 faults and 167 reorgs. It answered only 13% of the head probes, and whether the load or the faults explain that is not known.
+
+## The stalls traced
+
+No stall had been traced, since no run recorded its calls. `benchmarks/virtual_faults.py` now runs a seed in virtual time and logs each. It is slower than real processes for a long run, so the batches stay real.
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 233017478, 647224564, 979123975 | The endpoint cuts the start of a response. The repetition of its proven blocks exceeded the cap, and failed the task each time | It is repeated in halves | `test_count_check.py` |
+| 233017438 | A pruned backend's narrower response "refuted" a cap of inner logs, which led to single blocks: 350,000 calls | Only a response that spans the block refutes it: 35,000 calls | `test_workaround_search.py` |
+| 143989466 | An outage hid the workaround for a lasting fault. The finding never expired, since its query still failed | Each retest of single blocks searches for a range workaround | `combined/outage_during…` |
+| 647224557 | Each hanging request for a pruned header took its whole timeout | The third pruning error of its hedges ends the wait | `test_hedging.py` |
+| 647224607 | A repetition ran outside of its task's `InvalidLogScope`. An unrelated log without a `transactionIndex` voided an event | The scope is entered. Stated indexes win | `combined/malformed…`, `test_invalid_logs.py` |
+| 3114988 | One unlinked parent and a `null` header selected the search that cannot recognize a chain's first block | It can | `combined/late_first…` |
+| 3115031 | Two endpoints' scans differed in an unrelated contract's log | It is ignored until the children are known | `combined/unrelated…` |
+| 620172777 | Each rise of a lagging endpoint's head repeated a search of 4,096 headers: 138,000 calls | Only new blocks are searched: 12,000 calls | `test_index_search.py` |
+| `--head` 641847100 | A backend on a fork passed for omissions, and its `[]` for a shard boundary. Each single block then had the wrong branch half of the time. The failed repair waited 60 s | A block with two hashes is no witness. The range's last header is a control. The wait is 20 s | `test_workaround_search.py` |
+| 885408069 | Two `null` receipts from a lagging backend failed a whole step: 900,000 calls | They are repeated | `test_receipts_reader.py` |
+
+233017472, 233017523 and 965310252 were right in one run each at 4f4c0cae, before any fix. The first two had stalled on a machine at a load of up to 110, and no cause was found.
+
+**What stays slow.** None of these gave a wrong event.
+
+| Seed | Why |
+|---|---|
+| 965310252 | Half of all responses are empty on a sparse chain. A risk of 1e-9 takes 30 confirmations of each gap, and its checks: 99,000 calls and 125 s of the allowed 200. That is the bound for that risk |
+| `--rare` 973347702 | System logs that only a block hash shows. Each filter and each depth of discovery reads every block by itself, 36 calls a block in all. It advanced, but the watermark waits for a whole record |
+| 647224607 | Its head has eight faults at once, and a contradiction has the history fetched again under them. Exact once they end |
+| 885408000 | A block above the result cap, with another numbering in its receipts, beside a backend that lacks it. One failed call fails its whole read. Exact once that ends |
+| 885408069 | One run after its fix was slow in another way: with unlinked parents, a lagging backend and a reorg every 3 s, the head was contested for minutes. Not traced. **Open** |
+| 620172852 | 54 s without progress at a load of 160, and right when run again. Removing its fault changes a header under the same hash, and the head kept the old one and refused the receipts |
+| `--head` 641847100 | With both fixes, right in 4 of 4 runs in virtual time and 9 of 10 real ones at a load of up to 160. In the tenth a catch-up kept an abandoned head as its anchor, also 40 s after the fault. One earlier run logged a blocked event loop, which did not recur. **Open** |
+
+Batches with fresh seeds, on 5 cores of a machine at a load of 30 to 160. Each stall is in a table above.
+
+| Commit | Option | First seed | Runs | Right | Rightly stalled | Wrong digests | Wrongly stalled |
+|---|---|---|---|---|---|---|---|
+| 4f4c0cae | | 647224517 | 100 | 85 | 12 | 0 | 3 |
+| 4f4c0cae | | 979123878 | 100 | 85 | 14 | 0 | 1 |
+| ca7771fd | | 3114912 | 150 | 129 | 19 | 0 | 2 |
+| Just before 9a33a4af, with its changes | `--rare` | 973347679 | 40 | 31 | 8 | 0 | 1 |
+| The same | `--head` | 641847051 | 50 | 49 | 0 | 0 | 1 |
+| The same | | 620172698 | 200 | 175 | 23 | 0 | 2 |
+| 6a0a9d2d | | 885407945 | 150 | 129 | 19 | 0 | 2 |
+| f3c64280 | `--head` | 209904262 | 40 | 40 | 0 | 0 | 0 |
