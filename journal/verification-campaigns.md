@@ -95,7 +95,7 @@ No stall had been traced, since no run recorded its calls. `benchmarks/virtual_f
 | 3115031 | Two endpoints' scans differed in an unrelated contract's log | It is ignored until the children are known | `combined/unrelated…` |
 | 620172777 | Each rise of a lagging endpoint's head repeated a search of 4,096 headers: 138,000 calls | Only new blocks are searched: 12,000 calls | `test_index_search.py` |
 | `--head` 641847100 | A backend on a fork passed for omissions, and its `[]` for a shard boundary. Each single block then had the wrong branch half of the time. The failed repair waited 60 s | A block with two hashes is no witness. The range's last header is a control. The wait is 20 s | `test_workaround_search.py` |
-| 885408069 | Two `null` receipts from a lagging backend failed a whole step: 900,000 calls | They are repeated | `test_receipts_reader.py` |
+| 885408069 | Two `null` receipts from a lagging backend fail a whole step. That is from the code and the seed's 900,000 calls, not from a trace | They are repeated, which does not suffice for the seed | `test_receipts_reader.py` |
 
 233017472, 233017523 and 965310252 were right in one run each at 4f4c0cae, before any fix. The first two had stalled on a machine at a load of up to 110, and no cause was found.
 
@@ -107,7 +107,7 @@ No stall had been traced, since no run recorded its calls. `benchmarks/virtual_f
 | `--rare` 973347702 | System logs that only a block hash shows. Each filter and each depth of discovery reads every block by itself, 36 calls a block in all. It advanced, but the watermark waits for a whole record |
 | 647224607 | Its head has eight faults at once, and a contradiction has the history fetched again under them. Exact once they end |
 | 885408000 | A block above the result cap, with another numbering in its receipts, beside a backend that lacks it. One failed call fails its whole read. Exact once that ends |
-| 885408069 | One run after its fix was slow in another way: with unlinked parents, a lagging backend and a reorg every 3 s, the head was contested for minutes. Not traced. **Open** |
+| 885408069 | It still stalls after its fix, and at 4f4c0cae too. Without `eth_getBlockReceipts`, blocks every 0.2 s drew 240,000 to 530,000 calls for single receipts, which saturated the simulator. One run was still stalled 40 s after the faults had ended. Why the receipts were not suspended is not traced. **Open** |
 | 620172852 | 54 s without progress at a load of 160, and right when run again. Removing its fault changes a header under the same hash, and the head kept the old one and refused the receipts |
 | `--head` 641847100 | With both fixes, right in 4 of 4 runs in virtual time and 9 of 10 real ones at a load of up to 160. In the tenth a catch-up kept an abandoned head as its anchor, also 40 s after the fault. One earlier run logged a blocked event loop, which did not recur. **Open** |
 
