@@ -87,7 +87,7 @@ class Report:
     sink_copy_count: int = 0
     """The snapshots of audits, which have all rows."""
     null_count_total: int = 0
-    """Statuses without `event_count`, which docs/api.md allows only after a config change."""
+    """Statuses without `event_count`, which docs/api.md allows only where rows have to be read."""
     row_count: int = 0
     reorg_count: int = 0
     config_switch_counts: Counter = field(default_factory=Counter)
@@ -431,7 +431,8 @@ class Checker:
             self._report.null_count_total += 1
             self._null_count_time_by_server[exchange.server] = null_count_time
             is_overdue = exchange.sent - null_count_time > MAX_NULL_COUNT_SECONDS
-            is_right = len(self._config_versions) > 1 and not is_overdue
+            needs_rows = len(self._config_versions) > 1 or self._required_assurance != "fetched"
+            is_right = needs_rows and not is_overdue
         require(is_right, Promise.COUNTS, f"expected an event_count in {counts}")
         self._check_labels(exchange, blocks)
         reorg_time = max(self._provider.get_last_canonical_time(block, exchange.received) for block in blocks)

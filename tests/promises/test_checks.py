@@ -565,3 +565,13 @@ def test_availability_leaves_out_the_backfill_faults_and_outages():
     availability.add_exchange(create_refusal(503, code="stale_head"))
     availability.add_exchange(create_refusal(409, code="reorg"))
     assert availability.outcome_counts == {"other reads": {"answered": 2, "stale_head": 1}}
+
+
+@pytest.mark.parametrize(
+    ("level", "null_seconds", "expected_promises"),
+    [("fetched", 0, {Promise.COUNTS}), ("rechecked", 59, set()), ("rechecked", 61, {Promise.COUNTS})],
+)
+def test_count_may_be_null_for_a_while_under_a_required_assurance(level, null_seconds, expected_promises):
+    status = create_status(0, 7, None, None, rechecked_block=7)
+    statuses = [status, replace(status, sent=101 + null_seconds, received=101 + null_seconds)]
+    assert find_broken_promises(statuses, required_assurance=level) == expected_promises

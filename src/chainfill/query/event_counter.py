@@ -1,9 +1,10 @@
 """The exact number of events through a snapshot's watermark.
 
 The records' row counts give it, unless a record straddles the watermark or two partitions hold the same
-log. Both follow only a config change. Then a row is a duplicate if it also matches a part that a larger
-partition covers in its block. So only the smaller partition is read, and only if the parts share a contract
-and an event. Records are immutable, so each result is cached by the records that it depends on.
+log. Both follow a config change, and the first also `required_assurance`. A row is a duplicate if it also
+matches a part that a larger partition covers in its block. So only the smaller partition is read, and only if
+the parts share a contract and an event. Records are immutable, so each result is cached by the records that
+it depends on.
 """
 
 import asyncio
