@@ -10,6 +10,11 @@ from chainfill.metastore.manifest import FORMAT_VERSION
 
 ROOT = Path(__file__).parents[2]
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+RELEASED_FORMATS = {"0.1.0": 3, "0.2.0": 4}
+
+
+def test_each_store_format_has_a_version_of_its_own():
+    assert RELEASED_FORMATS[PROJECT["version"]] == FORMAT_VERSION
 
 
 def test_newest_changelog_entry_names_the_version_and_its_store_format():

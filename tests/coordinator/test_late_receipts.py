@@ -77,7 +77,14 @@ def test_log_that_is_altered_beside_a_persistently_late_endpoint_is_not_returned
 def test_persistently_late_receipts_delay_few_blocks(pair, delay):
     waits = [pair.read_block(delay)[1] for _ in range(300)][10:]
     assert max(waits) < 3
-    assert sum(seconds > 0.5 for seconds in waits) < 0.1 * len(waits)
+    assert sum(seconds > fallback.SHORT_DELAY_SECONDS + 0.1 for seconds in waits) < 0.1 * len(waits)
+
+
+@pytest.mark.parametrize("delay", [4, 8, 25])
+@pytest.mark.parametrize("pair", [True], indirect=True)
+def test_persistently_late_headers_delay_a_block_only_until_they_arrive(pair, delay):
+    waits = [pair.read_block(delay)[1] for _ in range(30)]
+    assert max(waits) < delay + fallback.SHORT_DELAY_SECONDS + 0.1
 
 
 def test_occasionally_late_endpoint_is_always_awaited(pair):

@@ -15,10 +15,12 @@ from chainfill.metastore.manifest import InlineBlob, ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import RollbackEntry
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.matching import Children
+from chainfill.protocol import ChainUpdate
 from chainfill.runtime import shared_memory
 from chainfill.runtime.shared_memory import SharedMemory
 from chainfill.storage import ObjectStoreError, child_index, child_set_loader
 from chainfill.storage.child_index import ChildIndex
+from chainfill.worker.chain_view import ChainView
 from tests.coordinator.model import DEFINITION
 from tests.model.logs.builders import Log, build_batch, stack_bytes
 
@@ -304,3 +306,52 @@ async def test_a_paused_builder_or_an_unusable_directory_only_costs_a_copy(tmp_p
     for item in memory, SharedMemory(tmp_path / "file"):
         assert (await item.obtain_array("key", 100, fill_with_sevens)).tolist() == [7] * 100
     os.close(lock)
+
+
+async def test_sets_of_other_definitions_are_freed_and_loaded_again_for_their_matchers(tmp_path):
+    history, index = History(1, 600), ChildIndex(Blobs(tmp_path))
+    history.extend(30)
+    await index.synchronize(history.build_snapshot(DIVIDED))
+    child_sets = index.get_child_sets(PARTS) | index.get_child_sets(DIVIDED)
+    assert all(child_set.sealed.chunks for child_set in child_sets.values())
+
+    index.retain_definitions([DEFINITION])
+
+    assert [key for key, child_set in child_sets.items() if len(child_set)] == [CHILD.fingerprint]
+    assert index.coverage.get_frontier(PARTS, -1) < FIRST_BLOCK
+    history.check_set(child_sets[CHILD.fingerprint], [0])
+    history.roll_back(FIRST_BLOCK + 20)
+    history.extend(10)
+    await index.synchronize(history.build_snapshot(DIVIDED))
+    for key, source_indexes in {CHILD.fingerprint: [0], "part": [1], "both": [0, 1]}.items():
+        history.check_set(child_sets[key], source_indexes)
+
+
+async def test_no_set_is_freed_during_an_update(tmp_path):
+    history, index = History(2, 600), ChildIndex(Blobs(tmp_path))
+    history.extend(30)
+    task = asyncio.create_task(index.synchronize(history.build_snapshot(DIVIDED)))
+    while not task.done():
+        index.retain_definitions([])
+        await asyncio.sleep(0)
+    await task
+    history.check_index(index, DIVIDED)
+
+
+async def test_worker_keeps_and_reports_the_children_of_its_last_session_and_of_its_tasks(tmp_path):
+    history, view = History(3, 600), ChainView(Blobs(tmp_path))
+    history.extend(30)
+    last_block = len(history.blocks) - 1
+
+    def start_session(definitions, task_versions):
+        view.apply_update(ChainUpdate("test", definitions, 0, None, "", 0, []))
+        frontiers = view.start_session(task_versions).frontiers
+        return {key for key, frontier in frontiers.items() if frontier == last_block}
+
+    view.apply_update(ChainUpdate("test", [PARTS], 0, None, "", 0, []))
+    await view.children.load([history.build_record(FIRST_BLOCK, last_block)])
+    assert start_session([], set()) == set(SOURCES)
+    assert start_session([], set()) == set(SOURCES)
+    assert start_session([DEFINITION], {PARTS.version}) == set(SOURCES)
+    assert start_session([DEFINITION], set()) == {CHILD.fingerprint}
+    assert len(view.children.get_child_sets(PARTS)["part"]) == 0

@@ -137,6 +137,11 @@ class Chain:
             return await self._counters[definition.cache_key].count_events(snapshot)
 
     async def _load_child_count(self) -> int | None:
+        state = self.reader.replica.state
+        # The remaining pages of a range may still use the previous config.
+        self.children.retain_definitions(
+            [*state.query_definitions, *list(state.previous_definitions.values())[-1:]]
+        )
         with contextlib.suppress(UnavailableError):
             while (snapshot := self.reader.get_active_snapshot()) is not None:
                 async with self.reader.guard_reads():

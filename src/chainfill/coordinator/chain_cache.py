@@ -57,6 +57,7 @@ class ChainCache:
             while True:
                 with contextlib.suppress(MetadataUnavailableError, ObjectStoreError):
                     await replica.synchronize(is_batched=True)
+                    children.retain_definitions(replica.state.definitions)
                     for definition in replica.state.definitions:
                         await children.synchronize(replica.state.build_child_snapshot(definition))
                 await asyncio.sleep(get_tick_delay(STANDBY_INTERVAL_SECONDS))

@@ -96,6 +96,7 @@ class Term:
             # The election has fenced the previous leader, so this read sees its last commits. A delayed
             # commit of a failed run makes the next one fail on its sequence number, which restarts the term.
             await replica.synchronize()
+            children.retain_definitions(replica.state.definitions)
             operations = await decide_log_start(replica, name)
             await Committer(replica.state, replica.log, self.leadership, lambda _: None).commit(
                 lambda: operations

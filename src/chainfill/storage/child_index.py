@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 from chainfill.metastore.coverage import Coverage
 from chainfill.metastore.manifest import InlineBlob, ManifestEntry, RecordKind
@@ -21,6 +22,7 @@ MAX_BATCH_RECORDS = 256
 MAX_BATCH_ROWS = 200_000
 ROW_BYTES = 20
 """Addresses do not compress, and the other columns almost vanish."""
+PART_SEPARATOR = "+"
 
 _Batch = list[tuple[ManifestEntry, list[str]]]
 """Records, each with the fingerprints for which it is read."""
@@ -32,7 +34,7 @@ def _list_child_parts(definition: ChainDefinition, source: Source) -> list[Sourc
 
 def _get_set_key(definition: ChainDefinition, source: Source) -> str:
     """Another division of the same source has other records, whose children may differ."""
-    return "+".join(part.fingerprint for part in _list_child_parts(definition, source))
+    return PART_SEPARATOR.join(part.fingerprint for part in _list_child_parts(definition, source))
 
 
 def _count_blob_bytes(record: ManifestEntry) -> int:
@@ -63,6 +65,8 @@ class ChildIndex:
         self._blobs = blobs
         self._read_slots = asyncio.Semaphore(CONCURRENT_READS)
         self._lock = asyncio.Lock()
+        self._update_count = 0
+        """The calls of `load` and `synchronize` that have not returned."""
 
     def create_matcher(self, definition: ChainDefinition) -> Matcher:
         return Matcher(definition, self.get_child_sets(definition), self.topic_counts)
@@ -104,6 +108,22 @@ class ChildIndex:
             if source.factories:
                 self._start_blocks[source.fingerprint] = source.discovery_start_block
 
+    def retain_definitions(self, definitions: Iterable[ChainDefinition]) -> None:
+        """Empty the sets of all other sources, unless an update is running. They can be loaded again.
+
+        As after `truncate`, the matchers of those sources are valid only after `synchronize` or `load`.
+        """
+        if self._update_count:
+            return
+        retained = {part.fingerprint for definition in definitions for part in definition.parts.sources}
+        for key, loader in self._loaders.items():
+            if not retained.issuperset(key.split(PART_SEPARATOR)):
+                loader.clear()
+                self._start_blocks.pop(key, None)
+                self._union_blocks.pop(key, None)
+                for coverage in self.coverage, self._added:
+                    coverage.get_blocks(RecordKind.CHILDREN, key).remove(0, MAX_BLOCK)
+
     def has_loaded(self, record: ManifestEntry) -> bool:
         return not self._list_missing_sources(self.coverage, record)
 
@@ -112,6 +132,23 @@ class ChildIndex:
 
         It leaves out those that a rollback overtakes, and those above a gap if they have many children.
         """
+        with self._track_update():
+            return await self._load_records(records)
+
+    async def synchronize(self, snapshot: Snapshot) -> None:
+        """Catch up with `snapshot`, unless the index is already on a later branch epoch."""
+        with self._track_update():
+            await self._load_snapshot(snapshot)
+
+    @contextmanager
+    def _track_update(self) -> Iterator[None]:
+        self._update_count += 1
+        try:
+            yield
+        finally:
+            self._update_count -= 1
+
+    async def _load_records(self, records: Iterable[ManifestEntry]) -> list[ObjectStoreError]:
         branch_epoch, errors = self.branch_epoch, []
         for batch in self._plan_batches(records):
             # The chunks of the previous batch are sealed meanwhile.
@@ -133,8 +170,7 @@ class ChildIndex:
             await gather_or_cancel(map(self._publish_set, keys))
         return errors
 
-    async def synchronize(self, snapshot: Snapshot) -> None:
-        """Catch up with `snapshot`, unless the index is already on a later branch epoch."""
+    async def _load_snapshot(self, snapshot: Snapshot) -> None:
         definition = snapshot.definition
         self.add_definition(definition)
         async with self._lock:

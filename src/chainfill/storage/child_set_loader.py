@@ -141,6 +141,11 @@ class ChildSetLoader:
             pending = Creations.concatenate([*removed, pending]).sort_by_block()
         self._stage = _Stage(sealed, pending)
 
+    def clear(self) -> None:
+        """Unlike `truncate`, this also frees the private table."""
+        self._stage = None
+        self.child_set.replace_content(ChildSet())
+
     def truncate(self, last_block: int) -> None:
         if last_block < self.child_set.sealed.last_block:
             with suppress(RuntimeError):

@@ -20,6 +20,8 @@ class ChainView:
         self.object_namespace = ""
         self.object_generation = 0
         self.children = ChildIndex(blobs)
+        self._session_versions: set[str] = set()
+        """Of the definitions that the leader has sent since `start_session`."""
         self._unloaded: list[ManifestEntry] = []
         self._has_unloaded = asyncio.Event()
         self._progress = asyncio.Condition()
@@ -27,6 +29,7 @@ class ChainView:
     def apply_update(self, update: ChainUpdate) -> None:
         for definition in update.definitions:
             self.definitions[definition.version] = definition
+            self._session_versions.add(definition.version)
             self.children.add_definition(definition)
         self.object_namespace = update.object_namespace
         self.object_generation = update.object_generation
@@ -41,9 +44,15 @@ class ChainView:
         if self._unloaded:
             self._has_unloaded.set()
 
-    def start_session(self) -> LoadedChildren:
-        """Forget the unloaded records, which the leader sends again or has replaced."""
-        self._unloaded = []
+    def start_session(self, task_versions: set[str]) -> LoadedChildren:
+        """Forget the unloaded records, which the leader sends again or has replaced.
+
+        Children stay only for the definitions of the last session and for `task_versions`, those of the
+        running tasks. None is dropped at another time, since the leader tracks what this worker has.
+        """
+        if versions := self._session_versions:
+            self.children.retain_definitions(map(self.definitions.__getitem__, versions | task_versions))
+        self._unloaded, self._session_versions = [], set()
         frontiers = {
             source.fingerprint: self.children.coverage.get_prefix_end(RecordKind.CHILDREN, source)
             for definition in self.definitions.values()

@@ -157,7 +157,8 @@ class Worker:
         self._chains[key] = chain
         self._discarded_chains.discard(key)
         runners = [runner for runner, _ in self._runners.values() if runner.task.chain == key]
-        loaded = self._views[key].start_session() if key in self._views else None
+        versions = {runner.task.definition_version for runner in runners}
+        loaded = self._views[key].start_session(versions) if key in self._views else None
         join = JoinChain(
             key, offer.run_id, [item.task for item in runners], loaded, self._last_entries.get(key)
         )
