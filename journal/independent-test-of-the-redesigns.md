@@ -27,7 +27,7 @@ Batched verification reports ran only as part of these, with one or two workers.
 | A damaged manifest of a shard index was written again only with the next segment | Fixed by its author |
 | With a bucket, the last stopped storage node stayed listed, so no node built an index | Fixed by its author |
 | A race of `mkdir` and `rmdir` left a holder of shared memory unlisted, with a false warning | Fixed by its author |
-| A write waited 18 s for a paused node. It had only two targets, since the third zone had just been paused too | Open. Seen once; it needs two faults within seconds, and ends by itself |
+| A write waited 18 s for a paused node. It had only two targets, since the third zone had just been paused too | Open, with an `xfail` test. It needs two faults within seconds, and ends by itself |
 
 ## Freeing child sets
 

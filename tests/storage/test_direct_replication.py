@@ -357,6 +357,29 @@ async def test_write_is_not_confirmed_by_copies_in_one_of_three_zones(cluster, m
         await cluster.commit_objects(1)
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="No node stands in for a target that hangs")
+async def test_write_to_a_hanging_zone_moves_to_one_whose_status_had_failed(cluster, monkeypatch):
+    await cluster.start_node("d", "east")
+    await cluster.start_node("e", "west")
+    client, has_write = cluster.objects.client, asyncio.Event()
+    get_status, write_copy = client.get_status, client.write_copy
+
+    async def fail_in_the_east(node):
+        if node.zone == "east" and not has_write.is_set():
+            raise ObjectStoreError("", "d did not answer")
+        return await get_status(node)
+
+    async def hang_in_the_west(node, *arguments):
+        has_write.set()
+        return await (asyncio.Future() if node.zone == "west" else write_copy(node, *arguments))
+
+    monkeypatch.setattr(client, "get_status", fail_in_the_east)
+    monkeypatch.setattr(client, "write_copy", hang_in_the_west)
+    async with asyncio.timeout(4):
+        await cluster.commit_objects(1)
+
+
 async def test_deposed_leader_cannot_delete_a_copy_that_has_become_needed(cluster):
     (blob,) = await cluster.commit_objects(1)
     await cluster.run_until_stable()
