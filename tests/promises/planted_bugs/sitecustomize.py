@@ -141,13 +141,28 @@ def ignore_zones():
     replace("chainfill.metastore.storage_nodes.StorageNode.failure_domain", property(lambda _: ""))
 
 
-def skip_revocation():
-    replace("chainfill.api.auth.keys.revoke_key", mock.AsyncMock(return_value=None))
+def serve_revoked_keys():
+    from msgspec import structs
+
+    from chainfill.api.auth.keys import list_keys
+
+    async def list_active_keys(store):
+        return [structs.replace(key, revoked=False) for key in await list_keys(store)]
+
+    replace("chainfill.api.auth.access.list_keys", list_active_keys)
 
 
-def ignore_reported_statuses():
-    """A query does not wait for the entries that another API process of its node has described."""
-    replace("chainfill.api.reported_sequences.ReportedSequences.read_highest_sequence", lambda _: 0)
+def resolve_previous_watermark():
+    """The tag `watermark` is one block below that of the status."""
+    from chainfill.query.snapshots import ChainReader
+
+    resolve_to_block = ChainReader.resolve_to_block
+
+    def resolve_previous_block(reader, snapshot, request):
+        is_lowered = request.to_block == "watermark" and request.cursor is None
+        return max(resolve_to_block(reader, snapshot, request) - is_lowered, 0)
+
+    replace("chainfill.query.snapshots.ChainReader.resolve_to_block", resolve_previous_block)
 
 
 # The sandboxed SQL processes start without these variables.
