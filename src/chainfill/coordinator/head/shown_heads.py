@@ -114,6 +114,8 @@ class HeadSource:
     ) -> ShownHead:
         last, known = self._ordered_head, self.heads.get(header.hash)
         is_known = known is not None and known.first_time <= request_time
+        if known and known.is_reported and last and last.last_time < known.first_time:
+            is_known = False  # A worker has only seen the new head before the next poll.
         head = self.last_head = self._add_head(header, now)
         if head.is_gone:
             # An older request may have reached the node before it left this head.
