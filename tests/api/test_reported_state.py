@@ -117,3 +117,14 @@ async def test_stream_above_a_lowered_watermark_is_stale_without_a_confirmation(
     async with asyncio.timeout(15):
         await subscriber.read_until("heartbeat", to_block=110, stale=True)
     assert "stale" in [message.name for message in subscriber.messages]
+
+
+async def test_latest_waits_for_the_confirmation_of_a_watermark_that_a_status_has_shown(server, leader):
+    await server.get("events", to_block=110)
+    leader.is_reporting = False
+    await leader.mine_blocks(1)
+    await server.wait_for_status(watermark=111)
+
+    assert (await server.get_error("events", 503, to_block="latest", timeout=0))["code"] == "stale_head"
+    leader.is_reporting = True
+    assert (await server.get("events", to_block="latest"))["to_block"] == 111

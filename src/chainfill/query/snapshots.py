@@ -293,11 +293,8 @@ class ChainReader:
 
     def _resolve_latest(self, snapshot: Snapshot) -> int:
         watermark = snapshot.watermark
-        if watermark is not None and watermark == snapshot.definition.end_block:
-            return watermark
-        head_block = self._find_reached_head(watermark)
-        if head_block is not None:
-            return max(head_block, self.get_confirmed_block(snapshot) or 0)
+        if watermark is not None and self.is_latest_block(snapshot, watermark):
+            return watermark  # A status may have shown it, so the query waits until it is confirmed.
         report = self.replica.state.head_report
         if report is not None and watermark is not None and report.head_block <= watermark:
             raise self._create_stale_error("to_block=latest needs a head")
