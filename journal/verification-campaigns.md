@@ -99,6 +99,12 @@ No stall had been traced, since no run recorded its calls. `benchmarks/virtual_f
 
 233017472, 233017523 and 965310252 were right in one run each at 4f4c0cae, before any fix. The first two had stalled on a machine at a load of up to 110, and no cause was found.
 
+**Seed 266758481** lacked events at 0c0f0839, and afterwards in virtual time and in 1 of 4 real runs. Its shard ends at block 23,807, and the search found that edge.
+The window after it had no log, and the control near the head was refused for too many results. That counted as an omission, so the edge was dropped for `max_range=331`.
+The repair's ranges crossed the edge again, and the run ended before the recheck's 45 s. A found edge now stays a boundary whatever the controls show (`test_workaround_search.py`).
+That splits a range at one more block for each finding. Counting only the refusal as inconclusive would have left a control that crosses a second shard.
+4f4c0cae has the same search, and 311ec84 another one. Both were right in 2 of 2 runs, which is too few to tell.
+
 **What stays slow.** None of these gave a wrong event.
 
 | Seed | Why |

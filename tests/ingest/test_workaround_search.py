@@ -3,11 +3,15 @@
 import itertools
 import random
 
+import pytest
+
 from chainfill.ingest.admission.reader import WitnessReader
 from chainfill.ingest.admission.witnesses import Query
 from chainfill.ingest.admission.workarounds import find_workaround
+from chainfill.rpc.endpoints.observations import HighestLog
 from chainfill.rpc.log_filter import UNFILTERED
-from tests.ingest.faulty_node import FaultyNode, get_block
+from chainfill.rpc.reference_logs import build_reference_log
+from tests.ingest.faulty_node import FaultyNode, get_block, refuse
 from tests.rpc.fake_provider import format_hash, open_client
 
 QUERY = Query(UNFILTERED, range(1, 301))
@@ -75,3 +79,28 @@ async def test_empty_responses_of_a_lagging_backend_are_no_shard_boundary():
         witnesses = (await reader.send_query(QUERY)).logs
         node._get_result = get_lagging_result
         assert await find_workaround(reader, QUERY, witnesses, witnesses.slice(10, 11)) is None
+
+
+@pytest.mark.parametrize(
+    ("boundaries", "refuses_control"),
+    [((100,), True), ((100, 350), False), ((100, 202), False)],
+    ids=["control_is_refused", "control_crosses_another_shard", "next_shard_begins_after_the_log"],
+)
+async def test_shard_boundary_is_kept_if_a_control_query_fails(boundaries, refuses_control):
+    node = FaultyNode(1, head_block=400)
+    node.blocks = [200, 390]
+
+    def select_shard_logs(logs, first_block, last_block):
+        if refuses_control and first_block < last_block == 390:
+            refuse("query returned more than 10000 results")
+        return [] if any(first_block < boundary <= last_block for boundary in boundaries) else logs
+
+    async with open_client(node) as (client, _):
+        reader = WitnessReader(client.select_endpoint(0, 0), UNFILTERED)
+        await reader.client.get_tagged_header("latest")
+        logs = (await reader.send_query(Query(UNFILTERED, range(1, 401)))).logs
+        reader.client.report(HighestLog(build_reference_log(logs, 1)))
+        witnesses = (await reader.send_query(QUERY)).logs
+        node.corrupt = select_shard_logs
+        finding = await find_workaround(reader, QUERY, witnesses, witnesses)
+        assert finding.workaround.clip_range(range(99, 101), 100) == range(100, 101)

@@ -478,8 +478,11 @@ class _Search:
                 narrow.start, blocks.start, lambda start: accepts_range(start, blocks.stop)
             )
             return Workaround(max_range=blocks.stop - edge)
+        # A control may fail for another cause, and no `max_range` keeps a query from crossing a shard's
+        # boundary. So the controls only decide whether the width is limited too.
+        split = Workaround(boundaries=(edge,))
         if self._has_inner_omission:  # A shard has all logs on one side of its boundary.
-            return Workaround(max_range=width)
+            return replace(split, max_range=width)
         # A fault of wide ranges may spare other logs, so the same log is tried first.
         limits = self._reader.client.limits
         if (
@@ -487,13 +490,13 @@ class _Search:
             and wider[1] <= limits.lowest_head + 1
             and not await accepts_range(*wider)
         ):
-            return Workaround(max_range=width)
+            return replace(split, max_range=width)
         if await self._is_boundary(width, edge, ends_at_log):
-            return Workaround(boundaries=(edge,))
+            return split
         if (has_passed := await self._serves_width(width, edge, ends_at_log)) is None:
-            return Workaround(max_range=width, boundaries=(edge,))
+            return replace(split, max_range=width)
         # A limit on the distance from one end of the range spares the log's neighbours in `narrow`.
-        return Workaround(boundaries=(edge,)) if has_passed else Workaround(max_range=max(1, width - 1))
+        return split if has_passed else replace(split, max_range=max(1, width - 1))
 
     async def _is_boundary(self, width: int, edge: int, ends_at_log: bool) -> bool:
         """Tell whether a range of at most half of `width` loses a log once it crosses `edge`."""
