@@ -10,6 +10,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Proving a range complete](completeness-witnesses.md)
 - [Comparing a new endpoint's ranges with another endpoint](cross-check.md)
 - [Logs that are not in the standard form](irregular-logs.md)
+- [The thresholds and costs of the defences against providers](provider-thresholds.md)
 - [Proving a block complete](proving-blocks.md)
 - [Proving new blocks before they are served](proving-new-blocks.md)
 - [Faults that begin after many right answers](sudden-faults.md)
@@ -33,6 +34,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 
 - [Adding a source that shares its events with a saved one](added-source-scans.md)
 - [Chains that vary as much as real ones](bursty-chains.md)
+- [Call reports as a closed union](call-reports.md)
 - [A discovery pass against one scan with a commit gate](discovery-pass-or-gate.md)
 - [Fewer calls on bursty chains](fetch-cursor.md)
 - [Address lists against topic scans](fetch-plans.md)
@@ -46,6 +48,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Learning a rate limit](rate-learning.md)
 - [Few long cursors under a rate limit](rate-limited-cursors.md)
 - [The remaining time of a backfill](remaining-time.md)
+- [Sizing rate-limited tasks by the calls that they make](sizing-tasks-by-their-calls.md)
 - [The scheduler's share of the excess calls](task-shape.md)
 - [Timestamps that logs lack](timestamps.md)
 - [Topic tiers and a sliding window](topic-tiers.md)
@@ -61,12 +64,14 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Starting the processes](process-start-up.md)
 - [Receiving responses, and gzip](receiving-responses.md)
 - [Segment size against work lost in a crash](segment-size.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [CPU time and memory of a worker](worker-cpu.md)
 - [The worker's data path, second pass](worker-data-path.md)
 - [The interpreter's share of a worker](worker-interpreter-time.md)
 
 ## The head
 
+- [A year at the head](a-year-at-the-head.md)
 - [Where a block's time to its PostgreSQL rows goes](block-to-row.md)
 - [Following a dense chain](dense-chains.md)
 - [One function chooses the head](fork-choice.md)
@@ -88,8 +93,11 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Which etcd a member runs](etcd-versions.md)
 - [Counting events after a config change](event-count.md)
 - [Leadership follows results](leadership-follows-results.md)
+- [700 million blocks with few events](long-sparse-chains.md)
 - [Metadata as a commit log](metadata-as-a-commit-log.md)
+- [The metadata of 20 billion events](metadata-of-20-billion-events.md)
 - [The metadata store, its failover and the election](metadata-store-and-election.md)
+- [Sharing the child sets on a machine](shared-children.md)
 - [How processes follow many commit logs](shared-log-reads.md)
 - [Typed operations and repair](typed-operations.md)
 
@@ -102,6 +110,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Which objects the garbage collector may delete](object-ownership.md)
 - [Ingest into Garage on separate machines](object-store-ingest.md)
 - [The segment format](segment-format.md)
+- [A coordinator's requests to the storage nodes](storage-sweeps.md)
 
 ## Derived data
 
@@ -120,6 +129,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Log filters and subscriptions](log-filters.md)
 - [The lookup path](lookup-path.md)
 - [Scans on the holders](scans-on-holders.md)
+- [Shard indexes](shard-indexes.md)
 - [One task for the streams that have caught up](stream-broadcast.md)
 
 ## SQL, exports and the sink
@@ -139,14 +149,17 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 
 - [ABI decoding](abi-decoding.md)
 - [ABI files as users have them](abi-files-as-users-have-them.md)
+- [Changes between the builds before release 0.1.0](changes-before-0-1-0.md)
 - [A config file only fast-forwards](config-fast-forward.md)
 - [Config fingerprints](config-fingerprints.md)
 - [Credentials, and who may change the stored config](credentials-and-config-ownership.md)
 - [Installation and the operator's mistakes](installation.md)
+- [What an old node does once the new release has the store](mixed-releases-in-a-cluster.md)
 - [A source's `end_block`](source-end-block.md)
 
 ## Tests and figures
 
+- [An independent test of shared children, shard indexes, wide pages and prefetched permits](independent-test-of-the-redesigns.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [Faults that repeat identically, in the campaign](persistent-fault-campaign.md)
 - [The promise checker](promise-checker.md)
@@ -156,4 +169,6 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Review of the tests that changed with the block tree](review-of-head-tests.md)
 - [The table of provider scenarios](scenario-table.md)
 - [The simulator: 2 billion logs with no storage](simulator.md)
+- [Figures that docs/performance.md no longer has](superseded-figures.md)
+- [The time that the tests take](test-time.md)
 - [Campaigns of the new verification](verification-campaigns.md)

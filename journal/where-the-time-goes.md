@@ -71,3 +71,60 @@ about 240 storage machines. Each needs 3 cores for its 12 GiB: the simulator, th
 
 A rehearsal on one machine, with a thousandth of the chain and the 49 other chains, cannot show the bytes and the memory that 30 million children cost, or their discovery by many workers.
 So a tenth of the machines first run a tenth of the events, with all blocks and all children.
+
+It took 260 s, with 74 bytes an event and replica. The index processes used 14.5% of all core time, mostly in merges, and every storage node followed the commit log of every chain, at 0.4 MB/s from etcd each.
+Before the large run, merges were put off until after a backfill, and small chains were no longer followed.
+
+## The second table: 20.2 billion events, 720 workers, at b28af8ce
+
+| | Half of the machines | 90% | Last |
+|---|---|---|---|
+| **Wall time: 271 s. Limit: 189 s** (136,150 core-seconds on 720 cores). That is 1.43 times | | | |
+| Workers connected | 32 s | 32 s | 32 s |
+| First 1% of the machine's logs fetched | 54 s | 56 s | 64 s |
+| All its logs fetched | 262 s | 264 s | 268 s |
+| All its copies written | 264 s | 264 s | 271 s |
+| A mixed lookup at 5,000 a second, warm: typical and slowest 1% | 26 ms | | 329 ms |
+
+| Until 90% had fetched | Share |
+|---|---|
+| Cores computing | 71%: workers 26, tunnels and kernel 19, lookup processes 9.5, simulators 9, storage 5, index 3 |
+| Cores taken by the host; waiting for the disk; idle | 7%; 0.1%; 22%, mostly in the first 50 s |
+| Sending; disk | 53 MB/s a machine; busy 3% of the time |
+| The workers' event loops | Computing 63%, no task 15%, the provider 10%, children 6%, **a permit 4%**, the store 2% |
+| The leader | 0.84 to 0.98 of its core, at 132 million logs a second. At 2 billion it was as busy at 50 million |
+
+The links (19 GB a machine: 83 s at 230 MB/s) and the disks (18 GB: 12 s) are far from their limits. The last five machines were slower ones, at 2,000 to 3,500 ns a log against 1,800, with 20 to 65% less work.
+The tail is 7 s. Samples were 2 s apart. The two tables are of different machines, so the leader's gain is not isolated.
+
+**The rate for each core holds:** 134,000 events a second, against 115,000 at 2 billion and 120,000 in the rehearsal. **Now the machines are busy**, at 85% in the steady part. The store was verified whole, and was exact.
+
+## What the runs showed
+
+| Bottleneck or bug | Evidence | What was done |
+|---|---|---|
+| With 50 chains the config has 311 KB. Each worker read it for every new leader of any chain, and each supervisor every second | etcd sent 120 MB/s, missed heartbeats, and so caused further elections: 19 in 150 s, and no head for over 30 s | A large value is read again only when its revision has changed |
+| Each chain's leader asked all 240 storage nodes, and each timeout cost a new TLS handshake | 22% of the leader in handshakes; 10 million events a second | [Paced rounds](storage-sweeps.md), and timeouts keep the connection |
+| **Still open:** each leader visits every worker for each of its chains, and etcd is overloaded while 720 workers connect | After both fixes: 23 million events a second, 16 elections, and `latest` of the other chains refused for 40 s on end. `IdleQueue.rebuild` and the search for idle workers lead the profile | Nothing. It is a known issue. Chains at the head should not need a session with every worker |
+| The holders decoded a segment's index again for each of the 240 nodes that asked for a slice | Lookup processes took 9.5% of all core time | They keep it decoded. 2.4% in the first 108 s of a later run, whose first 50 s were the start |
+| **An API process kept all exported data** | Killed at 3 GB after 10 million events, on most machines. Three local nodes had not shown it | A closed TLS connection formed a reference cycle with its frame, and a large manifest makes full collections rare. The cycle is broken: 0.6 to 1.1 GB after 21 million events |
+| A hedge that started after its task's last block raised `ValueError` | Twice in the run; the worker restarted the chain's tasks | Fixed |
+| A segment could be confirmed with all copies in one zone | Found while preparing the run | [Fixed](bug-copies-in-one-zone.md) |
+
+The verification ran with a forced collection every 3 s in its API processes, since the fix came after the run had started. Those processes also took most of the machines' free memory, so a third of the storage nodes
+seemed unhealthy for minutes, and copies were still being checked during the lookups. The lookup and index processes were restarted before those.
+
+Wrong guesses: that the receive budget starved the workers in the first table, where a fifth of their time had that label. It vanished with the leader's queue, which had released the calls in bursts, although the machines differed too.
+And that a rehearsal with a tenth of the machines would show the costs of 50 chains. They grow with chains times workers, so it showed a tenth of them, which fitted.
+
+**The loss of a zone**, with the leader and an etcd member, at half of 10.1 billion events: commits paused for 3 to 4 s, no read of 436 failed, and the rate went from about 105 to 72 million a second. The 29% that were verified were exact.
+The full size did not fit on two zones' disks.
+
+## What stands in the way
+
+- **The backfill** is within twice its limit at 20 billion, but the limit is the work itself: 6.7 µs of CPU an event on these machines, of which the simulators, tunnels and kernel are 2.6. 200,000 events a second for each core need 5 µs with no idle core.
+  A worker fetches 1.4 logs for each event, and its profile has no function above 10%.
+- **The start** takes 50 s: 32 s until etcd has admitted 720 workers, and then discovery. It is most of the gap at 2 billion, which stays at 2.6 times its limit and was not measured again.
+- **Lookups** cost 25 ms of CPU with 240 holders, and 14 more in tunnels, against the 3.2 ms that 20,000 a second on 64 cores allow. Key-ordered copies would give one holder for each lookup, but need 240 bytes an event, four times these disks.
+
+The three clusters used 803 core-hours, of which the large one took 687.
