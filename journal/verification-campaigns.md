@@ -104,6 +104,7 @@ The window after it had no log, and the control near the head was refused for to
 The repair's ranges crossed the edge again, and the run ended before the recheck's 45 s. A found edge now stays a boundary whatever the controls show (`test_workaround_search.py`).
 That splits a range at one more block for each finding. Counting only the refusal as inconclusive would have left a control that crosses a second shard.
 4f4c0cae has the same search, and 311ec84 another one. Both were right in 2 of 2 runs, which is too few to tell.
+With the fix the seed is right in virtual time, and so are seeds 983911210 to 983911239 with `--kinds range_start range_width --sudden-share 0`.
 
 **What stays slow.** None of these gave a wrong event.
 
@@ -115,6 +116,7 @@ That splits a range at one more block for each finding. Counting only the refusa
 | 885408000 | A block above the result cap, with another numbering in its receipts, beside a backend that lacks it. One failed call fails its whole read. Exact once that ends |
 | 885408069 | It still stalls after its fix, and at 4f4c0cae too. Without `eth_getBlockReceipts`, blocks every 0.2 s drew 240,000 to 530,000 calls for single receipts, which saturated the simulator. One run was still stalled 40 s after the faults had ended. Why the receipts were not suspended is not traced. **Open** |
 | 620172852 | 54 s without progress at a load of 160, and right when run again. Removing its fault changes a header under the same hash, and the head kept the old one and refused the receipts |
+| 266758308 | 30% of the calls reach a lagging backend, beside blocks every 0.2 s and reorgs. Its reason was "on another branch", also 40 s after the faults, and it then logged a blocked event loop. It is right in virtual time. Of 8 real runs at a load of up to 124, 7 were unfinished after about 4 minutes, and one was exact once the faults ended. Two logged a blocked loop, and advanced afterwards. So CPU time in the coordinator is suspected: `choose_head` compares every pair of leaves, of up to 128 heads. No profile confirms that. **Open** |
 | `--head` 641847100 | With both fixes, right in 4 of 4 runs in virtual time and 9 of 10 real ones at a load of up to 160. In the tenth a catch-up kept an abandoned head as its anchor, also 40 s after the fault. One earlier run logged a blocked event loop, which did not recur. **Open** |
 
 Batches with fresh seeds, on 5 cores of a machine at a load of 30 to 160. Each stall is in a table above.
