@@ -304,3 +304,47 @@ These runs had `--fault-count 6 --node-count 3 --no-other-chains` and three shar
 The share is that of the workload. The refusals between the faults are new blocks whose transaction fields are a round trip away, for which a request with a timeout waits.
 Nearly all others fall into the backfill, the faults, and the two phases at 30 calls a second, in which a burst of 577 blocks or a reorg of 157 takes 20 to 50 s of the provider's whole rate.
 With derived data, the first phase ended about 30 s later. The likely cause is that its calls reach the limit, and a learned limit is given up only slowly once the provider has lifted it. That was not traced.
+
+## The check of 0.2.0
+
+A model that had written none of the code listed the manual's promises, and compared them with the checker.
+
+| Promise | Check |
+|---|---|
+| Completeness, order, durability, labels, the 5 s, cursors, streams, anchors, the sink, filters and subscriptions, transaction fields, calls, views, repairs and restores; assurance levels that only rise | Existed |
+| The watermark has the `required_assurance` | Added. `ignore_required_assurance` gave 45 violations |
+| A query sees its node's last status | Added. `resolve_previous_watermark` gave 16. Removing only the wait for another API process gave none in 25 s, so the check is too coarse for that race |
+| A revoked key stays refused, also after an old disk or an upgrade | Added. `serve_revoked_keys` was reported on all three servers. The first planted bug was in the command, which does not get the nodes' environment |
+| Each segment has a copy in each zone, and the others go on without one | Added. `ignore_zones` was reported |
+| An upgrade during a backfill, with keys and an applied config; an old node's restart | Added to `tests.upgrade` |
+| Reads are answered while nothing fails | Reported, not demanded: the promises allow refusals |
+| `portal_url`, `websocket_url` | Added as options |
+| A source's `filter` and `end_block`; saved ranges are not fetched again; quotas | Left to their own tests |
+
+These four planted bugs are not part of the suite. Each was passed as `planted_bug` to `start_scenario` or `start_operations`, for about a minute.
+
+### What it found
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| A poll consumer got 503 `incomplete_range` for over 5 minutes, on every server, with `transaction_frontier` at the head | Its cursor was inside a range at a config switch, and so kept the old config. The leader no longer fetched that config's transaction fields | Such a cursor moves to the new config, with a rollback if its events differ. Fetching for retired configs would need their runners, and `prune` deletes their rows anyway |
+| With one healthy node, `latest` was refused for 8 s after a reorg during a catch-up: 4 of 24 trials under `"proven"` | A head that a worker had reported counted as a return at the next poll, and two of those mark a gateway. The first guess was `FIRST_BREAK_SECONDS`, which is also 8 s | It counts only if a lower head was polled in between. 0 of 20 trials. The share of answered head probes showed it, not a violation |
+| `latest` was one block below the status's watermark for 0.5 s, in a test of the suite with the new check | The block was appended, but not confirmed yet | `latest` waits for the confirmation |
+| `event_count` was null for 3.5 s without a config change | Under `required_assurance` the watermark lay inside a segment that was damaged on all replicas | A refusal that the manual lacked. The manual and the check now allow it, for the same 60 s. A second model reviewed that |
+| A traceback in the log | A shared read of streams failed after they had all ended | Fixed |
+| The recheck's task fails after eight blocks in a row that exceed the result cap | The endpoint seems to lack them | Left: the next task goes on, and 200 such blocks took about 30 s |
+
+### The runs
+
+All ran on one shared 32-core machine. The faulty endpoints are `lagging,html-errors,unordered` and `item-errors,cut-bodies,head-empty`.
+The shares are of the reads outside faults. Other reads include ranges above the watermark, which the readers request on purpose.
+
+| Commit, seed | Run | Faults, with the sink's | Reorgs | Answers | `finalized`, `latest`, other reads answered | Violations |
+|---|---|---|---|---|---|---|
+| 1af817a6, 5172 | `run --isolate --derived`, faulty endpoints | | | | | No verdict. At a load average of 260, no `apply` ended within 20 s, and the assertion lost the ground truth. That is now a recorded violation |
+| a26e4699, 360480148 | `backfill-early-takeover` | 19 | 7 | 21,728 | 100%, 100%, 96.8% | None |
+| 770680a2, 15576 | `run --isolate --derived --zones --websocket`, faulty endpoints | 75 | 108 | 137,882 | 100%, 67.9%, 93.7% | 1: the cursor |
+| a0094339 with the cursor's fix, 21843 | `operate --derived --zones`, six nodes, 11 operations | 94 | 105 | 208,583 | 100%, 86.7%, 95.6% | None |
+| 857e3169, 22699 | `run --isolate --profile portal --required-assurance rechecked`, 270,000 events | 42 | 82 | 107,251 | 100%, 93.3%, 99.0% | 37 statuses with the null count |
+| b7422a93, 21017 | `operate --only lose_zone --zones --required-assurance proven --websocket`, seven nodes | 11 | 33 | 52,558 | 100%, 14.3%, 80.9% | None. Its 15 s outside faults fell in two stalls like the false gateway's; the chain had also returned to an earlier branch |
+| b7422a93, 922902005 | `backfill` | 22 | 6 | 30,687 | 100%, 100%, 97.0% | None |
