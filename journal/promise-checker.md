@@ -350,13 +350,14 @@ The shares are of the reads outside faults. Other reads include ranges above the
 | b7422a93, 922902005 | `backfill` | 22 | 6 | 30,687 | 100%, 100%, 97.0% | None |
 | 0f79e469, 24088 | `run --isolate --derived --zones --websocket`, faulty endpoints | | | | | Stopped for the final runs, so its answers were not checked. 1 failed audit: see below |
 | 552b2930, 23187 | Final: `run --isolate --fault-count 9`, faulty endpoints | 40 | 73 | 72,770 | 97.5%, 28.4%, 90.4% | None |
+| 552b2930, 18212 | Final: `run --isolate --fault-count 9 --derived --zones`, with 300 calls a second instead of 30 because of the first open point | 40 | 82 | 73,250 | 100%, 84.7%, 98.6% | None |
 
 ### Open
 
 The run at 0f79e469 had a load average of 110. Neither observation was repeated, so neither has a test.
 
-- The recheck had not started 120 s after the chain went live, which failed that audit. Both derived frontiers stood still too, and moved once the limit of
-  30 calls a second was lifted. So the head, with four blocks a second and their transactions and calls, apparently took the whole rate. The check is unchanged.
+- The recheck had not started 120 s after the chain went live, which failed that audit. Both derived frontiers stood still too, and moved only after the limit of
+  30 calls a second and the leader changes below had ended. The head, with four blocks a second and their transactions and calls, probably took the whole rate. The check is unchanged.
 - For 2 minutes after the last fault, the checked chain got a new leader nine times, and its watermark stood still. No leader logged a handover.
   The intervals fit `BALANCE_RULES`. A guess: a coordinator's load includes its wait for a core and is divided among its chains by their work,
   so a chain that makes no progress looks light and is the one to move, which restarts its catch-up.
