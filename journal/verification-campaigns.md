@@ -131,3 +131,23 @@ Batches with fresh seeds, on 5 cores of a machine at a load of 30 to 160. Each s
 | The same | | 620172698 | 200 | 175 | 23 | 0 | 2 |
 | 6a0a9d2d | | 885407945 | 150 | 129 | 19 | 0 | 2 |
 | f3c64280 | `--head` | 209904262 | 40 | 40 | 0 | 0 | 0 |
+
+## The release
+
+On 16 cores, beside the test suite. The machine's load was about 35 for the first two batches, and 60 to 150 for the others. 552b2930 has the release's source.
+
+| Commit | Option | First seed | Runs | Right | Rightly stalled | Wrong digests | Wrongly stalled | Failed |
+|---|---|---|---|---|---|---|---|---|
+| 0c0f0839 | `--head` | 36863981 | 100 | 99 | 0 | 0 | 1 | 0 |
+| 0c0f0839 | | 266758258 | 500 | 418 | 77 | **1**, since fixed | 4, of which **2 outlasted their faults** | 0 |
+| 552b2930 | `--head` | 673927394 | 100 | 100 | 0 | 0 | 0 | 0 |
+| 552b2930 | | 400657166 | 500 | 417 | 74 | **1** | 7, all ending with their faults | 1 |
+| 552b2930 | `--rare` | 927286132 | 100 | 78 | 22 | 0 | 0 | 0 |
+
+**The goal of no wrong digest is missed.** None of the following repeats reliably, so none has a test.
+
+| Seed | What is known |
+|---|---|
+| 400657281 | **Open loss.** One endpoint omits the logs from block 56,814 on from every range that starts below it. It also lags by 7,637 blocks with empty answers, and later has a hidden cap. Two ranges of 2,000 blocks differed, the first by 37 of 154 events. Nothing was logged, and the run ended after 30 s, before the recheck. It was right when run again: once with processes, once in virtual time, and once at 4f4c0cae. Its calls were not traced |
+| 400657248 | An export of the saved prefix was aborted, because a repair lowered the watermark meanwhile. That is a refusal, which the campaign counts as a failure |
+| 266758707 | Stalled without a `stall_reason`, also 40 s after the faults. It did so again in 1 of 3 runs, and in 0 of 5 at 4f4c0cae, so it may be new. In a dump of another slow run, the lowest task waited for one hanging range query, with no hedge in flight. The hedge delay grows to eight times a latency estimate, which hanging requests may have raised; that was not confirmed |
