@@ -5,6 +5,7 @@ import os
 import re
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -12,7 +13,7 @@ from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.election import acquire_leadership
 from chainfill.runtime.tls import ClusterTls
-from chainfill.supervisor.etcd_member import DAMAGE_REPORT
+from chainfill.supervisor.etcd_member import DAMAGE_REPORT, EtcdMember
 from chainfill.supervisor.etcd_verification import MemberCopy, judge_copies
 from chainfill.supervisor.peer_reports import PeerReports
 from chainfill.supervisor.topology import Peer
@@ -111,6 +112,20 @@ async def test_damaged_item_without_a_checksum_is_outvoted(testbed):
         )
         await asyncio.to_thread(node.wait_for_voter, 2)
     assert DAMAGED not in get_database_path(node).read_bytes()
+
+
+@pytest.mark.parametrize(("is_damaged", "expected"), [(True, "empty disk"), (False, "own disk")])
+async def test_damaged_member_waits_for_the_election_of_the_others(is_damaged, expected):
+    """After a damaged Raft leader has stopped, the others have no quorum until they have elected another."""
+    member = SimpleNamespace(
+        _plan=SimpleNamespace(name="n0"),
+        _is_damaged=is_damaged,
+        _find_quorum=AsyncMock(side_effect=[None, "url"]),
+        _ensure_intact_leader=AsyncMock(),
+        _join_as_learner=AsyncMock(return_value="empty disk"),
+        _start_without_quorum=AsyncMock(return_value="own disk"),
+    )
+    assert await EtcdMember._start(member) == expected
 
 
 @pytest.mark.parametrize(

@@ -232,7 +232,10 @@ class EtcdMember:
                 if (url := await self._find_quorum()) is not None:
                     await self._ensure_intact_leader()
                     return await self._join_as_learner(url)
-                return await self._start_without_quorum(waiter.elapsed_seconds > ELECTION_WAIT_SECONDS)
+                has_timed_out = waiter.elapsed_seconds > ELECTION_WAIT_SECONDS
+                if self._is_damaged and not has_timed_out:
+                    raise StartPreconditionError("its database is damaged, and the others have no leader yet")
+                return await self._start_without_quorum(has_timed_out)
             except (StartPreconditionError, EtcdCallError) as error:
                 if self._state == MemberState.JOINING:
                     self._state = MemberState.WAITING
