@@ -4,7 +4,7 @@ import pytest
 from aiohttp import web
 
 from chainfill.rpc import endpoint_client
-from chainfill.runtime.hedging import MIN_SAMPLE_COUNT, Hedger
+from chainfill.runtime.hedging import MIN_SAMPLE_COUNT, HedgedAttempts, Hedger
 from tests.rpc.fake_provider import FakeProvider, open_client
 
 
@@ -74,3 +74,21 @@ async def test_pruning_error_of_a_hedge_ends_the_wait_for_a_hanging_request(monk
             await client.get_header("latest", 0)
         provider.handlers += [asyncio.Event().wait, *[refuse_header] * 100]
         assert await asyncio.wait_for(client.get_header(5, 0), 2) is None
+
+
+async def test_older_attempt_that_gets_its_response_leaves_the_timer_of_the_newest_one():
+    attempts, has_hedge_started, hedge_flags = HedgedAttempts(max_count=3), asyncio.Event(), []
+
+    async def make_attempt(is_hedge):
+        hedge_flags.append(is_hedge)
+        attempts.set_hedge_delay(0.01)
+        if len(hedge_flags) == 1:
+            await has_hedge_started.wait()
+            attempts.set_hedge_delay(None)
+        elif len(hedge_flags) == 2:
+            has_hedge_started.set()
+            await asyncio.Event().wait()
+
+    async with asyncio.timeout(20):
+        await attempts.run_until(lambda: len(hedge_flags) == 3, make_attempt)
+    assert hedge_flags == [False, True, True]

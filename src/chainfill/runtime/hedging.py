@@ -62,10 +62,13 @@ class HedgedAttempts:
         return len(self._tasks)
 
     def set_hedge_delay(self, seconds: float | None) -> None:
-        """The newest attempt is overdue after `seconds`. With None, as at its start, it never is."""
-        if self._timer is not None:
-            self._timer.cancel()
-        self._timer, self._is_overdue = None, False
+        """The calling attempt is overdue after `seconds`. With None, as at its start, it never is.
+
+        An attempt that already has a hedge gets no other one, so its call has no effect.
+        """
+        if [asyncio.current_task()] != self._tasks[-1:]:
+            return
+        self._cancel_timer()
         if seconds is not None:
             self._timer = asyncio.get_running_loop().call_later(seconds, self._mark_overdue)
 
@@ -80,7 +83,7 @@ class HedgedAttempts:
                     self._tasks = [task for task in self._tasks if not task.done()]
                     if len(self._tasks) >= self._max_count:
                         self._tasks.pop(1).cancel()  # The oldest may be a slow one that is about to finish.
-                    self.set_hedge_delay(None)
+                    self._cancel_timer()
                     self._tasks.append(asyncio.create_task(make_attempt(is_hedge)))
                     self._tasks[-1].add_done_callback(lambda _: self._wakeup.set())
                 await self._wakeup.wait()
@@ -89,9 +92,14 @@ class HedgedAttempts:
                     if task.done():
                         task.result()
         finally:
-            self.set_hedge_delay(None)
+            self._cancel_timer()
             while self._tasks:
                 self._tasks.pop().cancel()
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._is_overdue = None, False
 
     def _mark_overdue(self) -> None:
         self._is_overdue = True
