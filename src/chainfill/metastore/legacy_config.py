@@ -12,6 +12,8 @@ from chainfill.metastore.node_config import FileChain, NodeStart, bind_endpoints
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import MetadataStore
 from chainfill.metastore.stored_config import ProviderConfig, StoredConfig, decrypt_value
+from chainfill.model.assurance import DEFAULT_ASSURANCE
+from chainfill.model.config.fingerprints import replace_assurance
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint
 from chainfill.runtime.key_derivation import derive_key
 
@@ -54,6 +56,19 @@ async def recover_legacy_definitions(store: MetadataStore) -> StoredConfig | Non
         await (replica := ChainReplica(store, chain_key)).synchronize()
         definitions |= {definition.name: definition for definition in replica.state.query_definitions[-1:]}
     return StoredConfig(definitions) if definitions else None
+
+
+def apply_default_assurance(stored: StoredConfig, chains: dict[str, ChainConfig]) -> StoredConfig:
+    """Give the default level to the chains that an earlier release has stored without one.
+
+    That release stored "fetched" in the same way, so a chain keeps it if `chains`, the node's file, names it.
+    """
+    definitions = dict(stored.definitions)
+    for name, definition in stored.definitions.items():
+        if definition.required_assurance is msgspec.UNSET and definition.recheck is not False:
+            is_fetched = name in chains and chains[name].definition.required_assurance == "fetched"
+            definitions[name] = replace_assurance(definition, "fetched" if is_fetched else DEFAULT_ASSURANCE)
+    return msgspec.structs.replace(stored, definitions=definitions)
 
 
 def list_legacy_node_keys(node: str) -> list[str]:
@@ -106,7 +121,7 @@ def _infer_previous_file(
     fields = ("url", "label", "max_requests_per_second", "account")
     legacy_file = {
         name: {
-            "definition": chain.definition,
+            "definition": replace_assurance(chain.definition, msgspec.UNSET),
             "endpoints": [{key: getattr(endpoint, key) for key in fields} for endpoint in chain.endpoints],
         }
         for name, chain in chains.items()

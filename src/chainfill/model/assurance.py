@@ -4,6 +4,8 @@ from enum import IntEnum
 from typing import Literal
 
 AssuranceName = Literal["fetched", "rechecked", "proven"]
+DEFAULT_ASSURANCE: AssuranceName = "rechecked"
+"""Of a chain without `required_assurance`, unless it has `recheck = false`."""
 
 
 class AssuranceLevel(IntEnum):

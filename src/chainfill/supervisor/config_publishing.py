@@ -10,6 +10,7 @@ from chainfill.metastore.election import LEADER_KEY, encode_resignation
 from chainfill.metastore.legacy_config import (
     LEGACY_CONFIG_KEY,
     LEGACY_DIGEST_PREFIX,
+    apply_default_assurance,
     decode_legacy_config,
     list_legacy_node_keys,
     read_legacy_start,
@@ -114,6 +115,7 @@ async def _try_publish_file(store: MetadataStore, node: StartingNode) -> bool:
         old_chains, stored = stored.chains, fast_forward_config(stored, previous.chains, node.chains, file)
         if changes := "; ".join(describe_changes(old_chains, stored.chains)):
             message = f"The edits in the file of {node.names[0]} changed the stored config ({changes})."
+    stored = apply_default_assurance(stored, node.chains)
 
     upgrade_conditions, upgrade_puts = await _plan_format_upgrade(store)
     start = NodeStart(file, upgrade_puts.get(STORE_ID_KEY, store_id), stored.applied_time)

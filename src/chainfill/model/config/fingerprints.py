@@ -7,6 +7,7 @@ from hashlib import sha256
 import msgspec
 
 from chainfill.model.abi.model import Event
+from chainfill.model.assurance import AssuranceName
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 
 MATCHING_VERSION = 1
@@ -113,6 +114,13 @@ def build_match_rule(
 
 def add_version(definition: ChainDefinition) -> ChainDefinition:
     return msgspec.structs.replace(definition, version=_compute_digest(definition))
+
+
+def replace_assurance(
+    definition: ChainDefinition, name: AssuranceName | msgspec.UnsetType
+) -> ChainDefinition:
+    """Return the undivided `definition` with `required_assurance` set to `name`, and with its version."""
+    return add_version(msgspec.structs.replace(definition, version="", required_assurance=name))
 
 
 def _compute_digest(*values: object) -> str:

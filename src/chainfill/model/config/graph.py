@@ -5,6 +5,7 @@ from graphlib import CycleError, TopologicalSorter
 
 import msgspec
 
+from chainfill.model.assurance import DEFAULT_ASSURANCE, AssuranceName
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.fingerprints import add_version, build_match_rule, get_rule_key
 from chainfill.model.config.model import (
@@ -48,13 +49,17 @@ def build_definition(
         finality_depth=table.finality_depth,
         block_timestamps=table.block_timestamps,
         timestamp_rules=table.timestamp_rules or msgspec.UNSET,
-        required_assurance=msgspec.UNSET
-        if table.required_assurance == "fetched"
-        else table.required_assurance,
+        required_assurance=_choose_assurance(table),
         recheck=msgspec.UNSET if table.recheck else False,
         receipts_root=msgspec.UNSET if table.receipts_root else False,
     )
     return add_version(definition)
+
+
+def _choose_assurance(table: ChainTable) -> AssuranceName | msgspec.UnsetType:
+    if table.recheck:
+        return table.required_assurance or DEFAULT_ASSURANCE
+    return msgspec.UNSET if table.required_assurance == "fetched" else table.required_assurance
 
 
 def _find_chain_sources(chain: str, declared: Mapping[str, DeclaredSource]) -> list[str]:

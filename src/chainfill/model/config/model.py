@@ -81,8 +81,9 @@ class ChainDefinition(Struct, frozen=True):
     set it only for the public network itself (journal/bug-timestamp-rules-by-chain-id.md).
     Unset rather than false, so that stored definitions keep their versions."""
     required_assurance: AssuranceName | UnsetType = UNSET
+    """Unset means "fetched". With `recheck` on, only releases through 0.2.0 have left it unset."""
     recheck: bool | UnsetType = UNSET
-    """Both are unset at their defaults, "fetched" and true, for the same reason."""
+    """Unset rather than true, so that stored definitions keep their versions."""
     receipts_root: bool | UnsetType = UNSET
     """False if the chain's headers no longer commit to its receipts, which damage would look like."""
     calls: tuple[CallDefinition, ...] | UnsetType = UNSET

@@ -33,7 +33,7 @@ class ChainTable(Struct):
     finality_depth: BlockNumber | None = None
     block_timestamps: bool = True
     timestamp_rules: bool = False
-    required_assurance: AssuranceName = "fetched"
+    required_assurance: AssuranceName | UnsetType = UNSET
     recheck: bool = True
     receipts_root: bool = True
     portal_url: str | dict[str, Any] | UnsetType = UNSET
