@@ -231,7 +231,9 @@ class Node(FakeProvider):
 
     def _find_block(self, block):
         if not isinstance(block, dict):
-            return HEAD_BLOCK if block == "latest" else int(block, 16)
+            if (number := HEAD_BLOCK if block == "latest" else int(block, 16)) > HEAD_BLOCK:
+                raise RefusalError("header not found")
+            return number
         if self.hash_support == "error":
             raise RefusalError("invalid argument 1: hex string without 0x prefix")
         branch, number = divmod(int(block["blockHash"], 16) - 1, 1 << 64)
@@ -244,7 +246,7 @@ def get_address(number):
     return (number + 1).to_bytes(20)
 
 
-async def execute_calls(nodes, numbers, options="", outputs=None):
+async def execute_calls(nodes, numbers, options="", outputs=None, checks_health=True):
     definition, outputs = parse_calls(options), [] if outputs is None else outputs
     requests = [CallRequest(number, compute_hash(number), get_address(number), FACTORY) for number in numbers]
     async with open_client(*nodes, definition=definition) as (client, permits):
@@ -252,7 +254,9 @@ async def execute_calls(nodes, numbers, options="", outputs=None):
             async for run in CallExecutor(definition.calls[0]).execute_calls(client, requests, 0):
                 outputs += run
         finally:
-            assert all(endpoint.is_healthy for endpoint in permits.describe_endpoints("test"))
+            assert not checks_health or all(
+                endpoint.is_healthy for endpoint in permits.describe_endpoints("test")
+            )
     return outputs
 
 

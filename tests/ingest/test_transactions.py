@@ -255,6 +255,41 @@ async def test_the_retry_of_a_stall_asks_for_one_transaction():
     assert node.calls == {RECEIPT: 2, BLOCK_RECEIPTS: 2, BLOCK: 1}
 
 
+@pytest.mark.parametrize("fields", [("from", "to"), GAS_FIELDS, TRANSACTION_FIELDS])
+@pytest.mark.parametrize(
+    ("lacks_key", "counts"),
+    [
+        (lambda is_receipt, index: not is_receipt, [1, 3, 1, 5]),
+        (lambda is_receipt, index: is_receipt, [1, 3, 1, 5]),
+        (lambda is_receipt, index: index == 0, [1, 3]),
+    ],
+    ids=["transactions", "receipts", "creations"],
+)
+async def test_an_absent_recipient_is_null_only_if_both_objects_lack_it(fields, lacks_key, counts):
+    class TerseNode(Node):
+        def describe(self, block, index, is_receipt):
+            item = super().describe(block, index, is_receipt)
+            return {key: item[key] for key in item if key != "to" or not lacks_key(is_receipt, index)}
+
+    await Fetcher(fields, TerseNode()).check_values(build_logs(counts))
+
+
+@pytest.mark.parametrize("is_at_head", [False, True])
+async def test_a_system_log_with_a_receipt_under_its_block_hash_has_null_fields(is_at_head):
+    block_hash = f"0x{compute_hash(0).hex()}"
+    receipt = {"transactionHash": block_hash, "blockHash": block_hash, "to": None, "gasUsed": "0x0"}
+    result, node = CallResult(receipt | {"from": f"0x{bytes(20).hex()}"}), Node()
+    answer_call, call = node.answer_call, Call(RECEIPT, (block_hash,))
+    node.answer_call = lambda item: result if item == call else answer_call(item)
+    fetcher = Fetcher(GAS_FIELDS, node)
+    if is_at_head:
+        fetcher.receipts.add_result("test", call, result)
+
+    values = await fetcher.fetch_values(build_logs([], [build_log(0, 50, 9, compute_hash(0))]))
+
+    assert values == [dict.fromkeys(GAS_FIELDS)]
+
+
 @pytest.mark.parametrize("transaction_hash", [bytes(32), compute_hash("state sync")])
 async def test_a_system_log_has_null_fields_even_with_the_index_of_a_transaction(transaction_hash):
     logs = build_logs([1, 2], [build_log(0, 0, 9, transaction_hash), build_log(1, 7, 9, transaction_hash)])

@@ -9,10 +9,17 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-REVERTED = "reverted"
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.failures import Failure, classify_error
+
+REVERTED, OUT_OF_GAS = "reverted", "out of gas"
 MAX_REASON_LENGTH = 200
 _REVERT_CODE = 3
 _VM_ERROR_CODE = -32_015
+_REFUSAL_CODES = frozenset(
+    {402, 429, -32_005, -32_007, -32_012, -32_014, -32_016, -32_029, -32_090, -32_600, -32_601, -32_700}
+)
+"""Providers use these for limits and malformed requests, and no known node for a contract's failure."""
 _ERROR_SELECTOR, _PANIC_SELECTOR = bytes.fromhex("08c379a0"), bytes.fromhex("4e487b71")
 
 _WRAPPER = re.compile(
@@ -31,7 +38,8 @@ _HALTS = [
         ("invalid jump", r"invalid ?jump|bad jump"),
         ("stack underflow", r"stack ?underflow"),
         ("stack overflow", r"stack limit reached|stackoverflow|out of stack"),
-        ("out of gas", r"out ?of ?gas|gas uint64 overflow|(memory(limit)?|invalidoperand|precompile)oog"),
+        # A precompile's failure returns to the calling contract, so it ends a call only if the node aborts.
+        (OUT_OF_GAS, r"out ?of ?gas(?!.*precompile)|gas uint64 overflow|(memory(limit)?|invalidoperand)oog"),
         ("precompile error", r"precompileerror"),
         ("return data out of bounds", r"return data out of bounds|outofoffset"),
     )
@@ -73,6 +81,15 @@ def read_execution_error(error: Any) -> ExecutionError | None:
     if revert:
         return ExecutionError(_format_revert("" if revert["reason"] == "0x" else revert["reason"]))
     return next((ExecutionError(name) for name, pattern in _HALTS if pattern.match(text)), None)
+
+
+def classify_call_error(error: Any, status: int, retry_after: float) -> Failure:
+    """Like `classify_error`, for an error of `eth_call` whose text a contract may have chosen."""
+    failure = classify_error(error, status, retry_after)
+    code = error.get("code") if isinstance(error, dict) else None
+    if status in (401, 402, 403, 413, 429) or (isinstance(code, int) and code in _REFUSAL_CODES):
+        return failure
+    return Failure(Outcome.UNKNOWN_ERROR, failure.message)
 
 
 def is_revert_data(output: bytes) -> bool:

@@ -22,7 +22,9 @@ class RecentReceipts:
             text = bytes(result.receipts_text)
             self._add_entry((chain_name, f"0x{block_hash.hex()}"), text, len(text))
         elif call.method == "eth_getTransactionReceipt" and isinstance(result.value, dict):
-            self._add_entry((chain_name, call.params[0]), result.value, SINGLE_RECEIPT_BYTES)
+            # The receipt of a block's system calls may have the block's hash, which is the other kind of key.
+            if call.params[0] != str(result.value.get("blockHash")).lower():
+                self._add_entry((chain_name, call.params[0]), result.value, SINGLE_RECEIPT_BYTES)
 
     def take_result(self, chain_name: str, hash_text: str) -> Any:
         """Remove and return the text of a block's receipts, or a transaction's decoded receipt, or None."""

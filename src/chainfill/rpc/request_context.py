@@ -25,7 +25,7 @@ from chainfill.rpc.endpoints.permits import (
     build_exchange_report,
     build_release_report,
 )
-from chainfill.rpc.execution_errors import read_execution_error
+from chainfill.rpc.execution_errors import classify_call_error, read_execution_error
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_error, classify_http_error
 from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.limit_probe import NO_RESPONSE, FailedRequest, measure_shape
@@ -301,19 +301,24 @@ def match_replies(response: Response, calls: Sequence[Call], sources: Sequence[S
     errors = [
         reply.envelope["error"] for reply in response.replies if reply.envelope.get("error") is not None
     ]
+    # The refusal of a whole batch is its only reply, and may have the id of its first call.
+    is_answer_to_eth_call = len(response.replies) > 1 and any(call.method == "eth_call" for call in calls)
     results = []
     for call_id, call in enumerate(calls, 1):
         if str(call_id) in replies:
             results.append(_interpret_reply(replies[str(call_id)], response, call, sources))
         elif errors:
-            results.append(
-                CallResult(failure=classify_error(errors[0], response.status, response.retry_after))
-            )
+            results.append(_classify_reply(errors[0], response, is_answer_to_eth_call))
         else:
             body = str(response.replies[0].envelope) if response.status != 200 and response.replies else ""
             failure = classify_http_error(response.status, body or "no reply to a call", response.retry_after)
             results.append(CallResult(failure=failure))
     return results
+
+
+def _classify_reply(error: object, response: Response, is_answer_to_eth_call: bool) -> CallResult:
+    classify = classify_call_error if is_answer_to_eth_call else classify_error
+    return CallResult(failure=classify(error, response.status, response.retry_after))
 
 
 def _keep_text(text: memoryview, sources: Sequence[Source]) -> memoryview | None:
@@ -327,7 +332,7 @@ def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequ
         # A contract chooses the words of its revert, so they must not be classified.
         if call.method == "eth_call" and (execution_error := read_execution_error(envelope["error"])):
             return CallResult(execution_error)
-        return CallResult(failure=classify_error(envelope["error"], response.status, response.retry_after))
+        return _classify_reply(envelope["error"], response, call.method == "eth_call")
     if "result" not in envelope:
         failure = classify_http_error(response.status, "a reply has no result", response.retry_after)
         return CallResult(failure=failure)

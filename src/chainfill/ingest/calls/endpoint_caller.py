@@ -6,62 +6,73 @@ Rules:
   refuses hashes. Then it names the number, and its batch also asks for the header of its highest block, which
   must be the stored one.
 - For `latest`, the block is a head that the endpoint has shown together with the event's block.
-- An empty output is also what some pruned nodes return. So it counts only if the contract that emitted the
-  event does not seem to lack its code in that block.
+- A batch for other blocks counts only with evidence that the endpoint reads those blocks (`block_support`).
+- With witnesses, a contract's failure counts only if one of them shows the block's state in the same batch.
 """
 
 import asyncio
 import math
 import re
-import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
+from chainfill.ingest.calls.block_probe import BlockParameter, build_probe_call
+from chainfill.ingest.calls.block_support import (
+    PROBE_LIFETIME_SECONDS,
+    BatchFailedError,
+    BlockSupport,
+    is_final,
+    is_transient,
+    name_hash,
+)
 from chainfill.ingest.calls.requests import CallRequest
-from chainfill.model.abi.call_rows import ADDRESS_SIZE
+from chainfill.ingest.calls.state_witnesses import Witness, shows_state
 from chainfill.rpc.anchored_calls import Anchor, read_header
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
-from chainfill.rpc.execution_errors import MISSING_STATE, ExecutionError, describe_revert, is_revert_data
+from chainfill.rpc.execution_errors import ExecutionError, describe_revert, is_revert_data
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.request_context import RequestContext, redact_secrets
 
 CallOutput = bytes | ExecutionError
-BlockParameter = str | dict[str, object]
+Witnesses = Mapping[CallRequest, Sequence[Witness]]
 
 MAX_OUTPUT_BYTES = 1 << 20
 HEAD_LIFETIME_SECONDS = 2.0
-PROBE_LIFETIME_SECONDS, PROBE_RETRY_SECONDS = 600.0, 60.0
 NUMBER_TRIAL_SECONDS = 1.0
-TRANSIENT_OUTCOMES = Outcome.RATE_LIMITED, Outcome.BATCH_TOO_LARGE, Outcome.TIMEOUT
-_DELEGATION_PREFIX = "0xef01"
-"""Of an account's code under EIP-7702, which may come and go within a block."""
+NO_WITNESS = Failure(
+    Outcome.PRUNED, "missing state: the call fails, and no account has code or a nonce there"
+)
 _HEX_BYTES = re.compile(r"0x(?:[0-9a-fA-F]{2})*")
 
 
-class _BatchFailedError(Exception):
-    def __init__(self, failure: Failure) -> None:
-        self.failure = failure
+def is_contract_failure(output: CallOutput | Failure) -> bool:
+    """Tell whether `output` is a revert, a halt or empty, which a node without the state may give too."""
+    return isinstance(output, ExecutionError) or output == b""
 
 
 class EndpointCaller:
-    """Keeps what it has learned about the endpoint's support for block hashes."""
+    """Keeps what it has learned about the endpoint's support for block parameters."""
 
     def __init__(self, selector: bytes, uses_latest: bool) -> None:
-        self._selector = selector
         self._uses_latest = uses_latest
+        self._support = BlockSupport(selector, uses_latest)
         self._lock = asyncio.Lock()
-        self._has_answered_hash = self._ignores_hash = False
-        self._probe_time = self._head_time = self._hash_retry_time = -math.inf
+        self._has_answered_hash = False
+        self._head_time = self._hash_retry_time = -math.inf
         self._head: tuple[Anchor, bytes] | None = None
         """A block of the stored branch, and the hash of a head that the endpoint has shown with it."""
 
     @property
     def uses_numbers(self) -> bool:
-        """A batch then needs room for its header."""
-        return self._ignores_hash or time.monotonic() < self._hash_retry_time
+        return self._support.ignores_hash or time.monotonic() < self._hash_retry_time
+
+    @property
+    def extra_call_count(self) -> int:
+        """A batch needs room for its header and its block probe."""
+        return self.uses_numbers + (self._support.probe_offset is not None)
 
     async def send_batch(
         self,
@@ -70,152 +81,108 @@ class EndpointCaller:
         requests: Sequence[CallRequest],
         anchor: Anchor,
         timeout: float,
+        witnesses: Witnesses,
     ) -> list[CallOutput | Failure]:
         """Return the outputs of as many of `requests`, which are in block order, as the permit allows.
 
         `client` sends the further calls. `anchor` is a block of the stored branch at or above all requests.
         """
         try:
-            await self._probe_hash_support(client)
-            if self.uses_numbers:
-                requests = requests[: max(1, context.permit.call_count - 1)]
-                blocks, results = await self._call_by_number(context, requests, timeout)
-            else:
-                head_hash = await self._get_head_hash(client, anchor) if self._uses_latest else None
-                blocks, results = await self._call_by_hash(context, requests, head_hash, timeout)
-        except _BatchFailedError as error:
+            await self._support.refresh(client)
+            uses_numbers = self.uses_numbers
+            await self._support.check_numbers(client, requests[0], uses_numbers)
+            head_hash = None
+            if self._uses_latest and not uses_numbers:
+                head_hash = await self._get_head_hash(client, anchor)
+            requests = _select_requests(
+                requests, witnesses, context.permit.call_count - self.extra_call_count
+            )
+            blocks = [self._name_block(request, uses_numbers, head_hash) for request in requests]
+            return await self._send_calls(context, requests, blocks, witnesses, timeout)
+        except BatchFailedError as error:
             return [error.failure] * len(requests)
-        outputs = [_read_output(result, context) for result in results]
-        if not self._uses_latest:
-            await self._check_empty_outputs(client, requests, blocks, outputs)
-        return outputs
 
-    def _build_calls(self, requests: Sequence[CallRequest], blocks: Sequence[BlockParameter]) -> list[Call]:
-        return [
-            _build_call(request.key[:ADDRESS_SIZE], self._selector + request.key[ADDRESS_SIZE:], block)
-            for request, block in zip(requests, blocks, strict=True)
-        ]
+    def _name_block(
+        self, request: CallRequest, uses_numbers: bool, head_hash: bytes | None
+    ) -> BlockParameter:
+        if uses_numbers:
+            return "latest" if self._uses_latest else hex(request.block_number)
+        return name_hash(head_hash or request.block_hash)
 
-    async def _probe_hash_support(self, client: EndpointClient) -> None:
-        async with self._lock:
-            if time.monotonic() - self._probe_time > PROBE_LIFETIME_SECONDS:
-                call = _build_call(bytes(ADDRESS_SIZE), self._selector, _name_hash(secrets.token_bytes(32)))
-                [result] = await client.call([call], _is_final)
-                if result.failure is not None and result.failure.outcome in TRANSIENT_OUTCOMES:
-                    raise _BatchFailedError(result.failure)
-                self._ignores_hash, self._probe_time = result.value is not None, time.monotonic()
-                # A gateway may crash on the parameter, which looks like an outage, so numbers are tried.
-                if not _is_final(result):
-                    self._ignores_hash = True
-                    self._probe_time -= PROBE_LIFETIME_SECONDS - PROBE_RETRY_SECONDS
-
-    async def _call_by_hash(
+    async def _send_calls(
         self,
         context: RequestContext,
         requests: Sequence[CallRequest],
-        head_hash: bytes | None,
+        blocks: Sequence[BlockParameter],
+        witnesses: Witnesses,
         timeout: float,
-    ) -> tuple[list[BlockParameter], list[CallResult]]:
-        blocks = [_name_hash(head_hash or request.block_hash) for request in requests]
-        results = await context.send(self._build_calls(requests, blocks), timeout)
+    ) -> list[CallOutput | Failure]:
+        calls: list[Call] = []
+        for request, block in zip(requests, blocks, strict=True):
+            calls.append(self._support.build_call(request.key, block))
+            calls += (witness.build_call(block) for witness in witnesses.get(request, ()))
+        has_probe, uses_numbers = self._support.probe_offset is not None, isinstance(blocks[0], str)
+        anchor = Anchor(requests[-1].block_number, requests[-1].block_hash)
+        calls += [build_probe_call(blocks[0])] * has_probe + [anchor.build_call()] * uses_numbers
+        results = await context.send(calls, timeout)
+        if uses_numbers:
+            _check_anchor(anchor, results.pop(), context.limits)
+            self._record_number_results(results)
+        else:
+            self._record_hash_results(results)
+        if has_probe:
+            self._support.check_probe(requests[0].block_number, results.pop())
+        outputs, remaining = [], iter(results)
+        for request in requests:
+            output = _read_output(next(remaining), context)
+            evidence = [next(remaining) for _ in witnesses.get(request, ())]
+            if evidence and is_contract_failure(output) and not any(shows_state(i.value) for i in evidence):
+                failures = (item.failure for item in evidence if item.failure and is_transient(item.failure))
+                output = next(failures, NO_WITNESS)
+            outputs.append(output)
+        return outputs
+
+    def _record_hash_results(self, results: Sequence[CallResult]) -> None:
         failures = [result.failure for result in results if result.failure is not None]
         self._has_answered_hash |= len(failures) < len(results)
         if failures:
             self._head = None  # A reorg may have abandoned it.
-        if not self._has_answered_hash and not _is_transient(failures[0]):
+        if not self._has_answered_hash and not is_transient(failures[0]):
             self._hash_retry_time = time.monotonic() + NUMBER_TRIAL_SECONDS
-        return blocks, results
 
-    async def _call_by_number(
-        self, context: RequestContext, requests: Sequence[CallRequest], timeout: float
-    ) -> tuple[list[BlockParameter], list[CallResult]]:
-        blocks: list[BlockParameter] = [
-            "latest" if self._uses_latest else hex(request.block_number) for request in requests
-        ]
-        anchor = Anchor(requests[-1].block_number, requests[-1].block_hash)
-        *results, last = await context.send(
-            [*self._build_calls(requests, blocks), anchor.build_call()], timeout
-        )
-        _check_anchor(anchor, last, context.limits)
+    def _record_number_results(self, results: Sequence[CallResult]) -> None:
         now = time.monotonic()
         if now < self._hash_retry_time < now + NUMBER_TRIAL_SECONDS and not all(
             item.failure for item in results
         ):
             self._hash_retry_time = now + PROBE_LIFETIME_SECONDS
-        return blocks, results
 
     async def _get_head_hash(self, client: EndpointClient, anchor: Anchor) -> bytes:
         async with self._lock:
             is_expired = time.monotonic() - self._head_time > HEAD_LIFETIME_SECONDS
             if self._head is None or self._head[0] != anchor or is_expired:
-                result, last = await client.call(
-                    [build_header_call("latest"), anchor.build_call()], _is_final
-                )
+                result, last = await client.call([build_header_call("latest"), anchor.build_call()], is_final)
                 _check_anchor(anchor, last, client.limits)
                 if (head := read_header(result, 0)) is None or head.number < anchor.number:
-                    raise _BatchFailedError(result.failure or _describe_missing_block(anchor))
+                    raise BatchFailedError(result.failure or _describe_missing_block(anchor))
                 self._head, self._head_time = (anchor, head.hash), time.monotonic()
             return self._head[1]
 
-    async def _check_empty_outputs(
-        self,
-        client: EndpointClient,
-        requests: Sequence[CallRequest],
-        blocks: Sequence[BlockParameter],
-        outputs: list[CallOutput | Failure],
-    ) -> None:
-        """Replace those of `outputs` that are empty because the endpoint lacks their block's state."""
-        sites: dict[tuple[bytes, int], list[int]] = {}
-        for index, request in enumerate(requests):
-            if outputs[index] == b"":
-                sites.setdefault((request.emitter, request.block_number), []).append(index)
-        if not sites:
-            return
-        calls = [
-            Call("eth_getCode", (f"0x{emitter.hex()}", blocks[indexes[0]]))
-            for (emitter, _), indexes in sites.items()
-        ]
-        for call, indexes, result in zip(
-            calls, sites.values(), await client.call(calls, _is_final), strict=True
-        ):
-            failure = result.failure
-            if result.value == "0x":
-                [current] = await client.call([Call(call.method, (call.params[0], "latest"))], _is_final)
-                failure, code = current.failure, current.value
-                if isinstance(code, str) and code != "0x" and not code.startswith(_DELEGATION_PREFIX):
-                    cause = (
-                        f"missing state: it shows no code for {call.params[0]}, which has emitted a log there"
-                    )
-                    failure = Failure(Outcome.PRUNED, cause)
-            # An endpoint need not support the method.
-            if failure is not None and (_is_transient(failure) or MISSING_STATE.search(failure.message)):
-                for index in indexes:
-                    outputs[index] = failure
 
-
-def _build_call(address: bytes, data: bytes, block: BlockParameter) -> Call:
-    return Call("eth_call", ({"to": f"0x{address.hex()}", "data": f"0x{data.hex()}"}, block))
-
-
-def _name_hash(block_hash: bytes) -> BlockParameter:
-    """Without `requireCanonical`, older versions of erigon use the canonical block of that height."""
-    return {"blockHash": f"0x{block_hash.hex()}", "requireCanonical": True}
-
-
-def _is_transient(failure: Failure) -> bool:
-    """Tell whether `failure` says nothing about the call. A JSON-RPC error's message has its code."""
-    is_reply = re.match(r"(HTTP \d+, )?code ", failure.message) is not None
-    return failure.outcome in TRANSIENT_OUTCOMES or (failure.outcome is Outcome.UNAVAILABLE and not is_reply)
-
-
-def _is_final(result: CallResult) -> bool:
-    return result.failure is None or not _is_transient(result.failure)
+def _select_requests(
+    requests: Sequence[CallRequest], witnesses: Witnesses, call_count: int
+) -> Sequence[CallRequest]:
+    """Return the first requests that fit into `call_count` calls with their witnesses, and at least one."""
+    for index, request in enumerate(requests):
+        if (call_count := call_count - 1 - len(witnesses.get(request, ()))) < 0:
+            return requests[: max(1, index)]
+    return requests
 
 
 def _check_anchor(anchor: Anchor, result: CallResult, limits: EndpointLimits) -> None:
     has_other_hashes = limits.profile is not None and limits.profile.has_other_log_hashes
     if not (anchor.matches(result) or (has_other_hashes and read_header(result, anchor.number))):
-        raise _BatchFailedError(result.failure or _describe_missing_block(anchor))
+        raise BatchFailedError(result.failure or _describe_missing_block(anchor))
 
 
 def _describe_missing_block(anchor: Anchor) -> Failure:

@@ -6,16 +6,19 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import zip_longest
 
 from chainfill.ingest.calls.batch_sizer import BatchSizer
-from chainfill.ingest.calls.endpoint_caller import CallOutput, EndpointCaller
+from chainfill.ingest.calls.endpoint_caller import CallOutput, EndpointCaller, Witnesses, is_contract_failure
 from chainfill.ingest.calls.requests import CallRequest
+from chainfill.ingest.calls.settlement import PACING_OUTCOMES, Answer, choose_output, collect_answers
 from chainfill.model.abi.call_rows import ADDRESS_SIZE
 from chainfill.model.config.derived import CallDefinition
 from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import ChainClient
-from chainfill.rpc.endpoints.permits import CallPurpose, Outcome
+from chainfill.rpc.endpoint_client import PAUSE_MESSAGE, EndpointClient
+from chainfill.rpc.endpoints.permits import CallPurpose, Outcome, PermitRequest
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.execution_errors import MISSING_STATE
 from chainfill.rpc.failures import Failure
@@ -26,7 +29,6 @@ MAX_WAITING_PERMITS = 4
 ATTEMPTS_PER_ENDPOINT = 4
 MIN_FAILURE_SECONDS, MAX_REFUSAL_SECONDS = 2.0, 30.0
 MAX_TIMEOUT_SECONDS = 30.0
-_PACING_OUTCOMES = Outcome.RATE_LIMITED, Outcome.BATCH_TOO_LARGE
 
 
 @dataclass(slots=True)
@@ -127,46 +129,103 @@ class _Execution:
     async def _run_batch(self, indexes: list[int], attempts: _Attempts) -> None:
         await wait_before_retry(3 * attempts.count)
         blocks = self._requests[indexes[0]].block_number, self._requests[indexes[-1]].block_number
-        call_count = len(indexes) + any(caller.uses_numbers for caller in self._executor.callers.values())
-        request = self._client.build_request(*blocks, call_count, attempts.failed_endpoints)
-        request.priority, request.method, request.purpose = self._priority, "eth_call", CallPurpose.CALLS
-        with await self._client.open_exchange(request) as context:
+        extra_count = max((caller.extra_call_count for caller in self._executor.callers.values()), default=0)
+        request = self._client.build_request(*blocks, len(indexes) + extra_count, attempts.failed_endpoints)
+        with await self._open_exchange(request) as context:
             for index in indexes[context.permit.call_count :]:
                 heapq.heappush(self._pending, index)
             self._waiting_count -= 1
             self._has_changed.set()
-            await self._send_batch(context, indexes[: context.permit.call_count], attempts.count)
+            indexes = indexes[: context.permit.call_count]
+            requests = [self._requests[index] for index in indexes]
+            answers = await self._send_batch(context, requests, {}, attempts.count)
+        outcomes = {answer.outcome for answer in answers if isinstance(answer, Failure)}
+        if not outcomes:
+            self._executor.sizer.record_success(len(answers), context.report.latency)
+        elif not outcomes.issubset(PACING_OUTCOMES):
+            self._executor.sizer.record_failure(Outcome.TIMEOUT in outcomes)
+        unsettled = []
+        for index, answer in zip_longest(indexes, answers):
+            if answer is None:
+                heapq.heappush(self._pending, index)
+            elif isinstance(answer, Failure):
+                self._record_failure(index, context.permit.endpoint_index, answer)
+            elif is_contract_failure(answer):
+                unsettled.append(index)
+            else:
+                self._record_output(index, answer)
+        if unsettled:
+            self._has_changed.set()
+            await self._settle_failures(unsettled, context.permit.endpoint_index, attempts.count)
 
-    async def _send_batch(self, context: RequestContext, indexes: list[int], failure_count: int) -> None:
+    async def _open_exchange(self, request: PermitRequest) -> RequestContext:
+        request.priority, request.method, request.purpose = self._priority, "eth_call", CallPurpose.CALLS
+        return await self._client.open_exchange(request)
+
+    def _select_endpoint(self, endpoint_index: int) -> EndpointClient:
+        client = self._client.select_endpoint(endpoint_index, self._priority)
+        client.purpose = CallPurpose.CALLS
+        return client
+
+    async def _send_batch(
+        self,
+        context: RequestContext,
+        requests: Sequence[CallRequest],
+        witnesses: Witnesses,
+        failure_count: int,
+    ) -> list[Answer]:
         timeout = min(2 * context.limits.hedge_delay * 2**failure_count, MAX_TIMEOUT_SECONDS)
         anchor = Anchor(self._requests[-1].block_number, self._requests[-1].block_hash)
-        requests, report = [self._requests[index] for index in indexes], context.report
-        client = self._client.select_endpoint(context.permit.endpoint_index, self._priority)
-        client.purpose, caller = CallPurpose.CALLS, self._executor.callers[context.endpoint.url]
-        outputs = await caller.send_batch(context, client, requests, anchor, timeout)
-        for index, output in zip_longest(indexes, outputs):
-            if output is None:
-                heapq.heappush(self._pending, index)
-            elif isinstance(output, Failure):
-                self._record_failure(index, output, context)
-            else:
-                self._outputs[index] = output
-                self._attempts.pop(index, None)
-        outcomes = {output.outcome for output in outputs if isinstance(output, Failure)}
-        if not outcomes:
-            self._executor.sizer.record_success(len(outputs), report.latency)
-        elif not outcomes.issubset(_PACING_OUTCOMES):
-            self._executor.sizer.record_failure(Outcome.TIMEOUT in outcomes)
-        if report.outcome not in (Outcome.SUCCESS, *_PACING_OUTCOMES):
+        client, report = self._select_endpoint(context.permit.endpoint_index), context.report
+        caller = self._executor.callers[context.endpoint.url]
+        answers = await caller.send_batch(context, client, requests, anchor, timeout, witnesses)
+        if report.outcome not in (Outcome.SUCCESS, *PACING_OUTCOMES):
             # An endpoint without old state, or without this method, still serves logs.
-            is_answered = any(not isinstance(output, Failure) for output in outputs)
+            is_answered = any(not isinstance(answer, Failure) for answer in answers)
             report.outcome, report.failed_count = Outcome.SUCCESS if is_answered else Outcome.CANCELLED, 0
+        return answers
 
-    def _record_failure(self, index: int, failure: Failure, context: RequestContext) -> None:
+    async def _send_witnessed_batch(
+        self, endpoint_index: int, failure_count: int, requests: Sequence[CallRequest], witnesses: Witnesses
+    ) -> list[Answer]:
+        caller = self._executor.callers[self._client.chain.endpoints[endpoint_index].url]
+        call_count = sum(1 + len(witnesses[item]) for item in requests) + caller.extra_call_count
+        request = self._client.build_request(requests[0].block_number, requests[-1].block_number, call_count)
+        request.endpoint_index = endpoint_index
+        with await self._open_exchange(request) as context:
+            if context.permit.pause_seconds:
+                return [Failure(Outcome.UNAVAILABLE, PAUSE_MESSAGE)] * len(requests)
+            return await self._send_batch(context, requests, witnesses, failure_count)
+
+    async def _settle_failures(
+        self, indexes: list[int], first_endpoint_index: int, failure_count: int
+    ) -> None:
+        requests, endpoints = [self._requests[index] for index in indexes], self._client.chain.endpoints
+        senders = [
+            partial(self._send_witnessed_batch, number, failure_count) for number in range(len(endpoints))
+        ]
+        client = self._select_endpoint(first_endpoint_index)
+        all_answers = await collect_answers(senders, client, requests, self._requests)
+        for index in indexes:
+            answers = all_answers[self._requests[index]]
+            if (output := choose_output(answers)) is not None:
+                self._record_output(index, output)
+                continue
+            failures = {number: item for number, item in enumerate(answers) if isinstance(item, Failure)}
+            endpoint_index = first_endpoint_index if first_endpoint_index in failures else min(failures)
+            self._record_failure(index, endpoint_index, failures[endpoint_index])
+            causes = {endpoints[number].label: item.message for number, item in failures.items()}
+            self._attempts[index].causes |= causes
+
+    def _record_output(self, index: int, output: CallOutput) -> None:
+        self._outputs[index] = output
+        self._attempts.pop(index, None)
+
+    def _record_failure(self, index: int, endpoint_index: int, failure: Failure) -> None:
         attempts = self._attempts.setdefault(index, _Attempts())
-        attempts.count += failure.outcome not in _PACING_OUTCOMES
-        attempts.causes[context.endpoint.label] = failure.message
-        bit = 1 << context.permit.endpoint_index
+        attempts.count += failure.outcome not in PACING_OUTCOMES
+        attempts.causes[self._client.chain.endpoints[endpoint_index].label] = failure.message
+        bit = 1 << endpoint_index
         # Once all endpoints have failed, they take turns again.
         has_tried_all = (attempts.failed_endpoints | bit) + 1 == 1 << len(self._client.chain.endpoints)
         attempts.failed_endpoints = bit if has_tried_all else attempts.failed_endpoints | bit

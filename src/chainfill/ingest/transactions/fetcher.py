@@ -23,7 +23,6 @@ from chainfill.storage import ObjectStoreError
 from chainfill.storage.derived_pages import DerivedReader
 
 MAX_UNSAVED_COUNT = 100_000
-_ZERO_HASH = f"0x{bytes(32).hex()}"
 
 
 class TransactionFetcher:
@@ -51,7 +50,7 @@ class TransactionFetcher:
             for number, key in zip(logs.block_number.tolist(), keys, strict=True)
         ]
         for transaction in transactions:
-            if transaction.hash == _ZERO_HASH:
+            if transaction.has_system_hash:
                 transaction.values = dict.fromkeys(self._fields)
         if request.reusable_timelines is not None:
             is_unique = ~is_continued & ~np.append(is_continued[1:], False)

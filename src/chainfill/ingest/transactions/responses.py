@@ -31,17 +31,25 @@ class Transaction:
     values: dict[TransactionField, FieldValue] = field(default_factory=dict)
     lacks_receipt_price: bool = False
     """Its receipt has no `effectiveGasPrice`, so that is the transaction's `gasPrice`."""
+    methods_without_recipient: frozenset[str] = frozenset()
+    """`RECEIPT` and `TRANSACTION`, if that object has no key `to`. `to` is null only if both have none."""
     is_absent: bool = False
     """An endpoint has served its block without it."""
     errors: dict[str, str] = field(default_factory=dict)
     """The last one of each endpoint, by its label."""
+
+    @property
+    def has_system_hash(self) -> bool:
+        """Nodes give logs outside of any transaction a zero hash, or that of their block."""
+        return self.hash == self.block_hash or int(self.hash, 16) == 0
 
 
 class _Receipt(msgspec.Struct, rename="camel", gc=False):
     transaction_hash: Any = None
     block_hash: Any = None
     sender: Any = msgspec.field(name="from", default=None)
-    to: Any = None
+    to: Any = msgspec.UNSET
+    contract_address: Any = None
     gas_used: Any = None
     effective_gas_price: Any = None
     logs: msgspec.Raw = msgspec.Raw()
@@ -53,7 +61,7 @@ _receipts_decoder = msgspec.json.Decoder(list[_Receipt | None])
 def read_block_receipts(text: bytes | memoryview, transactions: Sequence[Transaction]) -> None:
     """`text` is the JSON array of a block's receipts."""
     with contextlib.suppress(msgspec.DecodeError):
-        by_hash = {item.hash: item for item in transactions}
+        by_hash = {item.hash: item for item in transactions if not item.has_system_hash}
         for receipt in filter(None, _receipts_decoder.decode(text)):
             if transaction := by_hash.get(str(receipt.transaction_hash).lower()):
                 _apply_receipt(receipt, transaction)
@@ -88,7 +96,7 @@ def read_transaction(value: Any, transaction: Transaction) -> None:
 
 def read_portal_transaction(item: dict[str, Any], transaction: Transaction) -> None:
     """A value that the portal lacks stays missing."""
-    _apply_addresses(item.get("from"), item.get("to"), transaction)
+    _apply_addresses(item.get("from"), item.get("to", msgspec.UNSET), transaction)
     _apply_gas(item.get("gasUsed"), item.get("effectiveGasPrice"), transaction)
     if (value := _read_integer(item.get("value"))) is not None:
         transaction.values["value"] = value.to_bytes(_WORD_SIZE)
@@ -100,6 +108,8 @@ def _apply_receipt(receipt: _Receipt, transaction: Transaction) -> None:
         str(log.get("blockHash")).lower() == transaction.block_hash for log in _decode_logs(receipt.logs)
     ):
         return
+    if receipt.to is msgspec.UNSET:
+        _record_absent_recipient(RECEIPT, receipt.contract_address, transaction)
     _apply_addresses(receipt.sender, receipt.to, transaction)
     _apply_gas(receipt.gas_used, receipt.effective_gas_price, transaction)
     transaction.lacks_receipt_price |= receipt.effective_gas_price is None
@@ -120,8 +130,10 @@ def _decode_logs(text: msgspec.Raw) -> Iterable[dict[str, Any]]:
 
 def _apply_transaction(item: dict[str, Any], transaction: Transaction) -> None:
     """A type of transaction without a value or a price, such as a deposit, may lack the key."""
-    if not _apply_addresses(item.get("from"), item.get("to"), transaction):
+    if not _apply_addresses(item.get("from"), item.get("to", msgspec.UNSET), transaction):
         return
+    if "to" not in item:
+        _record_absent_recipient(TRANSACTION, item.get("creates"), transaction)
     keys: dict[TransactionField, str] = {"value": "value", "effective_gas_price": "gasPrice"}
     for name, key in keys.items():
         number = _read_integer(item.get(key))
@@ -131,13 +143,22 @@ def _apply_transaction(item: dict[str, Any], transaction: Transaction) -> None:
             transaction.values.setdefault(name, None if number is None else number.to_bytes(_WORD_SIZE))
 
 
+def _record_absent_recipient(method: str, created_address: Any, transaction: Transaction) -> None:
+    """Call if the object of `method` has no key `to`."""
+    transaction.methods_without_recipient |= {method}
+    if created_address or len(transaction.methods_without_recipient) == 2:
+        transaction.values.setdefault("to", None)
+
+
 def _apply_addresses(sender: Any, recipient: Any, transaction: Transaction) -> bool:
-    """Return whether both are valid. A contract creation has no recipient."""
+    """Return whether both are valid. A contract creation has a null recipient, and an unset one is unknown."""
     try:
-        values = _read_address(sender), None if recipient in (None, "", "0x") else _read_address(recipient)
+        values: dict[TransactionField, FieldValue] = {"from": _read_address(sender)}
+        if recipient is not msgspec.UNSET:
+            values["to"] = None if recipient in (None, "", "0x") else _read_address(recipient)
     except ValueError:
         return False
-    transaction.values["from"], transaction.values["to"] = values
+    transaction.values |= values
     return True
 
 

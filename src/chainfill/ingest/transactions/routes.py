@@ -34,6 +34,8 @@ def list_methods(transaction: Transaction, fields: Collection[TransactionField])
         return _RECEIPT_METHODS
     if "value" in missing or "effective_gas_price" in missing:
         return _TRANSACTION_METHODS
+    if "to" in missing and transaction.methods_without_recipient:
+        return _TRANSACTION_METHODS if RECEIPT in transaction.methods_without_recipient else _RECEIPT_METHODS
     return _ADDRESS_METHODS if missing else ()
 
 

@@ -1,0 +1,198 @@
+"""A call's output or failure is stored only with evidence that its backend had the block's state."""
+
+import itertools
+import time
+
+import pytest
+from aiohttp import web
+
+from chainfill.ingest.calls import executor
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.execution_errors import ExecutionError
+from tests.ingest.test_calls import HEAD_BLOCK, Node, compute_hash, execute_calls, get_address
+from tests.model.logs.builders import format_hex
+
+NUMBERS = range(100, 130)
+VALUES = list(map(compute_hash, NUMBERS))
+SENDER = "0x" + "77" * 20
+EMPTY = {"result": "0x"}
+REVERT = {"error": {"code": -32_000, "message": "execution reverted"}}
+OUT_OF_GAS = {"error": {"code": -32_000, "message": "out of gas"}}
+ABORT = {
+    "error": {"code": -32_003, "message": "out of gas: gas exhausted during precompiled contract execution"}
+}
+
+
+@pytest.fixture(autouse=True)
+def shorten_retries(monkeypatch):
+    monkeypatch.setattr(executor, "MIN_FAILURE_SECONDS", 0)
+
+
+class ExecutingNode(Node):
+    """Answers the block probe as an EVM does. `shift` is added to `NUMBER`."""
+
+    def __init__(self, shift=0, is_arbitrum=False, **options):
+        super().__init__(**options)
+        self.shift, self.is_arbitrum = shift, is_arbitrum
+
+    def _get_outcome(self, method, first=None, second=None):
+        outcome = super()._get_outcome(method, first, second)
+        if method != "eth_call" or first["to"] is not None or "error" in outcome:
+            return outcome
+        number = self._find_block(second) + self.shift
+        words = (0xA3B1B31D, number, 20_000_000) if self.is_arbitrum else (0xA3B1B31D, 0, number)
+        return {"result": "0x" + "".join(f"{word:064x}" for word in words)}
+
+
+def build_latest_state_node(node_type, checks, is_faulty=lambda: True, **options):
+    class LatestStateNode(node_type):
+        async def handle_request(self, request):
+            await request.read()
+            self.uses_latest = is_faulty()
+            return await super().handle_request(request)
+
+        def _get_outcome(self, method, first=None, second=None):
+            if method != "eth_call" or not self.uses_latest:
+                return super()._get_outcome(method, first, second)
+            if checks == "hashes" and second != "latest" and isinstance(second, str):
+                return {"error": {"code": -32_602, "message": "only the tag latest is supported"}}
+            if checks != "nothing" and "error" in (outcome := super()._get_outcome(method, first, second)):
+                return outcome
+            return super()._get_outcome(method, first, "latest")
+
+    return LatestStateNode(**options)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("node_type", "checks", "options"),
+    [
+        (Node, "nothing", {}),
+        (Node, "hashes", {}),
+        (ExecutingNode, "nothing", {}),
+        (ExecutingNode, "all", {}),
+        (ExecutingNode, "all", {"shift": 1}),
+        (ExecutingNode, "all", {"is_arbitrum": True}),
+    ],
+)
+async def test_endpoint_that_answers_from_its_latest_state_serves_only_latest(node_type, checks, options):
+    node, outputs = build_latest_state_node(node_type, checks, **options), []
+
+    with pytest.raises(RpcError, match="has no result for block 100"):
+        await execute_calls([node], NUMBERS, outputs=outputs)
+
+    assert not outputs
+    assert await execute_calls([node, Node()], NUMBERS) == VALUES
+    assert await execute_calls([node], [5], 'at = "latest"') == [compute_hash(HEAD_BLOCK)]
+
+
+async def test_one_backend_with_only_the_latest_state_gives_no_output(monkeypatch):
+    monkeypatch.setattr(executor, "ATTEMPTS_PER_ENDPOINT", 100)
+    node = build_latest_state_node(ExecutingNode, "all", itertools.cycle([False] * 4 + [True]).__next__)
+
+    assert await execute_calls([node], range(300)) == list(map(compute_hash, range(300)))
+
+
+@pytest.mark.parametrize("hash_support", ["supported", "ignored"])
+@pytest.mark.parametrize("options", [{}, {"shift": 1}, {"is_arbitrum": True}])
+async def test_endpoint_that_shows_the_requested_block_is_used(options, hash_support):
+    assert await execute_calls([ExecutingNode(hash_support=hash_support, **options)], NUMBERS) == VALUES
+
+
+class FailingNode(Node):
+    """While `is_faulty` says so for a request, each call gives `reply` and `eth_getCode` gives `code`."""
+
+    def __init__(self, reply, code="0x", is_faulty=lambda: True):
+        super().__init__()
+        self.reply, self.code, self.is_faulty = reply, code, is_faulty
+        self.nonce = "0x0"
+
+    async def handle_request(self, request):
+        await request.read()
+        self.fails = self.is_faulty()
+        return await super().handle_request(request)
+
+    def _get_outcome(self, method, first=None, second=None):
+        if method == "eth_getTransactionCount":
+            return {"result": self.nonce if first == SENDER else "0x0"}
+        outcome = super()._get_outcome(method, first, second)
+        if method == "eth_getBlockByNumber" and second:
+            outcome["result"]["transactions"] = [{"from": SENDER}]
+        if not self.fails or "error" in outcome or second == "latest":
+            return outcome
+        return {"eth_call": self.reply, "eth_getCode": {"result": self.code}}.get(method, outcome)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("reply", "code"), [(EMPTY, "0x"), (REVERT, "0x"), (OUT_OF_GAS, "0x"), (ABORT, "0x60")]
+)
+async def test_failure_without_the_state_is_no_result(reply, code):
+    outputs = []
+
+    with pytest.raises(RpcError, match="has no result for block 100"):
+        await execute_calls([FailingNode(reply, code)], NUMBERS, outputs=outputs)
+
+    assert not outputs
+
+
+@pytest.mark.parametrize("code", ["0x", "0x60"])
+@pytest.mark.parametrize("reply", [EMPTY, REVERT, OUT_OF_GAS])
+async def test_value_of_another_endpoint_beats_a_failure(reply, code):
+    numbers = range(200)
+    nodes = [FailingNode(reply, code), Node(), FailingNode(reply, code)]
+
+    assert await execute_calls(nodes, numbers) == list(map(compute_hash, numbers))
+
+
+@pytest.mark.parametrize("reply", [EMPTY, REVERT])
+async def test_state_of_another_backend_is_no_evidence(reply, monkeypatch):
+    monkeypatch.setattr(executor, "ATTEMPTS_PER_ENDPOINT", 100)
+    node = FailingNode(reply, is_faulty=itertools.cycle([True, False]).__next__)
+
+    assert await execute_calls([node], range(100)) == list(map(compute_hash, range(100)))
+
+
+async def test_emitter_without_code_needs_another_witness():
+    """It has destroyed itself in the block of its event, and has code again in the latest one."""
+    node = FailingNode(EMPTY)
+    node.nonce = "0x1"
+
+    assert await execute_calls([node], [100]) == [b""]
+
+
+class DownNode(Node):
+    async def handle_request(self, request):
+        if b"eth_call" in await request.read():
+            return web.Response(status=503)
+        return await super().handle_request(request)
+
+
+@pytest.mark.slow
+async def test_endpoint_that_is_down_is_awaited_only_for_out_of_gas():
+    def build_nodes(reply):
+        return [FailingNode(reply, "0x60"), DownNode()]
+
+    assert await execute_calls(build_nodes(REVERT), [100], checks_health=False) == [
+        ExecutionError("reverted")
+    ]
+    with pytest.raises(RpcError, match="provider1: HTTP 503"):
+        await execute_calls(build_nodes(OUT_OF_GAS), [100], checks_health=False)
+    outputs = await execute_calls([FailingNode(OUT_OF_GAS, "0x60") for _ in range(2)], [100])
+    assert outputs == [ExecutionError("out of gas")]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "reason", ["Cooldown: try again in 3600 seconds", "Invalid rate", "daily batch limit"]
+)
+async def test_text_of_a_contract_does_not_pause_the_endpoint(reason):
+    node, outputs, start_time = Node(), [], time.monotonic()
+    error = {"code": -32_015, "message": "VM execution error.", "data": f"err: {reason} (supplied gas 1)"}
+    node.outputs[format_hex(get_address(110))] = {"error": error}
+
+    with pytest.raises(RpcError, match=f"has no result for block 110 .*{reason}"):
+        await execute_calls([node], NUMBERS, outputs=outputs)
+
+    assert outputs == VALUES[:10]
+    assert time.monotonic() - start_time < executor.MAX_REFUSAL_SECONDS
