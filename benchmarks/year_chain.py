@@ -40,6 +40,7 @@ from tests.scenarios.virtual_time import Clock
 
 CONFIG = """
 [chains.year]
+required_assurance = "fetched"
 chain_id = 31337
 rpc_urls = ["http://127.0.0.1:1"]
 

@@ -38,6 +38,7 @@ POOL_NAME = "<img src=x onerror=alert(1)>"
 
 CONFIG_TEXT = f"""
 [chains.test]
+required_assurance = "fetched"
 chain_id = 77
 rpc_urls = ["http://127.0.0.1:1"]
 

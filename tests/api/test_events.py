@@ -329,6 +329,7 @@ async def test_applied_config_takes_effect_without_interrupting_the_other_chain(
     subscriber = await server.subscribe(from_block=110)
     second_chain = f"""
         [chains.second]
+        required_assurance = "fetched"
         chain_id = 78
         rpc_urls = ["http://127.0.0.1:1"]
         [sources.Token.chains.second]

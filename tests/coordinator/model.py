@@ -41,6 +41,7 @@ from chainfill.storage.record_builder import list_fingerprints
 FINALITY_DEPTH = 8
 CONFIG = f"""
 [chains.test]
+required_assurance = "fetched"
 chain_id = 1
 rpc_urls = ["http://127.0.0.1"]
 chunk_size = 12

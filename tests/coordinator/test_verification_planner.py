@@ -31,7 +31,7 @@ FAST, SLOW, DEAD = 10_000, 10, 0
 
 
 class World:
-    def __init__(self, speeds, options="", check_rate=0):
+    def __init__(self, speeds, options='required_assurance = "fetched"', check_rate=0):
         urls = [
             f'{{ url = "http://host{index}", block_check_calls_per_second = {check_rate} }}'
             for index in range(len(speeds))

@@ -32,7 +32,8 @@ rpc_urls = ["http://127.0.0.1"]
 events = ["Ping()"]
 chains.test = {{ addresses = ["0x{"11" * 20}"] }}
 """
-DEFINITION = parse_config(CONFIG, Path()).chains["test"].definition
+FETCHED_CONFIG = CONFIG.replace("chain_id", 'required_assurance = "fetched"\nchain_id')
+DEFINITION = parse_config(FETCHED_CONFIG, Path()).chains["test"].definition
 [SOURCE] = DEFINITION.sources
 FETCHED, RECHECKED, PROVEN = AssuranceLevel
 FINGERPRINTS = (SOURCE.fingerprint,)

@@ -32,6 +32,7 @@ from chainfill.model.config import ConfigError, parse_config
 LAST_BLOCK = 60
 CONFIG = f"""
 [chains.test]
+required_assurance = "fetched"
 chain_id = 1
 rpc_urls = ["http://127.0.0.1:1"]
 

@@ -35,7 +35,7 @@ from tests.storage.builders import encode_segment
 
 
 def parse_definition(sources, chain_options=""):
-    chain_options = f"timestamp_rules = true\n{chain_options}"
+    chain_options = f'timestamp_rules = true\nrequired_assurance = "fetched"\n{chain_options}'
     text = f'[chains.test]\nchain_id = 1\nrpc_urls = ["http://127.0.0.1:1"]\n{chain_options}\n{sources}'
     return parse_config(text, Path()).chains["test"].definition
 

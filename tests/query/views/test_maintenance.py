@@ -58,6 +58,7 @@ from tests.query.views.local_views import LocalEngineClient, build_config, forma
 SEED_COUNT = int(os.environ.get("CHAINFILL_VIEW_SEEDS", "1"))
 SOURCES = """
 [chains.test]
+required_assurance = "fetched"
 chain_id = 1
 rpc_urls = ["http://127.0.0.1:1"]
 
