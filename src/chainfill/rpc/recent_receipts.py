@@ -23,7 +23,8 @@ class RecentReceipts:
             self._add_entry((chain_name, f"0x{block_hash.hex()}"), text, len(text))
         elif call.method == "eth_getTransactionReceipt" and isinstance(result.value, dict):
             # The receipt of a block's system calls may have the block's hash, which is the other kind of key.
-            if call.params[0] != str(result.value.get("blockHash")).lower():
+            is_block_key = call.params[0] == str(result.value.get("blockHash")).lower()
+            if not is_block_key:
                 self._add_entry((chain_name, call.params[0]), result.value, SINGLE_RECEIPT_BYTES)
 
     def take_result(self, chain_name: str, hash_text: str) -> Any:

@@ -151,7 +151,7 @@ def _record_absent_recipient(method: str, created_address: Any, transaction: Tra
 
 
 def _apply_addresses(sender: Any, recipient: Any, transaction: Transaction) -> bool:
-    """Return whether both are valid. A contract creation has a null recipient, and an unset one is unknown."""
+    """Return whether both are valid. `recipient` is null for a contract creation, and unset if unknown."""
     try:
         values: dict[TransactionField, FieldValue] = {"from": _read_address(sender)}
         if recipient is not msgspec.UNSET:

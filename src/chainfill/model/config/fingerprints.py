@@ -119,8 +119,13 @@ def add_version(definition: ChainDefinition) -> ChainDefinition:
 def replace_assurance(
     definition: ChainDefinition, name: AssuranceName | msgspec.UnsetType
 ) -> ChainDefinition:
-    """Return the undivided `definition` with `required_assurance` set to `name`, and with its version."""
-    return add_version(msgspec.structs.replace(definition, version="", required_assurance=name))
+    """Return `definition` undivided, with `required_assurance` set to `name`, and with its new version."""
+    sources = tuple(msgspec.structs.replace(source, part_indexes=()) for source in definition.sources)
+    return add_version(
+        msgspec.structs.replace(
+            definition, version="", sources=sources, divided=None, required_assurance=name
+        )
+    )
 
 
 def _compute_digest(*values: object) -> str:
