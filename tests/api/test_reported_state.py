@@ -1,20 +1,26 @@
 """What a response has reported limits the later ones."""
 
 import asyncio
+import shutil
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from chainfill.api.context import Chain
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
+    ActivateDefinition,
     DiscardSources,
     LinkEntry,
     MarkWrongBlocks,
     SetSuspectRanges,
     SuspectRange,
 )
+from tests.api.deployment import Deployment
+from tests.api.scripted_leader import build_config
 from tests.api.test_changes import publish_repair
 from tests.api.test_rpc import SWAP_FILTER, get_logs
+from tests.harness.waiting import wait_until_async
 
 
 async def test_blocks_that_are_known_to_lack_logs_are_void_for_a_sink(server, leader):
@@ -128,3 +134,87 @@ async def test_latest_waits_for_the_confirmation_of_a_watermark_that_a_status_ha
     assert (await server.get_error("events", 503, to_block="latest", timeout=0))["code"] == "stale_head"
     leader.is_reporting = True
     assert (await server.get("events", to_block="latest"))["to_block"] == 111
+
+
+async def start_lagging_server(deployment, monkeypatch):
+    """Return a server whose replica reads no further entry."""
+    chains, wait_for_reported_state = [], Chain.wait_for_reported_state
+
+    def record_chain(chain):
+        chains.append(chain)
+        return wait_for_reported_state(chain)
+
+    monkeypatch.setattr(Chain, "wait_for_reported_state", record_chain)
+    server, is_blocked = await deployment.start_server(), asyncio.Event()
+    await server.get("events", timeout=60)
+
+    async def block_reads(**_):
+        is_blocked.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(chains[-1].reader.replica, "synchronize", block_reads)
+    await is_blocked.wait()
+    return server
+
+
+@pytest.mark.parametrize("damage", ["none", "unused slot", "used slots", "deleted directory"])
+async def test_process_that_is_cut_off_refuses_a_watermark_below_the_status(
+    deployment, server, leader, monkeypatch, damage
+):
+    lagging_server = await start_lagging_server(deployment, monkeypatch)
+    [path] = deployment.directory.glob("cache/api/*/*.reported")
+    if damage == "deleted directory":
+        shutil.rmtree(path.parent)
+    await leader.mine_blocks(1)
+    await server.wait_for_status(watermark=111)
+    if damage.endswith(("slot", "slots")):
+        data = path.read_bytes()
+        path.write_bytes(
+            data + b"\x7f" * 8 if damage == "unused slot" else bytes(byte & 0xF0 for byte in data)
+        )
+
+    assert (await lagging_server.get_error("events", 503, to_block="watermark", timeout=0))[
+        "code"
+    ] == "unavailable"
+    for to_block in 100, "finalized":
+        assert await lagging_server.list_items("events", to_block=to_block) == leader.list_events(0, 100)
+    assert (await server.get("events", to_block="watermark", timeout=60))["to_block"] == 111
+
+
+async def test_process_that_is_cut_off_refuses_a_config_before_the_status(
+    deployment, server, leader, monkeypatch
+):
+    lagging_server = await start_lagging_server(deployment, monkeypatch)
+    await leader.propose_config(build_config('transaction_fields = ["from"]'))
+    await leader.commit(ActivateDefinition())
+    await server.wait_for_status(config_version=leader.definition.version)
+
+    assert "behind the config" in (await lagging_server.get_error("events", 503, to_block=5))["message"]
+
+
+async def test_sequence_of_a_lost_log_refuses_no_read(deployment, server, leader, tmp_path_factory):
+    async with Deployment(tmp_path_factory.mktemp("lost")) as lost:
+        await lost.leader.save_blocks(0, 100)
+        while lost.leader.state.sequence < leader.state.sequence + 2000:
+            await lost.leader.commit()
+        lost._server_count = 7  # Its slot is one that no process of `deployment` writes.
+        await (await lost.start_server()).wait_for_status(watermark=100)
+    [source], [target] = (item.directory.glob("cache/api/*/*.reported") for item in (lost, deployment))
+    with target.open("r+b") as file:
+        file.write(source.read_bytes())
+
+    await wait_until_async(lambda: has_logs(server), timeout=15)
+
+
+async def has_logs(server):
+    return "result" in await get_logs(server, **SWAP_FILTER)
+
+
+async def test_event_counters_drop_a_child_index_that_has_failed(tmp_path):
+    definition = build_config().chains["test"].definition
+    chain = Chain(definition, Mock(), Mock(), Mock(), "api0", tmp_path, Mock())
+    chain._counters[definition.cache_key], children = Mock(), chain.children
+    chain._load_child_count = AsyncMock(side_effect=RuntimeError)
+
+    assert await chain.count_children() is None
+    assert chain.children is not children and not chain._counters

@@ -130,3 +130,14 @@ async def test_update_stops_at_the_frontier_of_the_timestamps(server):
     server.chain.commit(RequireTimestamps(((37, 39),)))
     await server.views._update_view(server.view)
     assert server.views.find_built_block(server.chain.definition, server.view) == 36
+
+
+async def test_cached_response_does_not_keep_the_block_at_which_its_request_waited(server):
+    async def add_body(view):
+        cache.add_body("/target", "latest", view.pinned, b"body")
+
+    cache = ViewCache()
+    reader = ViewReader(server, "total", None, 120)
+    reader.selection.max_tagged_block = server.chain.state.get_watermark(server.chain.definition) - 1
+    await reader.read_view(RangeRequest(timeout=0), add_body)
+    assert await cache.find_body(server.reader, "/target") is None

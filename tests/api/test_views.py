@@ -103,7 +103,7 @@ async def check_new_blocks_and_reorg(server, leader):
 
     await leader.reorganize(103, 9)
     await server.wait_for_status(watermark=112)
-    assert await list_rows(server, to_block=112) == list_expected_rows(leader)
+    assert await list_rows(server) == list_expected_rows(leader)
     assert POOL_C.hex() not in json.dumps(list_expected_rows(leader))
     error = await server.get_error("views/trades", 409, cursor=page["next_cursor"], timeout=TIMEOUT)
     assert (error["ancestor_block"], error["resume_cursor"]) == (103, None)

@@ -116,10 +116,6 @@ def market(testbed):
 
 
 def test_balances_and_positions_equal_the_state_before_and_after_a_reorg(testbed, market):
-    def read_positions(account):
-        parameters = {"account": account, "to_block": anvil.web3.eth.block_number, "timeout": TIMEOUT_SECONDS}
-        return indexer.api.get("views/positions", **parameters)["rows"]
-
     anvil, random = market.anvil, Random(1)
     *users, debtor = anvil.web3.eth.accounts[1:5]
     accounts = [market.owner, *users, debtor]
@@ -138,9 +134,9 @@ def test_balances_and_positions_equal_the_state_before_and_after_a_reorg(testbed
     liquidate_account(market, debtor, users[0])
     for block_number in (wait_for_anvil_head(indexer, anvil), early_block):
         check_views(indexer, market, accounts, block_number)
-    assert read_positions(debtor)
+    assert indexer.api.get("views/positions", account=debtor, timeout=TIMEOUT_SECONDS)["rows"]
 
     anvil.call("anvil_reorg", anvil.web3.eth.block_number - ancestor_block, [])
     use_market(market, users, random)
     check_views(indexer, market, accounts, wait_for_anvil_head(indexer, anvil))
-    assert read_positions(debtor) == []
+    assert indexer.api.get("views/positions", account=debtor, timeout=TIMEOUT_SECONDS)["rows"] == []

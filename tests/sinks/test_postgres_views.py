@@ -47,7 +47,7 @@ def test_view_follows_every_change(testbed, copy):
         expected = sorted((note, total) for note, total in totals.items() if total)
         head_hash = chain.get_block_hash(chain.head_block)
         indexer.wait_for_status(lambda status: status["watermark_hash"] == head_hash, "the head")
-        rows = indexer.api.get("views/totals", to_block=chain.head_block, timeout=120)["rows"]
+        rows = indexer.api.get("views/totals", timeout=120)["rows"]
         assert [(row["note"], int(row["total"])) for row in rows] == expected
         expected = [
             (text, total, [text]) for note, total in expected for text in [note.replace("\0", "\ufffd")]
@@ -112,18 +112,7 @@ def test_view_follows_every_change(testbed, copy):
 
     path = testbed.directory / "totals.ndjson"
     subprocess.run(
-        [
-            *CHAINFILL_COMMAND,
-            "export",
-            path,
-            "--view",
-            "totals",
-            "--to-block",
-            "204",
-            "--url",
-            indexer.api.url,
-        ],
-        check=True,
+        [*CHAINFILL_COMMAND, "export", path, "--view", "totals", "--url", indexer.api.url], check=True
     )
     assert list(map(json.loads, path.read_text().splitlines())) == [row | {"chain": "main"} for row in rows]
 

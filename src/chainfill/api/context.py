@@ -60,18 +60,21 @@ class Chain:
         store: MetadataStore,
         blobs: BlobStore,
         scanner: Scanner,
-        reported: ReportedSequences,
+        process_name: str,
         shared_directory: Path,
         view_engine: EngineClient,
     ) -> None:
         self.name = definition.name
-        self.reader = ChainReader(ChainReplica(store, definition.key), definition, scanner)
+        replica = ChainReplica(store, definition.key)
+        self.reported = ReportedSequences(
+            shared_directory / f"{definition.key}.reported", process_name, replica
+        )
+        self.reader = ChainReader(replica, definition, scanner, self.reported.check_state)
         self.children = ChildIndex(blobs)
         self.deployments = ShownDeployments(self.reader.replica)
         self.feed = LiveFeed(self.reader, scanner)
         self.broadcaster = Broadcaster(self.reader, self.feed)
         self.views = ChainViews(self.reader, view_engine, shared_directory / VIEW_DIRECTORY)
-        self.reported = reported
         self.boundary = FaultBoundary(f"Chain {self.name} on this API server")
         self._blobs = blobs
         self._scanner = scanner
@@ -119,8 +122,8 @@ class Chain:
                     counted_version = version
             await asyncio.sleep(HEAD_POLL_INTERVAL_SECONDS)
 
-    async def wait_for_reported_state(self) -> int:
-        return await self.reported.wait_for_replica(self.reader.replica)
+    async def wait_for_reported_state(self) -> None:
+        await self.reported.wait_for_replica()
 
     def get_renderer(self, definition: ChainDefinition) -> EventRenderer:
         if definition.version not in self._renderers:
@@ -160,6 +163,7 @@ class Chain:
         if task.done() and (error := task.exception()) is not None:
             self.boundary.record_failure(error)
             self.children = ChildIndex(self._blobs)
+            self._counters.clear()  # Each refers to the discarded index.
             return None
         return task.result() if task.done() else None
 
@@ -209,13 +213,12 @@ class Context:
         return blob.disk_ids
 
     def create_chain(self, definition: ChainDefinition) -> Chain:
-        reported = ReportedSequences(self.shared_directory / f"{definition.key}.reported", self.settings.name)
         return Chain(
             definition,
             self.store,
             self.blobs,
             self.scanner,
-            reported,
+            self.settings.name,
             self.shared_directory,
             self._view_engine,
         )

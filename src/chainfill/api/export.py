@@ -24,8 +24,9 @@ from chainfill.api.responses import (
 )
 from chainfill.api.sql_export import abort_with_error
 from chainfill.metastore.change_feed import find_deepest_change
+from chainfill.metastore.config_changes import find_field_changes
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
-from chainfill.metastore.refetched_rows import find_row_changes
+from chainfill.metastore.refetched_rows import find_log_changes
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.launcher import is_large_chain
 from chainfill.query.errors import (
@@ -151,7 +152,10 @@ class _Export:
     def _restore_definition(self, pinned: PinnedRange, definition: ChainDefinition) -> PinnedRange:
         """`definition` is no longer indexed, but the response has its version and its source order."""
         current, state = pinned.snapshot.definition, self._chain.reader.replica.state
-        changes = find_row_changes(state, definition, current)
+        fields = self._selection.list_read_fields(definition, includes_output=True)
+        changes = find_log_changes(state, definition, current) + find_field_changes(
+            definition, current, fields
+        )
         for item in definition, current:
             # A filter may select all sources of one definition, and only some of the other.
             scope = self._selection.get_scope(item)._replace(

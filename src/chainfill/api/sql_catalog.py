@@ -75,7 +75,7 @@ class SqlCatalog:
 
         `definitions` has the one that answers each of `selections`. `chains` are all that the query sees.
         """
-        names = _list_union_names(references, chains)
+        names = list_union_names(references, chains)
         if not references.reads_rows:
             return
         first_tables: dict[str, EventTable] = {}
@@ -120,7 +120,7 @@ class SqlCatalog:
         configured = chain.reader.configured_definition
         if len(chains) == 1 or definition.version == configured.version:
             return
-        names = _list_union_names(references, chains)
+        names = list_union_names(references, chains)
 
         def find_names(definition: ChainDefinition) -> set[str]:
             tables = names.intersection(map(str.lower, self.get_tables(definition)))
@@ -172,7 +172,7 @@ class SqlCatalog:
         return Selection(find_tables, addresses=addresses, possible_names=names)
 
 
-def _list_union_names(references: References, chains: Collection[Chain]) -> set[str]:
+def list_union_names(references: References, chains: Collection[Chain]) -> set[str]:
     """Return the names of the tables that the query does not qualify with one of `chains`."""
     qualifiers = _DEFAULT_QUALIFIERS - {chain.name.lower() for chain in chains}
     return {name for qualifier, name in references.tables if qualifier in qualifiers}

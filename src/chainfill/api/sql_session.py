@@ -9,7 +9,8 @@ from functools import partial
 import msgspec
 
 from chainfill.api.context import Chain, Context
-from chainfill.api.sql_catalog import AnyTable, SqlCatalog, TableSelection
+from chainfill.api.sql_catalog import AnyTable, SqlCatalog, TableSelection, list_union_names
+from chainfill.api.union_fields import UnionFields
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.bulk.launcher import get_sql_limits
@@ -64,6 +65,7 @@ class SqlSession:
         self._selections: dict[Chain, TableSelection] = {}
         self._definitions: dict[Chain, ChainDefinition] = {}
         """Those from which the engine has its schemas."""
+        self._union_fields: UnionFields
         self._scans: dict[int, tuple[Chain, PartitionStream]] = {}
         self._direct_scan_count = 0
 
@@ -168,7 +170,13 @@ class SqlSession:
             self._definitions[chain] = definition
             tables += selection.get_filter(definition).values()
         self._catalog.check_unions(self._selections, self._definitions, references, self._range_requests)
-        return await self._catalog.load_schemas(tables)
+        union_names = list_union_names(references, self._range_requests)
+        self._union_fields = UnionFields(
+            {chain.name: definition for chain, definition in self._definitions.items()},
+            {chain.name: chain.reader.configured_definition for chain in self._definitions},
+            [table for table in tables if table.name.lower() in union_names],
+        )
+        return await self._catalog.load_schemas(list(map(self._union_fields.extend_table, tables)))
 
     async def _pin_chain(self, chain: Chain) -> PinnedRange:
         if chain not in self.pins:
@@ -196,7 +204,11 @@ class SqlSession:
         pinned = await self._pin_chain(chain)
         if pinned.snapshot.definition.version != self._definitions[chain].version:
             raise ChainNotReadyError(chain, UnavailableError("The config changed during the query."))
-        return chain, pinned, self._selections[chain].get_filter(pinned.snapshot.definition)[request.table]
+        tables = self._selections[chain].get_filter(pinned.snapshot.definition)
+        scans: Sequence[messages.Scan | messages.NarrowInput] = request.inputs or [request]
+        for scan in scans:
+            await self._union_fields.check_scan(tables[scan.table], scan.columns)
+        return chain, pinned, tables[request.table]
 
     async def _read_direct_scan(self, request: messages.Scan) -> Sequence[Buffer]:
         _, pinned, table = await self._pin_table(request)

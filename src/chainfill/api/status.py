@@ -60,10 +60,10 @@ async def report_current_state(chain: Chain) -> AsyncIterator[None]:
             raise UnavailableError(
                 f"This server has not loaded the metadata of chain {chain.name} yet."
             ) from None
-        if replica.state.sequence < reported.read_highest_sequence():
+        if reported.list_unreached_reports():
             raise UnavailableError("The metadata store cannot be reached.") from None
     yield
-    reported.record_sequence(replica.state.sequence)
+    reported.record_state()
 
 
 async def _get_chain_progress(context: Context, chain: Chain) -> ChainProgress | None:

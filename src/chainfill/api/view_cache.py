@@ -45,5 +45,7 @@ class ViewCache:
     def add_body(self, target: str, to_block: int | BlockTag, pinned: PinnedRange, body: bytes) -> None:
         if (size := len(target) + len(body)) <= MAX_ENTRY_BYTES:
             request, snapshot = RangeRequest(to_block=to_block, timeout=0), weakref.ref(pinned.snapshot)
-            entry = _Entry(request, pinned.selection, snapshot, pinned.last_block, body)
+            entry = _Entry(
+                request, pinned.selection.copy_for_new_request(), snapshot, pinned.last_block, body
+            )
             self._entries.put(target, entry, size + ENTRY_OVERHEAD_BYTES)

@@ -1,17 +1,21 @@
 """Finds the events and children that differ between two definitions of a chain. No I/O.
 
 A row differs if only one definition matches it, or if they give it different source, event or argument
-names.
+names. For a read that depends on a transaction field, it also differs if its source gains or loses that.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from itertools import combinations, permutations
 
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.model.abi.model import Event
+from chainfill.model.config.derived import TransactionField
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
+
+FILTERABLE_FIELDS: tuple[TransactionField, ...] = ("from",)
+"""A filter on one of these selects only the sources that have it."""
 
 _NO_SOURCE = Source("", "", (), (), False, MAX_BLOCK, (), 0)
 
@@ -25,6 +29,33 @@ def find_config_changes(old: ChainDefinition, new: ChainDefinition) -> list[Chan
     changes = list(_Comparison(old, new).list_changes())
     if new.end_block is not None and (old.end_block is None or new.end_block < old.end_block):
         changes.append(Change(ChangeReason.CONFIG, new.end_block))
+    return changes
+
+
+def map_source_fields(definition: ChainDefinition) -> dict[str, tuple[TransactionField, ...]]:
+    """Return the transaction fields by source name. No fingerprint covers them."""
+    return {source.name: source.transaction_fields or () for source in definition.sources}
+
+
+def find_changed_fields(old: ChainDefinition, new: ChainDefinition) -> dict[str, set[TransactionField]]:
+    """Return by source name the fields that it has in only one of the definitions, if it is in both."""
+    old_fields, new_fields = map(map_source_fields, (old, new))
+    return {
+        name: {*fields} ^ {*new_fields[name]} for name, fields in old_fields.items() if name in new_fields
+    }
+
+
+def find_field_changes(
+    old: ChainDefinition, new: ChainDefinition, fields: Collection[TransactionField]
+) -> list[Change]:
+    """Return a change of all events of each source that gains or loses one of `fields`."""
+    changes = []
+    for name, changed_fields in find_changed_fields(old, new).items():
+        if not changed_fields.isdisjoint(fields):
+            sources = [source for source in old.sources + new.sources if source.name == name]
+            first_block = min(source.start_block for source in sources)
+            events = [event for source in sources for event in source.events]
+            changes.append(_create_change(sources, first_block, MAX_BLOCK, _list_addresses(*sources), events))
     return changes
 
 

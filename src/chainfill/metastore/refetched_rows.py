@@ -10,8 +10,10 @@ from msgspec.structs import replace
 
 from chainfill.metastore.chain_state import RETAINED_DEFINITIONS, ChainState
 from chainfill.metastore.config_changes import (
+    FILTERABLE_FIELDS,
     create_part_change,
     find_config_changes,
+    find_field_changes,
     list_shared_events,
 )
 from chainfill.metastore.copy_origins import CopyOrigin
@@ -27,7 +29,14 @@ _Parts = Mapping[str, Source]
 
 
 def find_row_changes(state: ChainState, old: ChainDefinition, new: ChainDefinition) -> list[Change]:
-    """Return what may differ between the stored rows of two definitions."""
+    """Return what may differ between the events that any filter of `old` selects under two definitions."""
+    fields = {name for item in old.sources for name in item.transaction_fields or ()}
+    field_changes = find_field_changes(old, new, fields.intersection(FILTERABLE_FIELDS))
+    return [*find_log_changes(state, old, new), *field_changes]
+
+
+def find_log_changes(state: ChainState, old: ChainDefinition, new: ChainDefinition) -> list[Change]:
+    """Return what may differ between the stored logs of two definitions."""
     if old.cache_key == new.cache_key:
         return []
     changes = [*find_config_changes(old, new), *list_replaced_parts(state.copy_origins, old, new)]

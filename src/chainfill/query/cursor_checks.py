@@ -6,9 +6,10 @@ from msgspec.structs import replace
 
 from chainfill.metastore.chain_state import RETAINED_DEFINITIONS, ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope, find_deepest_change
+from chainfill.metastore.config_changes import find_field_changes
 from chainfill.metastore.derived import get_timeline, get_transaction_spec
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
-from chainfill.metastore.refetched_rows import find_row_changes
+from chainfill.metastore.refetched_rows import find_log_changes
 from chainfill.metastore.shared_logs import add_timestamp_changes
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.cursors import Cursor
@@ -56,6 +57,14 @@ def find_anchor_change(
     previous = filter(selection.is_valid_for, state.previous_definitions.values())
     scope = selection.get_scope(definition, *previous)._replace(last_block=last_block)
     return find_deepest_change([*_list_repairs_and_reorgs(changes, not switches), *switches], scope)
+
+
+def _list_field_changes(
+    cursor: Cursor, selection: Selection[FilterT], previous: ChainDefinition, definition: ChainDefinition
+) -> list[Change]:
+    """All pages of a range have the same fields. A cursor that follows the chain keeps only its events."""
+    fields = selection.list_read_fields(definition, includes_output=cursor.last_block is not None)
+    return find_field_changes(previous, definition, fields) if fields else []
 
 
 def is_from_other_log(state: ChainState, cursor: Cursor, selection: Selection[FilterT]) -> bool:
@@ -143,7 +152,9 @@ def choose_cursor_definition(
         return definition
     scope = selection.get_scope(previous, definition)
     scope = scope._replace(first_block=cursor.first_block, last_block=cursor.last_block)
-    has_changes = find_deepest_change(find_row_changes(state, previous, definition), scope) is not None
+    changes = find_log_changes(state, previous, definition)
+    changes += _list_field_changes(cursor, selection, previous, definition)
+    has_changes = find_deepest_change(changes, scope) is not None
     has_position = find_resume_position(state, cursor, selection, definition) is not None
     return previous if has_changes or not has_position else definition
 
@@ -170,10 +181,10 @@ def find_cursor_change(
         block_number = cursor.position.block_number
         changes.append(Change(ChangeReason.CONFIG, block_number - 1, block_number))
     versions = cursor.config_version, definition.cache_key
-    if versions in selection.config_changes:
-        changes += selection.config_changes[versions]
-    elif (previous := state.find_definition(cursor.config_version)) is not None:
-        changes += find_row_changes(state, previous, definition)
+    if (previous := state.find_definition(cursor.config_version)) is not None:
+        narrowed = selection.config_changes.get(versions)
+        changes += find_log_changes(state, previous, definition) if narrowed is None else narrowed
+        changes += _list_field_changes(cursor, selection, previous, definition)
     elif cursor.source_digest != selection.get_source_digest(definition) or cursor.rewrites is not None:
         # The digest omits names. It is enough only for format 1, which retained no definitions.
         changes.append(Change(ChangeReason.CONFIG, -1))

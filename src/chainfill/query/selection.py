@@ -6,8 +6,10 @@ from typing import Generic, TypeVar
 import xxhash
 
 from chainfill.metastore.change_feed import Scope
+from chainfill.metastore.config_changes import FILTERABLE_FIELDS
 from chainfill.metastore.coverage import select_sources
 from chainfill.metastore.manifest import Change, RecordKind
+from chainfill.model.config.derived import TRANSACTION_FIELDS, TransactionField
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.children import ChildFilter
 from chainfill.query.filters import (
@@ -17,6 +19,7 @@ from chainfill.query.filters import (
     build_event_filter,
     parse_hex_values,
 )
+from chainfill.query.transactions.senders import SenderFilter
 
 FilterT = TypeVar("FilterT")
 
@@ -51,6 +54,12 @@ class Selection(Generic[FilterT]):
         self._build_filter = build_filter
         self._filters: dict[tuple[str, str], FilterT] = {}
 
+    def copy_for_new_request(self) -> "Selection[FilterT]":
+        """Return the same query without the state that one request has accumulated."""
+        return Selection(
+            self._build_filter, self.source_names, self._addresses, self.kind, self._possible_names
+        )
+
     def get_filter(self, definition: ChainDefinition) -> FilterT:
         if (key := definition.cache_key) not in self._filters:
             self._filters[key] = self._build_filter(definition)
@@ -72,6 +81,18 @@ class Selection(Generic[FilterT]):
             case _:
                 names = [source.name for source in definition.sources if source.name in self.source_names]
                 return build_event_filter(definition, sources=names)
+
+    def list_read_fields(
+        self, definition: ChainDefinition, includes_output: bool
+    ) -> tuple[TransactionField, ...]:
+        """Return the transaction fields that select its events, and with `includes_output` those they show.
+
+        The fields of a view are part of its digest instead.
+        """
+        query_filter = self.get_filter(definition)
+        if includes_output and isinstance(query_filter, EventFilter):
+            return TRANSACTION_FIELDS
+        return FILTERABLE_FIELDS if isinstance(query_filter, SenderFilter) else ()
 
     def get_scope(self, *definitions: ChainDefinition) -> Scope:
         """Return a superset of the rows that the query reads under any of `definitions`."""

@@ -21,7 +21,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 from chainfill.metastore.change_feed import FeedPosition, find_deepest_change
 from chainfill.metastore.log_history import EntryId
 from chainfill.metastore.manifest import Change, ChangeReason, ReportHead
-from chainfill.metastore.refetched_rows import find_row_changes
+from chainfill.metastore.refetched_rows import find_log_changes
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataUnavailableError
@@ -167,8 +167,14 @@ class ChainReader:
     """Pins ranges of one chain to snapshots, and waits or refuses when it cannot."""
 
     def __init__(
-        self, replica: ChainReplica, configured_definition: ChainDefinition, scanner: Scanner
+        self,
+        replica: ChainReplica,
+        configured_definition: ChainDefinition,
+        scanner: Scanner,
+        check_reported_state: Callable[[bool], None] = lambda _: None,
     ) -> None:
+        """`check_reported_state` may refuse a read. Its argument tells if the read ends at the watermark."""
+        self._check_reported_state = check_reported_state
         self.replica = replica
         self.configured_definition = configured_definition
         """From the cluster's config. The leader commits it to the chain's log a moment later."""
@@ -315,6 +321,7 @@ class ChainReader:
                 to_block = cursor.last_block
             elif (watermark or 0) < cursor.covered_block:
                 to_block = cursor.covered_block  # The tag would end the range below the earlier pages.
+        self._check_reported_state(to_block in ("latest", "watermark"))
         if to_block == "latest":
             return self._resolve_latest(snapshot)
         if isinstance(to_block, str):
@@ -441,7 +448,7 @@ class ChainReader:
         scope = get_covered_scope(state, cursor, selection, definition)
         snapshots = [state.get_snapshot(previous), state.get_snapshot(definition)]
         async with self.guard_reads():
-            changes = list(filter(scope.is_affected_by, find_row_changes(state, previous, definition)))
+            changes = list(filter(scope.is_affected_by, find_log_changes(state, previous, definition)))
             # Nothing replaces a lost segment that only `previous` reads, so the rollback stays as deep.
             with contextlib.suppress(MissingObjectError, CorruptObjectError):
                 changes = [

@@ -12,7 +12,7 @@ from chainfill.metastore.change_feed import FeedPosition, Scope
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.derived import get_frontier, list_timeline_specs
 from chainfill.metastore.manifest import Change, ChangeReason
-from chainfill.metastore.refetched_rows import find_row_changes
+from chainfill.metastore.refetched_rows import find_log_changes
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.changed_rows import narrow_change
@@ -45,7 +45,7 @@ async def narrow_table_changes(
 ) -> dict[str, list[Change]]:
     """Return by table name the config changes since `cursor`, each from the first row that differs."""
     previous = state.find_definition(cursor.config_version)
-    if previous is None or not (changes := find_row_changes(state, previous, definition)):
+    if previous is None or not (changes := find_log_changes(state, previous, definition)):
         return {}
     snapshots = [state.get_snapshot(previous), state.get_snapshot(definition)]
     previous_tables = {(table.name, table.source, table.event) for table in list_tables(previous)}
@@ -79,7 +79,7 @@ def list_table_updates(
     if cursor is not None and (previous := state.find_definition(cursor.config_version)):
         data_changes = list_data_changes(state, cursor.position, cursor.config_version)
         data_changes += state.list_lost_blocks(cursor.position, cursor.to_block or 0)
-        config_changes = find_row_changes(state, previous, definition)
+        config_changes = find_log_changes(state, previous, definition)
         previous_tables = {(table.name, table.source, table.event) for table in list_tables(previous)}
     updates = []
     for table in list_tables(definition):

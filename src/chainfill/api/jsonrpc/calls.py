@@ -122,7 +122,7 @@ def _encode_replies(replies: list[_Reply], is_batch: bool) -> bytes | None:
 
 def _get_stored_watermark(chain: Chain) -> int:
     snapshot = chain.reader.get_active_snapshot()
-    chain.reported.record_sequence(chain.reader.replica.state.sequence)
+    chain.reported.record_state()
     return 0 if snapshot is None else snapshot.watermark or 0
 
 
@@ -155,7 +155,7 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
         self._chain = chain
         self._request = request
         self._subscriber = subscriber
-        self._reported_sequence = self._log_count = self._data_size = self._result_size = 0
+        self._log_count = self._data_size = self._result_size = 0
         self._pinned_ranges: dict[int, PinnedRange] = {}
 
     def __exit__(self, *_: object) -> None:
@@ -257,9 +257,6 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
             request = dataclasses.replace(request, to_block="finalized")
         elif (to_block := parse_block_number(fields.to_block)) is not None:
             request = dataclasses.replace(request, to_block=to_block)
-        elif reader.replica.state.sequence < self._reported_sequence:
-            # A JSON-RPC result does not say where it ends.
-            raise UnavailableError("This process is behind the latest block that the node has reported.")
         criteria = Criteria(fields)
         selection = criteria.create_selection()
 
@@ -316,7 +313,7 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
             pinned = await reader.pin(RangeRequest(to_block="watermark"), Selection(lambda _: None))
         except QueryError:
             return _get_stored_watermark(self._chain)
-        self._chain.reported.record_sequence(reader.replica.state.sequence)
+        self._chain.reported.record_state()
         return pinned.last_block
 
     async def _call_method(self, index: int, call: _Call) -> object:
@@ -368,7 +365,7 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
 
         After `deadline`, on the monotonic clock, no filter's logs are consumed.
         """
-        self._reported_sequence = await self._chain.wait_for_reported_state()
+        await self._chain.wait_for_reported_state()
         calls, is_batch = _parse_message(data)
         replies = [await self._answer_call(index, call) for index, call in enumerate(calls)]
 
