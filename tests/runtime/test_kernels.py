@@ -85,3 +85,16 @@ def test_failed_save_does_not_revive_the_previous_code(package_directory):
     script = f"import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096)); {PRINT_RESULT}"
     assert "File too large" in read_output(start_script(package_directory, script))
     assert read_output(start_script(package_directory)) == "33 compiled"
+
+
+@pytest.mark.parametrize("pattern", ["*.nbi", "*.nbc", "*.nb[ic]"])
+def test_damaged_cache_file_is_a_miss(package_directory, pattern):
+    def flip_bit(content):
+        return content[:-40] + bytes([content[-40] ^ 1]) + content[-39:]
+
+    assert read_output(start_script(package_directory)) == "22 compiled"
+    for damage_content in (lambda _: b"", lambda content: bytes(len(content)), flip_bit):
+        for path in package_directory.glob(f"__pycache__/{pattern}"):
+            path.write_bytes(damage_content(path.read_bytes()))
+        assert read_output(start_script(package_directory)) == "22 compiled"
+    assert read_output(start_script(package_directory)) == "22 loaded"

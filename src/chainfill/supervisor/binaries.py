@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.files import sync_path
 
 logger = logging.getLogger(__name__)
 
@@ -88,10 +89,17 @@ async def install_package(spec: str) -> Path:
                 if process.returncode != 0:
                     cause = error_output.decode(errors="replace").strip() or f"exit code {process.returncode}"
                     raise InstallationError(f"Cannot install {spec} from conda-forge: {cause}")
+                await asyncio.to_thread(_sync_tree, prefix)
                 marker.touch()
     except OSError as error:
         raise InstallationError(f"Cannot install {spec} into {prefix}: {error}") from error
     return prefix / "bin"
+
+
+def _sync_tree(directory: Path) -> None:
+    for path in (directory, *directory.rglob("*")):
+        if not path.is_symlink():
+            sync_path(path)
 
 
 async def _solve_and_install(spec: str, prefix: str) -> None:

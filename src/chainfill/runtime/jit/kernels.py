@@ -8,11 +8,12 @@ from typing import Any, TypeVar, cast
 
 from llvmlite import binding
 from numba.core import event
-from numba.core.caching import CompileResultCacheImpl, FunctionCache, IndexDataCacheFile
+from numba.core.caching import CompileResultCacheImpl, FunctionCache
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import CPUDispatcher
 from numba.core.runtime import rtsys
 
+from chainfill.runtime.jit.cache_files import CheckedCacheFiles
 from chainfill.runtime.jit.source_hash import hash_sources
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -44,7 +45,7 @@ class _KernelCache(FunctionCache):  # type: ignore[misc]
 
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
-        self._cache_file = IndexDataCacheFile(
+        self._cache_file = CheckedCacheFiles(
             self.cache_path, self._impl.filename_base, hash_sources(function.__code__.co_filename)
         )
 
