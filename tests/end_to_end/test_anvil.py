@@ -5,6 +5,8 @@ import time
 
 import pytest
 
+from chainfill.ingest.calls.block_probe import build_probe_call, read_probed_block
+from chainfill.ingest.calls.block_support import name_hash
 from chainfill.testbed.http import HttpError
 from tests.harness.anvil import ARTIFACT_PATHS, Anvil
 from tests.harness.reference_decoder import format_value, name_parameters, select_keys
@@ -165,3 +167,16 @@ def test_uniswap_events_equal_web3_before_and_after_a_64_block_reorg(testbed, an
     new_pools = exchange.create_pools()
     assert_matches_web3(indexer, exchange)
     assert list_child_addresses(indexer) == surviving_pools + new_pools
+
+
+def test_block_probe_runs_on_anvil(anvil):
+    def probe_block(block):
+        return read_probed_block(anvil.call("eth_call", *build_probe_call(block).params))
+
+    anvil.call("anvil_mine", 20)
+    block_hash = bytes(anvil.web3.eth.get_block(7).hash)
+
+    assert [probe_block(block) for block in ("0x5", name_hash(block_hash), "latest")] == [5, 7, 20]
+    # Code that returns 9, in place of ArbSys.
+    anvil.call("anvil_setCode", f"0x{0x64:040x}", "0x600960005260206000f3")
+    assert probe_block("latest") == 9
