@@ -6,6 +6,6 @@
 
 **Fix.** A deletion names its sender's prefix, and a storage node refuses another one than its own.
 
-**Limit.** A leader of an earlier release names none, and is obeyed.
+A leader of an earlier release names none. It was obeyed at first, and is now refused too, which only leaves garbage until a current leader collects it.
 
 **Test.** `test_leader_of_another_etcd_prefix_deletes_no_copy`.

@@ -44,8 +44,33 @@ class Machine:
         self.synced_files.add(key)
 
 
+def check_domains(plan, view, blobs):
+    """No planned deletion or placement takes an object out of a failure domain that it could have."""
+
+    def count_domains(nodes):
+        return min(len({node.failure_domain for node in nodes}), max_count)
+
+    max_count = min(
+        COPY_COUNT, len({node.failure_domain for node in view.inventories if not node.is_draining})
+    )
+    holders = {
+        blob.key: [node for node, inventory in view.inventories.items() if blob.key in inventory.keys]
+        for blob in blobs
+    }
+    for key, nodes in holders.items():
+        kept = [node for node in nodes if key not in plan.deletions.get(node, ())]
+        assert count_domains(kept) == count_domains(nodes), f"a deletion takes a domain from {key}"
+    for transfer in plan.transfers:
+        confirmed = [node for node in holders[transfer.blob.key] if node.disk_id in transfer.blob.disk_ids]
+        for completed in [transfer.targets, *([node] for node in transfer.targets)]:
+            disk_ids = transfer.build_placement(completed, COPY_COUNT)
+            placed = [node for node in view.nodes if node.disk_id in disk_ids]
+            assert count_domains(placed) >= count_domains(confirmed), f"{transfer} loses a domain"
+
+
 class World:
-    def __init__(self, seed):
+    def __init__(self, seed, may_rebalance=True):
+        self.may_rebalance = may_rebalance
         self.random = Random(seed)
         self.ids = itertools.count(1)
         self.catalog = ObjectCatalog(history=ObjectHistory("chain.0", replication_factor=COPY_COUNT))
@@ -129,7 +154,8 @@ class World:
                         machine.get_status(), machine.fence.version, frozenset(machine.files)
                     )
             view = ClusterView(nodes, inventories, set(nodes) if self.gives_up else set())
-            plan = ReplicationPlanner(blobs, view, COPY_COUNT).build_plan(may_rebalance=True)
+            plan = ReplicationPlanner(blobs, view, COPY_COUNT).build_plan(may_rebalance=self.may_rebalance)
+            check_domains(plan, view, blobs)
             if plan.deletions and term != self.term:
                 return
             for node, keys in plan.deletions.items():
@@ -238,10 +264,11 @@ class World:
         )
 
 
-def test_no_committed_object_is_lost_and_the_copies_converge():
+@pytest.mark.parametrize("may_rebalance", [True, False])
+def test_no_committed_object_is_lost_and_the_copies_converge(may_rebalance):
     for seed in SEEDS:
         print("seed", seed)
-        World(seed).run()
+        World(seed, may_rebalance).run()
 
 
 def plant_missing_fsync(monkeypatch):
@@ -297,6 +324,7 @@ def plant_commit_after_collection(monkeypatch):
 )
 def test_simulation_detects_a_planted_bug(plant_bug, monkeypatch):
     plant_bug(monkeypatch)
+    monkeypatch.setitem(globals(), "check_domains", lambda *_: None)
     with pytest.raises(AssertionError, match=r"is lost|was deleted|lacks a durable majority"):
         for seed in SEEDS:
             World(seed).run()

@@ -12,6 +12,7 @@ from math import comb
 from random import Random
 
 import aiohttp
+import msgspec
 import pytest
 
 from chainfill.cli.backup import _restore_segments
@@ -255,6 +256,10 @@ async def test_leader_of_another_etcd_prefix_deletes_no_copy(cluster):
     client = StorageClient(dataclasses.replace(cluster.location, metadata=metadata))
     with pytest.raises(ObjectStoreError, match="--etcd-prefix"):
         await client.delete_copies(node, Deletion([blob.key]))
+    with pytest.raises(ObjectStoreError, match="--etcd-prefix"):  # As 0.1.0 sends it, without a prefix.
+        await client._request(
+            node, "POST", "delete", blob.key, 30, data=msgspec.msgpack.encode(Deletion([blob.key]))
+        )
     await client.close()
     assert await cluster.objects.client.read_copy(node, blob.key, 0, blob.size) == cluster.contents[blob.key]
 

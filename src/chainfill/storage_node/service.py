@@ -161,7 +161,7 @@ class StorageService:
 
     async def _delete_copies(self, request: web.Request) -> web.Response:
         deletion = msgspec.msgpack.decode(await request.read(), type=Deletion)
-        if deletion.key_prefix not in (None, self._key_prefix):
+        if deletion.key_prefix != self._key_prefix:
             raise web.HTTPServiceUnavailable(
                 text=f"it has --etcd-prefix {self._key_prefix}, not {deletion.key_prefix}"
             )

@@ -4,10 +4,13 @@ Rules:
 
 - A copy is *confirmed* if its disk is in the object's placement and in an inventory taken afterwards.
 - A disk that does not answer is presumed to have its copies until it is given up.
-- Missing copies are made first, for the objects with the fewest. Copies move only when none is missing,
-  or to make space for a missing one.
+- An object is *complete* if it has all its copies, in as many failure domains as the available nodes allow,
+  and in two if the cluster has two. Any other one is under-replicated.
+- Those that one fault would destroy are completed first. Other copies move only when none is missing, or to
+  make space for a missing one.
 - A disk enters a placement only after its node has verified and synced the copy.
 - A copy is deleted only if it is outside a committed placement whose copies are all confirmed.
+- No move, drain or deletion lowers the number of an object's failure domains.
 """
 
 from collections import Counter, defaultdict
@@ -18,7 +21,11 @@ from operator import attrgetter
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.storage.object_store.replicated.messages import Inventory
-from chainfill.storage.object_store.replicated.placement import build_copysets, count_domains
+from chainfill.storage.object_store.replicated.placement import (
+    build_copysets,
+    count_domains,
+    extend_across_domains,
+)
 
 MAX_TRANSFERS_PER_TARGET = 8
 """They run at once, and each holds its object in the target's memory."""
@@ -79,6 +86,10 @@ class ReplicationPlanner:
             for node in self._active
             if node not in view.inventories and node not in view.given_up_nodes
         }
+        self._domains = {node.disk_id: node.failure_domain for node in view.nodes}
+        started = [node for node in self._active if node.address]
+        available = (node for node in started if node in view.inventories or node not in view.given_up_nodes)
+        self._domain_count = min(copy_count, max(count_domains(available), min(2, count_domains(started))))
         self._search_count = 0
         self._free_bytes = {
             node: view.inventories[node].status.free_bytes
@@ -105,41 +116,72 @@ class ReplicationPlanner:
         self._plan.lagging_nodes.update(
             node.name for node, inventory in self._view.inventories.items() if inventory.status.is_read_only
         )
-        complete, incomplete = [], []
+        complete, incomplete, lacks_copies = [], [], False
         for blob in self._blobs:
             confirmed = self._list_confirmed(blob)
-            if len(confirmed) < self._copy_count or any(node.is_draining for node in confirmed):
+            has_all_domains = self._count_domains(confirmed) >= self._domain_count
+            self._plan.under_replicated_count += len(confirmed) < self._copy_count or not has_all_domains
+            if self._needs_repair(confirmed):
                 incomplete.append(blob)
-            elif len(self._holders[blob.key]) > len(confirmed):
-                self._plan_deletions(blob)
-            else:
+                lacks_copies = True
+                continue
+            has_surplus = len(self._holders[blob.key]) > len(confirmed)
+            if has_surplus:
+                self._plan_deletions(blob, confirmed)
+            if not has_all_domains:
+                incomplete.append(blob)
+            elif not has_surplus:
                 complete.append(blob)
-        incomplete.sort(
-            key=lambda blob: (
-                self._view.failure_counts.get(blob.key, 0),
-                len(self._holders[blob.key]) or self._copy_count,
-            )
-        )
+        incomplete.sort(key=self._rank_blob)
         for blob in incomplete:
-            self._plan.under_replicated_count += len(self._list_confirmed(blob)) < self._copy_count
             if len(incomplete) <= MAX_TARGET_SEARCHES or self._may_search(blob):
-                self._plan_repair(blob)
+                confirmed = self._list_confirmed(blob)
+                (self._plan_repair if self._needs_repair(confirmed) else self._plan_spread)(blob, confirmed)
         if self._needed_bytes:
             self._plan_evictions(complete)
-        if may_rebalance and not incomplete and not self._presumed and self._free_bytes:
+        if (
+            may_rebalance
+            and not (lacks_copies or self._plan.transfers or self._presumed)
+            and self._free_bytes
+        ):
             self._plan_moves()
         return self._plan
+
+    def _count_domains(self, nodes: Iterable[StorageNode]) -> int:
+        return len({self._domains[node.disk_id] for node in nodes})
+
+    def _needs_repair(self, confirmed: Sequence[StorageNode]) -> bool:
+        return len(confirmed) < self._copy_count or any(node.is_draining for node in confirmed)
+
+    def _rank_blob(self, blob: ObjectBlob) -> tuple[int, bool, int]:
+        holders = self._holders[blob.key]
+        is_in_one_domain = self._count_domains(holders) == 1
+        failure_count = self._view.failure_counts.get(blob.key, 0)
+        return failure_count, not is_in_one_domain, len(holders) or self._copy_count
 
     def _list_confirmed(self, blob: ObjectBlob) -> list[StorageNode]:
         return [node for node in self._holders[blob.key] if node.disk_id in blob.disk_ids]
 
-    def _plan_deletions(self, blob: ObjectBlob) -> None:
+    def _plan_deletions(self, blob: ObjectBlob, confirmed: Sequence[StorageNode]) -> None:
+        domain_count = self._count_domains(confirmed)
         for node in self._holders[blob.key]:
-            if node.disk_id not in blob.disk_ids:
+            adds_domain = domain_count < min(self._domain_count, self._count_domains([*confirmed, node]))
+            if node.disk_id not in blob.disk_ids and not adds_domain:
                 self._plan.deletions.setdefault(node, []).append(blob.key)
 
-    def _plan_repair(self, blob: ObjectBlob) -> None:
-        confirmed = self._list_confirmed(blob)
+    def _plan_spread(self, blob: ObjectBlob, confirmed: Sequence[StorageNode]) -> None:
+        """Move one copy from the most used failure domain of the object to a new one."""
+        counts = Counter(self._domains[node.disk_id] for node in confirmed)
+        source = max(
+            confirmed, key=lambda node: (counts[self._domains[node.disk_id]], self._used_bytes[node.disk_id])
+        )
+        kept = [node for node in confirmed if node is not source]
+        others = [node for node in self._active if self._domains[node.disk_id] not in counts]
+        self._plan.lagging_nodes.update(node.name for node in others)
+        if target := self._choose_target(blob, kept, (node for node in others if node in self._free_bytes)):
+            self._add_transfer(blob, [target], kept)
+
+    def _plan_repair(self, blob: ObjectBlob, confirmed: Sequence[StorageNode]) -> None:
         kept = [node for node in confirmed if not node.is_draining]
         kept += [self._presumed[disk_id] for disk_id in blob.disk_ids if disk_id in self._presumed]
         targets: list[StorageNode] = []
@@ -152,8 +194,16 @@ class ReplicationPlanner:
             self._plan.lagging_nodes.update(node.name for node in expected if node not in confirmed)
         if len(kept + targets) < self._copy_count and self._holders[blob.key]:
             self._reserve_space(blob, kept + targets)
+        draining = [node for node in confirmed if node.is_draining]
+        if draining and len(kept + targets + draining) > self._copy_count:
+            # Any transfer may fail, so only one displaces a draining copy, and never the last of a domain.
+            targets = targets[:1]
+            placement = extend_across_domains(kept + targets, draining, self._copy_count)
+            if self._count_domains(placement) < min(self._domain_count, self._count_domains(confirmed)):
+                return
+            draining = [node for node in placement if node.is_draining]
         # Without a source, one node looks for the object, and tells if it is lost.
-        self._add_transfer(blob, targets if self._holders[blob.key] else targets[:1], kept + confirmed)
+        self._add_transfer(blob, targets if self._holders[blob.key] else targets[:1], kept + draining)
 
     def _reserve_space(self, blob: ObjectBlob, members: Sequence[StorageNode]) -> None:
         full_nodes = [
@@ -179,6 +229,7 @@ class ReplicationPlanner:
                 node
                 for node, free_bytes in self._free_bytes.items()
                 if node is not source
+                and self._count_domains([*kept, node]) >= self._count_domains(holders)
                 and free_bytes >= blob.size + self._max_needed_size
                 and self._transfer_counts[node] < MAX_TRANSFERS_PER_TARGET
             ]
@@ -187,46 +238,34 @@ class ReplicationPlanner:
                 excess_bytes[source] -= blob.size
 
     def _plan_moves(self) -> None:
-        """Spread the copies of each object over failure domains, and the bytes over disks."""
-        used_bytes, nodes = self._used_bytes, list(self._free_bytes)
-        domains = {node.disk_id: node.failure_domain for node in self._view.nodes}
-        domain_count = min(self._copy_count, count_domains(nodes))
-        mean_bytes = sum(used_bytes.values()) / len(nodes)
-        # Both have only the nodes that accept a further transfer.
-        emptiest = [node for node in nodes if used_bytes[node.disk_id] < MIN_DISK_SHARE * mean_bytes]
-        targets: defaultdict[str, list[StorageNode]] = defaultdict(list)
-        for node in nodes:
-            targets[node.failure_domain].append(node)
+        """Spread the bytes over the disks."""
+        used_bytes = self._used_bytes
+        mean_bytes = sum(used_bytes.values()) / len(self._free_bytes)
+        # It has only the nodes that accept a further transfer.
+        emptiest = [
+            node for node in self._free_bytes if used_bytes[node.disk_id] < MIN_DISK_SHARE * mean_bytes
+        ]
         for blob in self._blobs:
-            if not emptiest and len(set(map(domains.get, blob.disk_ids))) >= domain_count:
-                continue
+            if not emptiest:
+                return
             if not self._has_free_source(blob):
                 continue
             holders = sorted(self._list_confirmed(blob), key=lambda node: -used_bytes[node.disk_id])
-            held_count = len({domains[node.disk_id] for node in holders})
-            for source in holders:
-                kept, source_bytes = (
-                    [node for node in holders if node is not source],
-                    used_bytes[source.disk_id],
-                )
-                kept_domains = {domains[node.disk_id] for node in kept}
-                if held_count >= domain_count:
-                    max_bytes = min(MIN_DISK_SHARE * mean_bytes, source_bytes - blob.size)
-                    candidates = [
-                        node
-                        for node in (emptiest if source_bytes > mean_bytes else ())
-                        if used_bytes[node.disk_id] < max_bytes
-                        and len(kept_domains | {domains[node.disk_id]}) >= domain_count
-                    ]
-                else:
-                    others = targets.keys() - kept_domains if len(kept_domains) == held_count else ()
-                    candidates = [node for domain in sorted(others) for node in targets[domain]]
+            domain_count = self._count_domains(holders)
+            for source in (node for node in holders if used_bytes[node.disk_id] > mean_bytes):
+                kept = [node for node in holders if node is not source]
+                max_bytes = min(MIN_DISK_SHARE * mean_bytes, used_bytes[source.disk_id] - blob.size)
+                candidates = [
+                    node
+                    for node in emptiest
+                    if used_bytes[node.disk_id] < max_bytes
+                    and self._count_domains([*kept, node]) >= domain_count
+                ]
                 if candidates and (target := self._choose_target(blob, kept, candidates)):
                     self._add_transfer(blob, [target], kept)
                     used_bytes[source.disk_id] -= blob.size
                     if self._transfer_counts[target] >= MAX_TRANSFERS_PER_TARGET:
-                        targets[target.failure_domain].remove(target)
-                        emptiest = [node for node in emptiest if node is not target]
+                        emptiest.remove(target)
                     break
 
     def _choose_target(

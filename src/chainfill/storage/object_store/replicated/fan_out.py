@@ -15,12 +15,12 @@ async def ask_nodes(
     nodes: Iterable[StorageNode],
     send_request: Callable[[StorageNode], Coroutine[Any, Any, Result]],
     is_sufficient: Callable[[Collection[StorageNode]], bool] = lambda _: False,
-    min_grace_seconds: float = 0.0,
+    min_grace_seconds: float | Callable[[Collection[StorageNode]], float] = 0.0,
 ) -> tuple[dict[StorageNode, Result], list[ObjectStoreError]]:
     """Return the results by node, and the errors.
 
     Once the nodes that have succeeded are sufficient, the others get as long again, and at least
-    `min_grace_seconds`. Their requests are then cancelled.
+    `min_grace_seconds`, which may depend on the former. Their requests are then cancelled.
     """
     results: dict[StorageNode, Result] = {}
     errors: list[ObjectStoreError] = []
@@ -31,9 +31,10 @@ async def ask_nodes(
             results[node] = await send_request(node)
         except ObjectStoreError as error:
             errors.append(error)
-        if timeout.when() is None and is_sufficient(results):
-            grace_seconds = max(min_grace_seconds, time.monotonic() - start_time)
-            timeout.reschedule(asyncio.get_running_loop().time() + grace_seconds)
+        if is_sufficient(results) and not timeout.expired():
+            seconds = min_grace_seconds(results) if callable(min_grace_seconds) else min_grace_seconds
+            end_time = asyncio.get_running_loop().time() + max(seconds, time.monotonic() - start_time)
+            timeout.reschedule(min(end_time, timeout.when() or end_time))
 
     try:
         async with timeout, asyncio.TaskGroup() as group:

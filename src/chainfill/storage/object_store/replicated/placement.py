@@ -28,6 +28,8 @@ class WriteQuorum(NamedTuple):
 
     copy_count: int
     domain_count: int
+    preferred_domain_count: int
+    """A write waits longer for these."""
 
     def describe_shortfall(self, nodes: Collection[StorageNode]) -> str | None:
         """Return None if copies on `nodes` are enough."""
@@ -46,16 +48,26 @@ def count_domains(nodes: Iterable[StorageNode]) -> int:
 
 
 @functools.lru_cache(maxsize=4)
-def get_write_quorum(nodes: tuple[StorageNode, ...], replication_factor: int) -> WriteQuorum:
-    """A majority of the copies. It spans two failure domains if writes can then outlast the loss of one."""
+def get_write_quorum(
+    nodes: tuple[StorageNode, ...], replication_factor: int, unregistered_addresses: tuple[str, ...]
+) -> WriteQuorum:
+    """A majority of the copies. It must span two failure domains if writes can then outlast the loss of one.
+
+    A node that has not started may be in a zone of its own.
+    """
     majority = replication_factor // 2 + 1
-    domain_count = count_domains(node for node in nodes if node.address and not node.is_draining)
-    return WriteQuorum(majority, min(majority, max(1, domain_count - 1)))
+    active = [node for node in nodes if not node.is_draining]
+    domains = {node.failure_domain for node in active if node.address}
+    unknown_count = sum(not node.address for node in active)
+    if any(node.zone for node in nodes):
+        unknown_count += len(unregistered_addresses)
+    else:
+        domains.update(StorageNode("", address, 0).failure_domain for address in unregistered_addresses)
+    domain_count = len(domains) + unknown_count
+    return WriteQuorum(majority, min(majority, max(1, domain_count - 1)), min(majority, len(domains)))
 
 
-def _extend_across_domains(
-    members: Sequence[StorageNode], nodes: Sequence[StorageNode], size: int
-) -> Copyset:
+def extend_across_domains(members: Sequence[StorageNode], nodes: Sequence[StorageNode], size: int) -> Copyset:
     """Add the earliest of `nodes` that lie in the least used failure domains."""
     chosen = list(members)
     while len(chosen) < size and (others := [node for node in nodes if node not in chosen]):
@@ -73,7 +85,7 @@ def build_copysets(nodes: tuple[StorageNode, ...], size: int) -> list[Copyset]:
         queue = sorted(active, key=lambda node: xxhash.xxh3_64_intdigest(node.name.encode(), seed))
         unused = set(queue)
         while unused:
-            members = _extend_across_domains([], queue, size)
+            members = extend_across_domains([], queue, size)
             copysets[frozenset(members)] = members
             unused -= set(members)
             queue = [*(node for node in queue if node not in members), *members]
@@ -103,4 +115,4 @@ def choose_targets(
         return -len(nodes), max(map(loads.__getitem__, nodes), default=0) + penalty
 
     members = min(usable, key=rank_candidate)
-    return _extend_across_domains(members, sorted(loads, key=loads.__getitem__), copy_count)
+    return extend_across_domains(members, sorted(loads, key=loads.__getitem__), copy_count)

@@ -1,7 +1,9 @@
 """The `ObjectStore` whose objects are files on the storage nodes."""
 
+import math
 import os
-from collections.abc import Callable, Sequence
+import time
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from random import Random
 
@@ -25,6 +27,7 @@ from chainfill.storage.object_store.replicated.placement import (
     build_copysets,
     choose_candidates,
     choose_targets,
+    count_domains,
     get_write_quorum,
 )
 from chainfill.storage.object_store.replicated.reader import ReplicaReader
@@ -32,6 +35,11 @@ from chainfill.storage.object_store.replicated.reader import ReplicaReader
 STATUS_GRACE_SECONDS = 0.25
 WRITE_GRACE_SECONDS = 1.0
 """How long a write waits at least for the copies beyond a majority. The leader adds those that it gave up."""
+OTHER_DOMAIN_GRACE_SECONDS = 3.0
+"""How long a write waits for the second of only two failure domains. To require it would stop all writes
+with the loss of either."""
+SINGLE_DOMAIN_SECONDS = 60.0
+"""For so long after that wait has failed, no write waits for the second domain."""
 MAX_DELETION_KEY_COUNT = 1000
 
 
@@ -44,6 +52,7 @@ class ReplicatedStore(ObjectStore):
         self._location = location
         self._reader = ReplicaReader(self.client, self.membership, location.local_node)
         self._random = Random()
+        self._single_domain_end_time = -math.inf
         self._garage: ObjectStore | None = None
 
     @property
@@ -69,11 +78,15 @@ class ReplicatedStore(ObjectStore):
                 targets,
                 lambda node: self.client.write_copy(node, blob, data, shared),
                 quorum.is_met,
-                WRITE_GRACE_SECONDS,
+                partial(self._get_grace_seconds, quorum, WRITE_GRACE_SECONDS),
             )
         if shortfall := quorum.describe_shortfall(holders):
             reasons = "; ".join(error.reason for error in errors)
             raise ObjectStoreError(blob.key, f"{shortfall} have written a copy: {reasons}")
+        if count_domains(holders) >= quorum.preferred_domain_count:
+            self._single_domain_end_time = -math.inf
+        elif (now := time.monotonic()) > self._single_domain_end_time:
+            self._single_domain_end_time = now + SINGLE_DOMAIN_SECONDS
         return msgspec.structs.replace(blob, disk_ids=tuple(node.disk_id for node in holders))
 
     async def read_blob(
@@ -171,20 +184,37 @@ class ReplicatedStore(ObjectStore):
         factor = self.replication_factor
         nodes = await self.membership.get_nodes(blob.key, STATUS_GRACE_SECONDS)
         candidates = choose_candidates(build_copysets(nodes, factor), self._location.local_node, self._random)
-        targets = await self._compare_copysets(candidates, blob, quorum := get_write_quorum(nodes, factor))
-        if not quorum.is_met(targets):
-            nodes = await self.membership.read_nodes(blob.key)
-            quorum = get_write_quorum(nodes, factor)
+        targets = await self._compare_copysets(candidates, blob, quorum := self._get_quorum(nodes))
+        if not quorum.is_met(targets) or self._awaits_other_domain(quorum, targets):
+            nodes = await self.membership.read_nodes(blob.key) if not quorum.is_met(targets) else nodes
+            quorum = self._get_quorum(nodes)
             targets = await self._compare_copysets(build_copysets(nodes, factor), blob, quorum)
         if shortfall := quorum.describe_shortfall(targets):
-            raise ObjectStoreError(blob.key, f"{shortfall} answer and have free space")
+            names = [*self.membership.list_unregistered_nodes()]
+            names += (node.name for node in nodes if not (node.address or node.is_draining))
+            cause = f", and {', '.join(names)} have not started yet" if names else ""
+            raise ObjectStoreError(blob.key, f"{shortfall} answer and have free space{cause}")
         return targets, quorum
+
+    def _get_quorum(self, nodes: tuple[StorageNode, ...]) -> WriteQuorum:
+        addresses = tuple(self.membership.list_unregistered_nodes().values())
+        return get_write_quorum(nodes, self.replication_factor, addresses)
+
+    def _awaits_other_domain(self, quorum: WriteQuorum, nodes: Collection[StorageNode]) -> bool:
+        is_lacking = count_domains(nodes) < quorum.preferred_domain_count
+        return is_lacking and time.monotonic() > self._single_domain_end_time
+
+    def _get_grace_seconds(
+        self, quorum: WriteQuorum, seconds: float, nodes: Collection[StorageNode]
+    ) -> float:
+        return OTHER_DOMAIN_GRACE_SECONDS if self._awaits_other_domain(quorum, nodes) else seconds
 
     async def _compare_copysets(
         self, copysets: Sequence[Copyset], blob: ObjectBlob, quorum: WriteQuorum
     ) -> Copyset:
         nodes = {node for members in copysets for node in members}
-        statuses, _ = await ask_nodes(nodes, self.client.get_status, quorum.is_met, STATUS_GRACE_SECONDS)
+        get_grace_seconds = partial(self._get_grace_seconds, quorum, STATUS_GRACE_SECONDS)
+        statuses, _ = await ask_nodes(nodes, self.client.get_status, quorum.is_met, get_grace_seconds)
         return (
             choose_targets(copysets, statuses, blob.size, self.replication_factor, self._location.local_node)
             if statuses
