@@ -199,6 +199,7 @@ class Leader:
         )
         self.run, self.get_assurance_warning = wait_forever, None
         self.reader = SimpleNamespace(forget_heads=lambda: None)
+        self.rechecker = SimpleNamespace(record_saved_blocks=lambda: None, get_stall_reason=lambda: None)
         self.state = world.state
         VirtualLoop.current = loop
         with mock.patch.multiple(

@@ -24,7 +24,7 @@ def test_windows_cover_the_due_blocks_that_are_old_enough():
         range(100, 100 + MAX_WINDOW_BLOCKS),
         range(100 + MAX_WINDOW_BLOCKS, last_block + 1),
     ]
-    assert build_schedule().list_windows(due_ranges[-1:], True, 20) == [range(1_005, 1_020)]
+    assert build_schedule().list_windows(due_ranges[-1:], True, 20) == [range(1_005, 1_021)]
 
 
 def test_blocks_that_replace_abandoned_ones_wait_anew():

@@ -5,7 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from chainfill.coordinator.head import rechecker
+from chainfill.coordinator.head import recheck_queries
+from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.coordinator.head.stored_blocks import StoredBlockReader
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import AppendBlocks, BlockId, ProposeDefinition, SetBase
@@ -31,7 +32,13 @@ class Client:
         ]
 
     def get_head_client(self, index):
-        return SimpleNamespace(get_headers=lambda numbers: self.get_headers(numbers, index))
+        async def get_tagged_header(_tag):
+            return (await self.get_headers([2_000], index))[0]
+
+        return SimpleNamespace(
+            get_headers=lambda numbers, **_: self.get_headers(numbers, index),
+            get_tagged_header=get_tagged_header,
+        )
 
     async def fetch_endpoint_logs(self, request, _index):
         return SimpleNamespace(needs_recheck=False, hashes=[header.hash for header in request.headers])
@@ -62,7 +69,8 @@ def test_recheck_sends_no_range_query_to_another_network(state, monkeypatch):
     async def query_range(*_):
         return "logs"
 
-    monkeypatch.setattr(rechecker, "query_range", query_range)
-    checker = rechecker.HeadRechecker(state, None, Client("other", "stored"), None, None, None)
-    results = [asyncio.run(checker._query_endpoint(DEFINITION, BLOCKS, index)) for index in (0, 1)]
-    assert results == [None, "logs"]
+    monkeypatch.setattr(recheck_queries, "query_range", query_range)
+    sources = [HeadSource("other", 0), HeadSource("stored", 1)]
+    queries = recheck_queries.RecheckQueries(state, Client("other", "stored"), sources)
+    assert asyncio.run(queries.query_passed_blocks(DEFINITION, BLOCKS)).logs == {1: "logs"}
+    assert asyncio.run(queries.query_due_blocks(DEFINITION, BLOCKS, deadline=0)).logs == {1: "logs"}

@@ -68,7 +68,12 @@ class World:
         for _ in range(int(seconds)):
             self.now += 1
             statuses = [
-                Mock(limits=EndpointLimits(history_start=start), requests_per_second=1_000, refused_count=0)
+                Mock(
+                    limits=EndpointLimits(history_start=start),
+                    requests_per_second=1_000,
+                    refused_count=0,
+                    head_block=LAST_BLOCK,
+                )
                 for start in self.history_starts
             ]
             planner.observe_load(VerificationLoad(self.has_other_work, True, 1, statuses), self.now)

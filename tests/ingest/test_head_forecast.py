@@ -1,4 +1,7 @@
-"""The forecast of the calls at the head, against those that the simulator has counted in 72 s."""
+"""The forecast of the calls at the head, against those that the simulator has counted in 72 s.
+
+With a subscription, the full header of each block is added to the count.
+"""
 
 from types import SimpleNamespace
 
@@ -15,13 +18,13 @@ from chainfill.ingest.forecast.costs import SECONDS_PER_DAY, _estimate_head_call
         (0.2, 424242, False, 13.07),
         (0.2, 56, False, 12.67),
         (0.25, 42161, False, 11.65),
-        (0.25, 42161, True, 8.81),
+        (0.25, 42161, True, 8.81 + 4),
         (1, 424242, False, 5.03),
         (2, 424242, False, 3.19),
         (2, 8453, False, 3.19),
-        (2, 8453, True, 1.83),
+        (2, 8453, True, 1.83 + 1 / 2),
         (12, 1, False, 0.79),
-        (12, 1, True, 0.99),
+        (12, 1, True, 0.99 + 1 / 12),
     ],
 )
 def test_expected_calls_are_near_the_measured_ones(

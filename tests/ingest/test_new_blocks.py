@@ -1,6 +1,7 @@
 """What a read of new blocks costs, and which level it reaches. The faults are rows of tests/scenarios."""
 
 import time
+from collections import Counter
 from contextlib import asynccontextmanager
 from dataclasses import replace
 
@@ -16,6 +17,7 @@ from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.runtime import offloading
+from chainfill.verification.receipts_root import EMPTY_ROOT
 from tests.harness.head_reader import read_head_blocks
 from tests.rpc.fake_provider import DEFINITION, list_batch_keys, open_client
 from tests.scenarios.chain import (
@@ -30,13 +32,14 @@ from tests.scenarios.chain import (
 from tests.scenarios.faults import (
     INTERNAL_ERROR,
     NO_RECEIPTS,
+    All,
     Alter,
     EditHeaders,
+    EditReceipts,
     Omit,
     Reply,
     Route,
     When,
-    match_all,
     replace_blooms,
 )
 from tests.scenarios.provider import Provider, Timeline
@@ -46,6 +49,17 @@ CHAIN = Chain(400, own=[*range(2, 401, 2)] * 2, other=range(1, 401))
 ETHEREUM = replace(CHAIN, chain_id=1)
 PROVEN = AssuranceLevel.PROVEN
 OTHER_TRANSACTION = {"transactionHash": format_hash(5, 0)}
+
+
+def is_last_block(call):
+    return call.block == 400
+
+
+def is_of_last_block(log, _):
+    return log.block == 400
+
+
+OTHER_RECEIPT_HASH = When(is_last_block, EditReceipts(OTHER_TRANSACTION))
 
 pytestmark = pytest.mark.usefixtures("disable_hedging")
 
@@ -76,22 +90,59 @@ async def test_block_costs_one_query_and_its_receipts_if_its_bloom_matches(chain
     assert provider.call_counts == {"eth_getBlockByNumber": 10, "eth_getBlockReceipts": 5, "eth_getLogs": 10}
 
 
-@pytest.mark.parametrize(
-    ("faults", "has_root", "expected_header_count"),
-    [([], True, 0), ([], False, 1), ([Alter(match_all, OTHER_TRANSACTION, Route.RECEIPTS)], True, 1)],
-)
-async def test_announced_header_is_read_again_unless_its_root_proves_the_block(
-    faults, has_root, expected_header_count
-):
-    async with open_chain(CHAIN, *faults, has_root=has_root) as (provider, read_blocks):
+def announce_header(header, **fields):
+    fields |= {"has_transactions": True, "transaction_count": None, "transaction_checksums": None}
+    return msgspec.structs.replace(header, is_announced=True, **fields)
+
+
+@pytest.mark.parametrize(("number", "has_root"), [(400, True), (400, False), (399, True)])
+async def test_announced_block_costs_only_its_full_header_more(number, has_root):
+    async with open_chain(replace(CHAIN, other=()), has_root=has_root) as (provider, read_blocks):
         await read_blocks(398)
-        expected = await read_blocks(400)
-        header = await provider.client.get_header(400, 0)
-        announced = msgspec.structs.replace(header, transaction_count=None, transaction_checksums=None)
+        header = await provider.client.get_header(number, 0)
         provider.call_counts.clear()
+        expected = await read_head_blocks(provider.client, [header], LOG_FILTER)
+        expected_counts = provider.call_counts + Counter(eth_getBlockByHash=1)
+        provider.call_counts.clear()
+        read = await read_head_blocks(provider.client, [announce_header(header)], LOG_FILTER)
+    assert (read.logs, read.level, provider.call_counts) == (expected.logs, expected.level, expected_counts)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"receipts_root": EMPTY_ROOT, "logs_bloom": None},
+        {"receipts_root": bytes(range(32))},
+        {"logs_bloom": bytes(255) + b"\1"},
+        {"timestamp": 7},
+    ],
+    ids=lambda fields: "+".join(fields),
+)
+async def test_wrong_field_of_an_announcement_changes_no_result(fields):
+    async with open_chain(CHAIN) as (provider, read_blocks):
+        expected = await read_blocks(400)
+        announced = announce_header(await provider.client.get_header(400, 0), **fields)
         read = await read_head_blocks(provider.client, [announced], LOG_FILTER)
-    assert (read.logs, read.level) == (expected.logs, expected.level)
-    assert provider.call_counts["eth_getBlockByHash"] == expected_header_count
+        assert not (await get_profile(provider.client.get_head_client(0))).has_inexact_blooms
+    assert (read.logs, read.level) == (expected.logs, PROVEN)
+    assert read.logs.block_timestamp.tolist() == expected.logs.block_timestamp.tolist()
+
+
+@pytest.mark.parametrize(
+    ("fault", "fields"),
+    [
+        (Reply([], Route.DATA, is_last_block), {"receipts_root": EMPTY_ROOT, "logs_bloom": None}),
+        (All(Alter(is_of_last_block, OTHER_TRANSACTION, Route.DATA), OTHER_RECEIPT_HASH), {}),
+        (All(), {"parent_hash": bytes(range(32))}),
+    ],
+    ids=["empty_root_and_no_logs", "other_transaction_hash", "other_parent"],
+)
+async def test_announcement_proves_nothing_that_the_full_header_refuses(fault, fields):
+    async with open_chain(replace(CHAIN, own=range(2, 401, 2), other=()), fault) as (provider, read_blocks):
+        await read_blocks(398)
+        announced = announce_header(await provider.client.get_header(400, 0), **fields)
+        with pytest.raises(RpcError, match="block 400"):
+            await read_head_blocks(provider.client, [announced], LOG_FILTER)
 
 
 async def test_long_read_is_divided_by_its_transactions_and_runs_in_threads(monkeypatch):

@@ -55,6 +55,7 @@ async def serve_subscription(request, fault=None, target_url=None):
             "hash": "0x" + "11" * 32,
             "parentHash": "0x" + "22" * 32,
             "timestamp": "0x1",
+            "transactions": [],
         }
         if fault == "close":
             break
@@ -105,6 +106,12 @@ async def test_subscription_reconnects_after_a_failure(fault, cause, caplog, mon
     assert SECRET not in "".join(
         item.getMessage() for item in caplog.records if item.name == new_heads.__name__
     )
+
+
+async def test_transaction_list_of_an_announcement_is_ignored():
+    async with RawTestServer(serve_subscription) as server:
+        [header] = await collect_headers(build_endpoint(server.make_url("/")), 1)
+    assert (header.has_transactions, header.transaction_checksums, header.is_announced) == (True, None, True)
 
 
 async def test_endpoint_without_a_websocket_url_announces_nothing():

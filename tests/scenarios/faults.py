@@ -192,6 +192,17 @@ class Lag(Fault):
 
 
 @dataclass
+class Trail(Fault):
+    """Its head is `block_count` blocks below that of the chain, until that has reached `end_block`."""
+
+    block_count: int
+    end_block: int
+
+    def edit_call(self, call):
+        call.head_block -= self.block_count * (call.head_block < self.end_block)
+
+
+@dataclass
 class Redirect(Fault):
     """A request for the header of a number gets that of `get_number(number)`."""
 

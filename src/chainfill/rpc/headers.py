@@ -6,7 +6,7 @@ import re
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from chainfill.rpc.endpoints.permits import Outcome
@@ -48,6 +48,8 @@ class BlockHeader(Struct, frozen=True):
     """None when it is absent, zero or unreadable. Like the bloom, also if it is of earlier blocks."""
     transaction_checksums: bytes | None = None
     """Of the listed hashes, from `compute_checksums`. None when the list is absent or unreadable."""
+    is_announced: bool = False
+    """It is from `newHeads`, whose fields some nodes fill with placeholders. So it is only a hint."""
 
 
 def build_skipped_header(number: int, parent_hash: bytes, timestamp: int) -> BlockHeader:
@@ -90,6 +92,14 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         name = f"0x{block.hex()}" if isinstance(block, bytes) else block
         raise InvalidResponseError(f"the header of block {name} is invalid: {error!r:.100}") from None
+
+
+def parse_announcement(value: Any) -> BlockHeader:
+    """A list of transactions is ignored, since it may always be empty. Raises `InvalidResponseError`."""
+    header = parse_header(value, "announced by newHeads")
+    return structs.replace(
+        header, has_transactions=True, transaction_count=None, transaction_checksums=None, is_announced=True
+    )
 
 
 def _parse_parent_hash(value: Any, number: int) -> bytes:

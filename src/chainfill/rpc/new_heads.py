@@ -13,7 +13,7 @@ from msgspec import UNSET
 from chainfill.model.config.model import Endpoint
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH
-from chainfill.rpc.headers import BlockHeader, parse_header
+from chainfill.rpc.headers import BlockHeader, parse_announcement
 from chainfill.rpc.parser.values import parse_quantity
 from chainfill.rpc.request_context import redact_secrets
 from chainfill.rpc.transport.proxy import get_proxy_url
@@ -45,7 +45,7 @@ class _Message(msgspec.Struct):
 async def subscribe_to_headers(endpoint: Endpoint, chain_id: int) -> AsyncIterator[BlockHeader]:
     """Yield the announced headers, and reconnect after any failure. Ends only without a `websocket_url`.
 
-    Announcements can be lost, repeated or of another backend, and they usually list no transactions.
+    Announcements can be lost, repeated or of another backend, and any of their fields can be wrong.
     """
     if (url := endpoint.websocket_url) is UNSET:
         return
@@ -109,7 +109,7 @@ async def _receive_header(socket: aiohttp.ClientWebSocketResponse, subscription:
     while True:
         notification = (await _receive_message(socket)).params
         if notification is not None and notification.subscription == subscription:
-            return parse_header(notification.result, "announced by newHeads")
+            return parse_announcement(notification.result)
 
 
 async def _receive_message(socket: aiohttp.ClientWebSocketResponse) -> _Message:

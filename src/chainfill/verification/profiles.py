@@ -62,6 +62,8 @@ def extend_profile(
     profile: ChainProfile, chain_id: int, header: BlockHeader, receipts: Receipts, verdict: Verdict
 ) -> ChainProfile:
     """Add what a block shows, given its `verdict` under `profile`. Damaged receipts show nothing."""
+    if header.is_announced:
+        return profile
     if isinstance(verdict, Consistent) and verdict.is_bloom_confirmed:
         profile = replace(profile, has_exact_blooms=True)
     if not isinstance(verdict, Proven):

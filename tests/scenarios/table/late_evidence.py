@@ -8,20 +8,39 @@ from tests.scenarios.faults import (
     NO_RECEIPTS,
     Alter,
     Delay,
+    Lag,
     Omit,
     Reply,
     Route,
     Since,
     Stage,
+    Trail,
     When,
 )
-from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, Endpoint
+from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint
 from tests.scenarios.table.common import LATE_BLOCK, until_block
 from tests.scenarios.table.head import ALTERED_NEW_LOGS, FAST_CHAIN, LONG_CHAIN, OWN_CHAIN, follow
 
 
 def trail_by(block_count, route, end_block=318):
     return Reply(None, route, lambda call: call.head_block - block_count < call.block < end_block)
+
+
+def fail_between(first_block, end_block, route):
+    return Reply(INTERNAL_ERROR, route, lambda call: first_block <= call.head_block < end_block)
+
+
+def fail_after_range_query(number, end_block):
+    """It answers one range query of block `number`, and then nothing until `end_block`."""
+    query_times = []
+
+    def has_failed(call):
+        has_answered = bool(query_times)
+        if call.route == Route.RANGE and number in call.blocks:
+            query_times.append(call.seconds)
+        return has_answered and call.head_block < end_block
+
+    return When(has_failed, Reply(INTERNAL_ERROR, Route.BLOCKS))
 
 
 def is_late_log(log, _):
@@ -41,7 +60,44 @@ LATE_RECEIPTS = {
     "behind_headers_that_are_6_seconds_late": [trail_by(3, Route.BLOCKS)],
 }
 
+SECOND_READ = {"variants": WITHOUT_ROOT, "chain_options": {"required_assurance": "rechecked"}}
+
 ROWS = [
+    *(
+        follow(
+            f"new_log_is_omitted_beside_an_honest_endpoint_that_{name}",
+            EXACT,
+            [Omit(is_late_log, Route.DATA)],
+            replace(LONG_CHAIN, last_block=340),
+            other_endpoints=[Endpoint(Since(Stage.HEAD, fault))],
+            **SECOND_READ,
+        )
+        for name, fault in (
+            ("trails_by_1_block", Trail(1, 340)),
+            ("trails_by_10_blocks", Trail(10, 340)),
+            ("fails_once_it_has_shown_the_log", fail_after_range_query(325, 338)),
+            ("answers_in_4_seconds", Delay(4, Route.BLOCKS)),
+            ("fails_queries_for_12_seconds", fail_between(325, 331, Route.DATA)),
+        )
+    ),
+    *(
+        follow(
+            f"second_read_goes_on_beside_an_endpoint_that_{name}",
+            EXACT,
+            [],
+            LONG_CHAIN,
+            other_endpoints=[Endpoint(Since(Stage.HEAD, fault))],
+            max_lag_blocks=max_lag_blocks,
+            **SECOND_READ,
+        )
+        for name, fault, max_lag_blocks in (
+            ("fails", Reply(INTERNAL_ERROR, Route.BLOCKS), 3),
+            ("hangs", Delay(1_000, Route.BLOCKS), 6),
+            ("has_stopped", Lag(305), 18),
+            ("fails_all_queries", Reply(INTERNAL_ERROR, Route.LOGS), 18),
+            ("hangs_in_all_queries", Delay(1_000, Route.LOGS), 24),
+        )
+    ),
     *(
         follow(
             f"logs_are_altered_and_the_receipts_of_the_{order}_endpoint_are_{name}",

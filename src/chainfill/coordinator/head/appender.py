@@ -186,6 +186,7 @@ class BlockAppender:
             self._discard_reads(definition.version, 0)
             return False
         follower.record_append(last_block + 1 - first_block)
+        self._indexer.rechecker.record_saved_blocks()
         return True
 
     async def _reject_reads(self, definition: ChainDefinition, error: BaseException) -> None:

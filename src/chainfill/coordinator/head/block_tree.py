@@ -22,6 +22,10 @@ def get_block_id(header: BlockHeader) -> BlockId:
     return BlockId(header.number, header.hash)
 
 
+def get_parent_id(header: BlockHeader) -> BlockId:
+    return BlockId(header.number - 1, header.parent_hash)
+
+
 class Branch(NamedTuple):
     """A head's relation to the stored blocks."""
 
@@ -66,18 +70,25 @@ class BlockTree:
     def __init__(self) -> None:
         self.has_broken_links = False
         self._parents: dict[BlockId, BlockId] = {}
+        self._replaced_parents: dict[BlockId, BlockId] = {}
+        """They take precedence over the parent hash of a header."""
         self._headers: dict[int, dict[bytes, BlockHeader]] = {}
         self._shortcuts: dict[BlockId, BlockId] = {}
         self._fork_marks: dict[BlockId, tuple[BlockId, bool]] = {}
 
     def add_headers(self, headers: Iterable[BlockHeader | None]) -> None:
+        """A header replaces an earlier version of itself, with its link. An announced one replaces none."""
         for header in filter(None, headers):
-            self._headers.setdefault(header.number, {})[header.hash] = header
-            self.add_link(header)
+            block = get_block_id(header)
+            if not header.is_announced:
+                self._parents[block] = self._replaced_parents.get(block) or get_parent_id(header)
+            if not (header.is_announced and self.get_header(block)):
+                self._headers.setdefault(header.number, {})[header.hash] = header
+                self.add_link(header)
 
     def add_link(self, header: BlockHeader) -> None:
         """For a header that lacks the fields which verify its logs."""
-        self._parents.setdefault(get_block_id(header), BlockId(header.number - 1, header.parent_hash))
+        self._parents.setdefault(get_block_id(header), get_parent_id(header))
 
     def discard_link(self, header: BlockHeader) -> None:
         if parent := self._parents.pop(get_block_id(header), None):
@@ -85,7 +96,8 @@ class BlockTree:
         self._shortcuts.pop(get_block_id(header), None)
 
     def replace_parent(self, block: BlockId, parent: BlockId) -> None:
-        self._parents[block], self.has_broken_links = parent, True
+        self._parents[block] = self._replaced_parents[block] = parent
+        self.has_broken_links = True
 
     def add_shortcut(self, block: BlockId, ancestor: BlockId) -> None:
         self._shortcuts[block] = ancestor
@@ -119,7 +131,13 @@ class BlockTree:
             for block_hash in self._headers.pop(number):
                 if block_hash == stored.get_hash(number):
                     self._parents.pop(BlockId(number, block_hash), None)
-        for entries in self._parents, self._headers, self._shortcuts, self._fork_marks:
+        for entries in (
+            self._parents,
+            self._replaced_parents,
+            self._headers,
+            self._shortcuts,
+            self._fork_marks,
+        ):
             for key in list(entries)[: -MAX_LINK_COUNT // 2] if len(entries) > MAX_LINK_COUNT else ():
                 del entries[key]  # type: ignore[arg-type]
 

@@ -93,11 +93,11 @@ class HeadDriver:
             state, client, permits, lambda: committer.commit(lambda: [DiscardFetches()]), self._has_spare_rate
         )
         self.record_verifier = RecordVerifier(state, client, guard)
-        self.indexer = BlockIndexer(replica, committer, client, children, blobs)
-        self.get_assurance_warning = self.indexer.get_assurance_warning
         follower = self._follower = HeadFollower(
             state, [item.label for item in chain.endpoints], time.monotonic()
         )
+        self.indexer = BlockIndexer(replica, committer, client, children, blobs, follower.sources)
+        self.get_assurance_warning = self.indexer.get_assurance_warning
         self._readers = [
             EndpointReader(state, client, item, follower.sources, blobs, children)
             for item in follower.sources
@@ -160,6 +160,9 @@ class HeadDriver:
         return bool(choice.reason) or any(head is head.source.last_head for head, _ in choice.forks)
 
     def get_stall_reason(self) -> str | None:
+        return self._describe_follower_stall() or self.indexer.rechecker.get_stall_reason()
+
+    def _describe_follower_stall(self) -> str | None:
         follower, now, tip = self._follower, time.monotonic(), self._state.tip
         is_urgent = follower.is_following or tip is None or follower.choice.reason is not None
         is_urgent = is_urgent or all(poller.schedule.has_failed for poller in self._pollers)

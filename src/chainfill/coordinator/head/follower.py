@@ -95,10 +95,8 @@ class HeadFollower:
             # A chain that has reached its `end_block` appends nothing, which would discard old links.
             if len(source.heads) >= MAX_IDLE_HEAD_COUNT and header.hash not in source.heads:
                 self.tree.discard_link(source.heads.pop(next(iter(source.heads))).header)
-        elif not (source.is_subscription and self.tree.get_header(get_block_id(header))):
-            self.tree.add_headers(
-                [header]
-            )  # A polled header lists the transactions, unlike an announced one.
+        else:
+            self.tree.add_headers([header])
         self.has_changed = True
         return source.record_head(header, request_time, now, self._is_ancestor)
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.head.inline_budget import InlineBudget
 from chainfill.coordinator.head.rechecker import HeadRechecker
+from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.coordinator.head.stored_blocks import StoredBlockReader, build_request
 from chainfill.coordinator.scheduling.gaps import Gap
 from chainfill.ingest.head.reader import HeadLogs, HeadReader
@@ -73,6 +74,7 @@ class BlockIndexer:
         client: ChainClient,
         children: ChildIndex,
         blobs: BlobStore,
+        sources: Sequence[HeadSource],
     ) -> None:
         self._replica = replica
         self._state = replica.state
@@ -80,15 +82,15 @@ class BlockIndexer:
         self._blobs = blobs
         self.reader = HeadReader(client)
         self.stored_blocks = StoredBlockReader(self._state, client, self.reader)
-        self._rechecker = HeadRechecker(
-            self._state, committer, client, blobs, children, self.stored_blocks.fetch_logs
+        self.rechecker = HeadRechecker(
+            self._state, committer, client, blobs, children, self.stored_blocks.fetch_logs, sources
         )
         self._inline_budget = InlineBudget()
         self._unproven_reason: str | None = None
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._rechecker.run())
+            group.create_task(self.rechecker.run())
             while True:  # Children are loaded during the backfill, so that the first head block doesn't wait.
                 await asyncio.sleep(1)
                 with contextlib.suppress(ObjectStoreError):
@@ -96,8 +98,10 @@ class BlockIndexer:
 
     def get_assurance_warning(self) -> str | None:
         """Explain why the newest blocks were served without a proof, if they were."""
-        reason = self._unproven_reason
-        return reason and f"new blocks are saved at the level `fetched`, and rechecked soon: {reason}"
+        if (reason := self._unproven_reason) is None:
+            return None
+        warning = f"new blocks are saved at the level `fetched`, and rechecked soon: {reason}"
+        return "; ".join(filter(None, (warning, self.rechecker.get_warning())))
 
     async def fetch_logs(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
@@ -127,12 +131,12 @@ class BlockIndexer:
             raise RpcError(f"the object store failed: {error}") from error
         self._inline_budget.record_bytes(sum(map(count_blob_bytes, records)), time.monotonic())
         for number in (number for read in logs.reads for number in read.defective_blocks):
-            self._rechecker.schedule.watch_blocks(range(number, number + 1), True, time.monotonic())
+            self.rechecker.schedule.watch_blocks(range(number, number + 1), True, time.monotonic())
         blocks, needs_sample = (
             range(gap.first_block, gap.last_block + 1),
             any(read.needs_sample for read in logs.reads),
         )
-        self._rechecker.schedule.sample_blocks(blocks, len(logs.logs), needs_sample, time.monotonic())
+        self.rechecker.schedule.sample_blocks(blocks, len(logs.logs), needs_sample, time.monotonic())
         self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
         level = min(read.level for read in logs.reads)
         operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]

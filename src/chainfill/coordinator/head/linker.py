@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from itertools import filterfalse, pairwise
 
 from chainfill.coordinator.head.block_search import (
+    ChangedBlockError,
     UnavailableBlockError,
     fetch_block_hash,
     find_ancestor,
@@ -226,11 +227,21 @@ class Linker:
     async def fetch_block_headers(self, read: Read) -> list[BlockHeader]:
         """Return the headers of the blocks, although a backend may answer for another branch."""
         reader = self._readers[read.endpoint_index]
-        headers = {block: None if read.is_takeover else self._tree.get_header(block) for block in read.blocks}
+        headers = {block: None if read.is_retry else self._tree.get_header(block) for block in read.blocks}
         for _ in range(MAX_RELINK_ROUNDS):
             if not (numbers := [block.number for block, header in headers.items() if header is None]):
                 return list(filter(None, headers.values()))
             if not (found := list(filter(None, await reader.fetch_headers(numbers)))):
                 break
-            headers |= {block: header for header in found if (block := get_block_id(header)) in headers}
+            fetched = {block: header for header in found if (block := get_block_id(header)) in headers}
+            self._replace_headers(fetched)
+            headers |= fetched
         raise UnavailableBlockError(numbers[0])
+
+    def _replace_headers(self, headers: dict[BlockId, BlockHeader]) -> None:
+        """Raises `ChangedBlockError` if that corrects a link, by which the blocks were chosen."""
+        parents = {block: parent for block in headers if (parent := self._tree.get_parent(block))}
+        self._tree.add_headers(headers[block] for block in parents)
+        for block, parent in parents.items():
+            if self._tree.get_parent(block) != parent:
+                raise ChangedBlockError(block.number)

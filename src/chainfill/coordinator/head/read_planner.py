@@ -25,8 +25,8 @@ MAX_BACKOFF_SECONDS = 60.0
 class Read(NamedTuple):
     blocks: list[BlockId]
     endpoint_index: int
-    is_takeover: bool = False
-    """Another endpoint fails. The headers are requested again, since they may all have come from that one."""
+    is_retry: bool = False
+    """A read has failed lately. The headers are requested again, since they may have caused that."""
 
 
 class ReadPlanner:
@@ -62,12 +62,8 @@ class ReadPlanner:
         if not numbers or unsaved_count + len(numbers) > WINDOW_READ_COUNT * self.block_count:
             return None
         blocks = [BlockId(number, follower.get_hash(number) or b"") for number in numbers]
-        is_takeover = any(
-            now - item[1] < MAX_BACKOFF_SECONDS
-            for key, item in self._failures.items()
-            if key != endpoint_index
-        )
-        return Read(blocks, endpoint_index, is_takeover)
+        is_retry = any(now - time < MAX_BACKOFF_SECONDS for _, time in self._failures.values())
+        return Read(blocks, endpoint_index, is_retry)
 
     def record_success(self, read: Read, log_count: int, seconds: float) -> None:
         """`seconds` is the part of the duration that fewer blocks would shorten."""

@@ -1,23 +1,26 @@
 """When the blocks that the follower has saved without a proof are read again. No I/O and no clock.
 
-The commit log names the due blocks, so a new leader continues. It waits `DELAY_SECONDS` for all of them.
+The commit log names the due blocks, so a new leader continues. Where the watermark waits for them, they are
+read at once, and once more after `DELAY_SECONDS`. Otherwise they are read only then.
 """
 
 from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from chainfill.metastore.manifest import BlockId
+
 DELAY_SECONDS = 10.0
 """A node that was still indexing a block when it was saved gets this long to finish."""
-URGENT_DELAY_SECONDS = 1.0
-"""While the watermark waits for the recheck. The blocks are read once more after `DELAY_SECONDS`."""
+MAX_WAIT_SECONDS = 30.0
+"""For how long a block waits for an endpoint that answers, but not for that block."""
 MAX_INTERVAL_SECONDS = 3_600.0
 MAX_WINDOW_BLOCKS = 512
 MAX_WATCHED_COUNT = 1_000
 SAMPLE_SECONDS = 15.0
 MAX_SAMPLE_LOG_COUNT = 2_000
 MAX_MARK_COUNT = 2
-"""The workers read every endpoint, and may find the stored rows of a marked block right."""
+"""A worker leaves a marked block unchanged only with a proof, or once every endpoint has answered."""
 
 
 @dataclass
@@ -34,7 +37,7 @@ class RecheckSchedule:
         """The last saved block at each of the recent times."""
         self._watched: dict[range, WatchedBlocks] = {}
         """Blocks that are read again whether or not they are due, oldest first."""
-        self._mark_counts: Counter[int] = Counter()
+        self._mark_counts: Counter[BlockId] = Counter()
         self._sample: WatchedBlocks | None = None
         self._sample_log_count = 0
 
@@ -43,13 +46,20 @@ class RecheckSchedule:
         if self._saved_blocks and number < self._saved_blocks[-1][1]:
             self._saved_blocks = deque((time, min(block, number)) for time, block in self._saved_blocks)
         self._saved_blocks.append((now, number))
-        while len(self._saved_blocks) > 1 and self._saved_blocks[1][0] <= now - DELAY_SECONDS:
+        while len(self._saved_blocks) > 1 and self._saved_blocks[1][0] <= now - MAX_WAIT_SECONDS:
             self._saved_blocks.popleft()
+
+    def find_saved_block(self, max_time: float) -> int:
+        """Return the last block that was saved by `max_time`, or -1."""
+        return max((block for time, block in self._saved_blocks if time <= max_time), default=-1)
+
+    def get_deadline(self, number: int, now: float) -> float:
+        """Return until when the block waits for an endpoint."""
+        return next((time for time, block in self._saved_blocks if block >= number), now) + MAX_WAIT_SECONDS
 
     def list_windows(self, due_ranges: Iterable[tuple[int, int]], is_urgent: bool, now: float) -> list[range]:
         """Return ranges that cover those of `due_ranges` which are old enough."""
-        saved_time = now - (URGENT_DELAY_SECONDS if is_urgent else DELAY_SECONDS)
-        last_block = max((block for time, block in self._saved_blocks if time <= saved_time), default=-1)
+        last_block = self.find_saved_block(now if is_urgent else now - DELAY_SECONDS)
         windows: list[range] = []
         for first, last in due_ranges:
             blocks = range(first, min(last, last_block) + 1)
@@ -61,12 +71,13 @@ class RecheckSchedule:
                 )
         return windows
 
-    def take_mark(self, number: int) -> bool:
-        """Return whether the block may be marked as wrong once more."""
-        self._mark_counts[number] += 1
+    def is_settled(self, block: BlockId) -> bool:
+        return self._mark_counts[block] >= MAX_MARK_COUNT
+
+    def record_mark(self, block: BlockId) -> None:
+        self._mark_counts[block] += 1
         if len(self._mark_counts) > MAX_WATCHED_COUNT:
             del self._mark_counts[next(iter(self._mark_counts))]
-        return self._mark_counts[number] <= MAX_MARK_COUNT
 
     def watch_blocks(self, blocks: range, needs_receipts: bool, now: float) -> None:
         self._watched.setdefault(
@@ -90,10 +101,24 @@ class RecheckSchedule:
         if self._sample is not None and self._sample.due_time <= now:
             self.watch_blocks(self._sample.blocks, False, now - DELAY_SECONDS)
             self._sample = None
-        return [item for item in self._watched.values() if item.due_time <= now]
+        items: list[WatchedBlocks] = []
+        for item in [item for item in self._watched.values() if item.due_time <= now]:
+            if items and _can_share_query(items[-1], item):
+                del self._watched[item.blocks], self._watched[items[-1].blocks]
+                items[-1].blocks = range(items[-1].blocks.start, item.blocks.stop)
+                self._watched[items[-1].blocks] = items[-1]
+            else:
+                items.append(item)
+        return items
 
     def finish_watch(self, item: WatchedBlocks, is_complete: bool, now: float) -> None:
         item.interval = min(2 * item.interval, MAX_INTERVAL_SECONDS)
         item.due_time = now + item.interval
         if is_complete:
             self._watched.pop(item.blocks, None)
+
+
+def _can_share_query(first: WatchedBlocks, second: WatchedBlocks) -> bool:
+    is_adjacent = first.blocks.stop == second.blocks.start
+    is_short = second.blocks.stop - first.blocks.start <= MAX_WINDOW_BLOCKS
+    return is_adjacent and is_short and not (first.needs_receipts or second.needs_receipts)

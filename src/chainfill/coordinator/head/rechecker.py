@@ -2,36 +2,35 @@
 
 Every endpoint gets one range query for many blocks. Only a block whose stored rows differ from a response is
 read from its receipts, and marked as wrong unless that refutes the difference. The workers then settle it.
+`recheck_queries` says for which endpoints a block waits.
 """
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import groupby
+from itertools import filterfalse, groupby, product
 
 import numpy as np
 
 from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.head.recheck_queries import RecheckQueries
 from chainfill.coordinator.head.recheck_schedule import RecheckSchedule
-from chainfill.coordinator.head.stored_blocks import fetch_stored_headers
+from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.ingest.blocks.system_logs import check_system_logs
-from chainfill.ingest.head.plain_queries import query_range
 from chainfill.ingest.head.reader import HeadLogs
 from chainfill.metastore.assurance import WRONG_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
-from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind, SetAssurance
+from chainfill.metastore.manifest import BlockId, MarkWrongBlocks, RecordKind, SetAssurance
 from chainfill.metastore.operations import Assure
 from chainfill.model.assurance import AssuranceLevel
-from chainfill.model.config.model import ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
-from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.log_filter import build_head_filter
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
@@ -43,9 +42,9 @@ logger = logging.getLogger(__name__)
 TICK_SECONDS = 0.25
 ROUND_SECONDS = 5.0
 """Between two rounds, unless the watermark waits for them."""
-QUERY_TIMEOUT = 30.0
-OTHER_ENDPOINT_SECONDS = 2.0
-"""Once an endpoint has answered, the others get this long."""
+MAX_RETRY_SECONDS = 2.0
+STALL_SECONDS = 5.0
+"""A block that has waited this long for its second read is a stall."""
 MAX_BLOCKS_PER_READ = 32
 MAX_RECHECKED_ROWS = 30_000
 """The stored rows and each endpoint's response are in memory together."""
@@ -64,6 +63,10 @@ class _Recheck:
     wrong_blocks: set[int] = field(default_factory=set)
     is_proven: bool = True
     has_defect: bool = False
+    lacks_endpoint: bool = False
+    """An awaited endpoint has not answered, so no block passes."""
+    cause: str | None = None
+    """Why some blocks have not passed."""
 
 
 class HeadRechecker:
@@ -75,6 +78,7 @@ class HeadRechecker:
         blobs: BlobStore,
         children: ChildIndex,
         fetch_stored_logs: FetchStoredLogs,
+        sources: Sequence[HeadSource],
     ) -> None:
         self.schedule = RecheckSchedule()
         self._state = state
@@ -83,65 +87,121 @@ class HeadRechecker:
         self._blobs = blobs
         self._children = children
         self._fetch_stored_logs = fetch_stored_logs
+        self._queries = RecheckQueries(state, client, sources)
+        self._has_new_blocks = asyncio.Event()
+        self._epoch = state.branch_epoch
+        self._first_due_block, self._progress_time = MAX_BLOCK, time.monotonic()
+        self._cause: str | None = None
+        """Why that block did not pass in the last round."""
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._track_saved_blocks())
+            group.create_task(self._recheck_due_blocks())
+            group.create_task(self._recheck_watched_blocks())
             while True:
-                levels = [definition.required_level for definition in self._state.definitions]
-                is_urgent = max(levels, default=AssuranceLevel.FETCHED) > AssuranceLevel.FETCHED
-                has_succeeded = await self._run_round(is_urgent)
-                await asyncio.sleep(TICK_SECONDS if is_urgent and has_succeeded else ROUND_SECONDS)
+                self.record_saved_blocks()
+                await asyncio.sleep(TICK_SECONDS)
 
-    async def _track_saved_blocks(self) -> None:
-        epoch = self._state.branch_epoch
-        while True:
-            state, now = self._state, time.monotonic()
-            if (ancestor := state.get_ancestor(epoch)) is not None:
-                self.schedule.record_saved_block(ancestor, now)
-            epoch = state.branch_epoch
-            ranges = [blocks for item in state.definitions for blocks in state.list_due_head_ranges(item)]
-            if ranges:
-                self.schedule.record_saved_block(max(last for _, last in ranges), now)
-            await asyncio.sleep(TICK_SECONDS)
+    def record_saved_blocks(self) -> None:
+        state, now = self._state, time.monotonic()
+        if (ancestor := state.get_ancestor(self._epoch)) is not None:
+            self.schedule.record_saved_block(ancestor, now)
+        self._epoch = state.branch_epoch
+        ranges = [blocks for item in state.definitions for blocks in state.list_due_head_ranges(item)]
+        if (first_block := min((first for first, _ in ranges), default=MAX_BLOCK)) != self._first_due_block:
+            self._first_due_block, self._progress_time = first_block, now
+        if ranges:
+            self.schedule.record_saved_block(max(last for _, last in ranges), now)
+            self._has_new_blocks.set()
 
-    async def _run_round(self, is_urgent: bool) -> bool:
-        """Return whether all blocks have passed."""
-        state, schedule, has_succeeded = self._state, self.schedule, True
+    def get_stall_reason(self) -> str | None:
+        state, number = self._state, self._first_due_block
+        if state.definition is None or time.monotonic() - self._progress_time < STALL_SECONDS:
+            return None
+        is_blocking = state.get_watermark(state.definition) == number - 1
+        is_marked = state.assurance.has_wrong_block(number, number)
+        return self._describe_wait() if is_blocking and not is_marked else None
+
+    def get_warning(self) -> str | None:
+        if indexes := self._queries.overdue_indexes:
+            labels = self._format_labels(indexes)
+            return f"their second read does not wait for {labels}, which has not served them in time"
+        return self._describe_wait()
+
+    def _describe_wait(self) -> str | None:
+        number, saved_time = self._first_due_block, time.monotonic() - STALL_SECONDS
+        if self._cause is None or number > self.schedule.find_saved_block(saved_time):
+            return None
+        return f"block {number} has no proof, and waits for its second read: {self._cause}"
+
+    def _format_labels(self, indexes: Iterable[int]) -> str:
+        return " and ".join(self._client.chain.endpoints[index].label for index in sorted(indexes))
+
+    async def _recheck_due_blocks(self) -> None:
+        while await self._has_new_blocks.wait():
+            self._has_new_blocks.clear()
+            if (first_block := self._first_due_block) == MAX_BLOCK:
+                continue
+            is_urgent = any(item.required_level > AssuranceLevel.FETCHED for item in self._state.definitions)
+            self._cause = await self._run_round(is_urgent)
+            self.record_saved_blocks()
+            if not is_urgent:
+                await asyncio.sleep(ROUND_SECONDS)
+            elif self._cause or self._first_due_block == first_block:
+                waited_seconds = time.monotonic() - self._progress_time
+                await asyncio.sleep(min(max(TICK_SECONDS, waited_seconds / 8), MAX_RETRY_SECONDS))
+
+    async def _run_round(self, is_urgent: bool) -> str | None:
+        """Return why the first block that has not passed has not."""
+        state, schedule, cause = self._state, self.schedule, None
         for definition in state.definitions:
+            needs_proof = definition.required_level is AssuranceLevel.PROVEN
             due_ranges = state.list_due_head_ranges(definition)
-            for blocks in schedule.list_windows(due_ranges, is_urgent, time.monotonic()):
-                needs_proof = definition.required_level is AssuranceLevel.PROVEN
-                has_succeeded &= await self._recheck_blocks(definition, blocks, needs_proof)
-                if is_urgent and not needs_proof:
-                    schedule.watch_blocks(blocks, False, time.monotonic())
-        for item in schedule.list_watched_blocks(time.monotonic()):
-            is_complete = True
-            for definition in state.definitions:
-                is_complete &= await self._recheck_blocks(definition, item.blocks, item.needs_receipts)
-            schedule.finish_watch(item, is_complete, time.monotonic())
-        return has_succeeded
+            for window in schedule.list_windows(due_ranges, is_urgent, time.monotonic()):
+                for blocks in self._split_window(window):
+                    recheck = await self._recheck_blocks(definition, blocks, needs_proof, is_due=True)
+                    cause = cause or recheck.cause
+                    for first, last in recheck.passed if is_urgent and not needs_proof else ():
+                        schedule.watch_blocks(range(first, last + 1), False, time.monotonic())
+        return cause
 
-    async def _recheck_blocks(self, definition: ChainDefinition, blocks: range, needs_receipts: bool) -> bool:
-        """Raise the level of those that pass. Return whether all have, with complete receipts if needed."""
-        state = self._state
-        blocks = range(blocks.start, min(blocks.stop, state.blocks[-1].number + 1))
-        if not blocks:
-            return True
+    async def _recheck_watched_blocks(self) -> None:
+        while True:
+            await asyncio.sleep(ROUND_SECONDS)
+            for item in self.schedule.list_watched_blocks(time.monotonic()):
+                is_complete = True
+                for definition, blocks in product(self._state.definitions, self._split_window(item.blocks)):
+                    recheck = await self._recheck_blocks(
+                        definition, blocks, item.needs_receipts, is_due=False
+                    )
+                    is_complete &= not (recheck.has_defect or recheck.passed.list_gaps(blocks[0], blocks[-1]))
+                self.schedule.finish_watch(item, is_complete, time.monotonic())
+
+    def _split_window(self, blocks: range) -> list[range]:
+        """Return the stored ones of `blocks`, in parts of about `MAX_RECHECKED_ROWS` rows at most."""
+        blocks = range(blocks.start, min(blocks.stop, self._state.blocks[-1].number + 1))
         if len(blocks) > 1 and self._estimate_row_count(blocks) > MAX_RECHECKED_ROWS:
-            halves = blocks[: len(blocks) // 2], blocks[len(blocks) // 2 :]
-            return all([await self._recheck_blocks(definition, half, needs_receipts) for half in halves])
+            middle = len(blocks) // 2
+            return self._split_window(blocks[:middle]) + self._split_window(blocks[middle:])
+        return [blocks] if blocks else []
+
+    async def _recheck_blocks(
+        self, definition: ChainDefinition, blocks: range, needs_receipts: bool, is_due: bool = False
+    ) -> _Recheck:
+        """Raise the level of those that pass, and mark the wrong ones."""
+        state = self._state
         recheck = _Recheck(definition, blocks, state.sequence)
         try:
             await self._children.synchronize(state.build_child_snapshot(definition))
             if self._children.coverage.get_frontier(definition, -1) >= blocks[-1]:
                 await self._read_suspects(
-                    recheck, blocks if needs_receipts else await self._find_suspects(recheck)
+                    recheck, blocks if needs_receipts else await self._find_suspects(recheck, is_due)
                 )
         except _FAILURES as error:
+            recheck.cause = str(error)
             logger.debug("The recheck of blocks %d to %d has failed: %s", blocks[0], blocks[-1], error)
         await self._commit_result(recheck)
-        return not (recheck.has_defect or recheck.passed.list_gaps(blocks[0], blocks[-1]))
+        return recheck
 
     def _estimate_row_count(self, blocks: range) -> float:
         return sum(
@@ -159,23 +219,28 @@ class HeadRechecker:
             recheck.has_defect |= bool(fetched.defective_blocks)
             lacking, extra = await self._compare_rows(recheck.definition, run, fetched.logs)
             recheck.passed.add(run[0], run[-1])
-            recheck.wrong_blocks -= set(run)
+            # Without a proof, the read may have left out the endpoint that has shown the difference.
+            if fetched.level is AssuranceLevel.PROVEN or len(self._client.chain.endpoints) == 1:
+                recheck.wrong_blocks -= set(run)
             # Without a proof, a shown log beats an omission.
             recheck.wrong_blocks.update(extra, () if fetched.needs_recheck else lacking)
 
-    async def _find_suspects(self, recheck: _Recheck) -> Iterable[int]:
+    async def _find_suspects(self, recheck: _Recheck, is_due: bool) -> Iterable[int]:
         """Return the blocks for which an endpoint's range query differs from the stored rows."""
         definition, blocks, recheck.is_proven = recheck.definition, recheck.blocks, False
-        indexes = range(len(self._client.chain.endpoints))
-        tasks = [asyncio.create_task(self._query_endpoint(definition, blocks, index)) for index in indexes]
-        try:
-            for task in asyncio.as_completed(tasks):
-                if await task is not None:
-                    break
-            await asyncio.wait(tasks, timeout=OTHER_ENDPOINT_SECONDS)
-        finally:
-            results = {index: task.result() for index, task in enumerate(tasks) if not task.cancel()}
-        if not (responses := {index: logs for index, logs in results.items() if logs is not None}):
+        if is_due:
+            deadline = self.schedule.get_deadline(blocks[0], time.monotonic())
+            query = self._queries.query_due_blocks(definition, blocks, deadline)
+        else:
+            query = self._queries.query_passed_blocks(definition, blocks)
+        blocks, responses, missing_indexes = await query
+        if missing_indexes:
+            recheck.lacks_endpoint = True
+            labels = self._format_labels(missing_indexes)
+            recheck.cause = f"{labels} has not served it yet. If that recurs, remove it from rpc_urls"
+        elif not blocks:
+            recheck.cause = "no endpoint serves its header. If that lasts, add another endpoint to rpc_urls"
+        if not responses:
             return blocks
         suspects: set[int] = set()
         for index, logs in responses.items():
@@ -195,17 +260,6 @@ class HeadRechecker:
         for number in suspects:
             recheck.passed.remove(number, number)
         return sorted(suspects)
-
-    async def _query_endpoint(
-        self, definition: ChainDefinition, blocks: range, endpoint_index: int
-    ) -> LogBatch | None:
-        """Return None unless the endpoint has the stored branch through `blocks`, and answers."""
-        client = self._client.get_head_client(endpoint_index)
-        with contextlib.suppress(RpcError, TimeoutError), InvalidLogScope(definition.sources, {}).activate():
-            async with asyncio.timeout(QUERY_TIMEOUT):
-                if await fetch_stored_headers(self._state, client.get_headers, blocks[-1:]):
-                    return await query_range(client, blocks, build_head_filter(definition.sources))
-        return None
 
     async def _compare_rows(
         self, definition: ChainDefinition, blocks: range, logs: LogBatch
@@ -229,14 +283,20 @@ class HeadRechecker:
         state, blocks, sequence = self._state, recheck.blocks, recheck.sequence
         fingerprints = tuple(source.fingerprint for source in recheck.definition.sources)
         marked = state.assurance.collect_blocks(WRONG_MARK, recheck.definition.sources)
-        unmarked = (number for number in sorted(recheck.wrong_blocks) if marked.list_gaps(number, number))
-        if wrong := tuple(filter(self.schedule.take_mark, unmarked)):
+        wrong = [
+            BlockId(number, state.get_block_hash(number) or b"") for number in sorted(recheck.wrong_blocks)
+        ]
+        wrong = list(filterfalse(self.schedule.is_settled, wrong))
+        if unmarked := [block for block in wrong if marked.list_gaps(block.number, block.number)]:
             has_changed = partial(state.assurance.has_changed_since, sequence, blocks[0], blocks[-1])
-            await self._committer.commit(
-                lambda: [] if has_changed() else [MarkWrongBlocks(fingerprints, wrong)]
-            )
-        for number in wrong:
-            recheck.passed.remove(number, number)
+            mark = MarkWrongBlocks(fingerprints, tuple(block.number for block in unmarked))
+            if await self._committer.commit(lambda: [] if has_changed() else [mark]):
+                for block in unmarked:
+                    self.schedule.record_mark(block)
+        for block in wrong:
+            recheck.passed.remove(block.number, block.number)
+        if recheck.lacks_endpoint:
+            recheck.passed = BlockSet()
         level = AssuranceLevel.PROVEN if recheck.is_proven else AssuranceLevel.RECHECKED
         for passed in recheck.passed:
             await self._committer.commit_operation(

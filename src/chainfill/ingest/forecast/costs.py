@@ -248,7 +248,8 @@ def _estimate_head_calls(chain: ChainConfig, survey: Survey) -> Calls:
         finality_polls = FAST_FINALITY_POLLS_PER_SECOND
     calls, steps = _estimate_block_reads(survey, blocks), min(blocks, polls)
     if any(endpoint.websocket_url is not UNSET for endpoint in chain.endpoints):
-        calls[HEADERS], steps = ONE * (SUBSCRIPTION_POLLS_PER_SECOND + FINALITY_POLLS_PER_SECOND), blocks
+        polls, steps = SUBSCRIPTION_POLLS_PER_SECOND + FINALITY_POLLS_PER_SECOND, blocks
+        calls = _add_calls(calls, {HEADERS: ONE * polls})
     else:
         # A poll is the header of its newest block.
         calls = _add_calls(calls, {HEADERS: ONE * (polls - steps + finality_polls), CHAIN_ID: ONE * steps})

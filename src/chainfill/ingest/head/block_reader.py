@@ -4,7 +4,7 @@ Rules:
 
 - The receipts of each block whose bloom may match are verified. A `Mismatch` is never served.
 - The logs of a proven block are those of its receipts, and those that `BlockQueries` finds outside its root.
-- A header from a subscription lists no transactions. The full one is read unless the root proves the block.
+- An announced header only starts the calls early. Every verdict rests on the full header.
 - Where receipts are absent, incomplete or too slow, `eth_getLogs` has to prove the blocks by itself.
 
 See journal/proving-new-blocks.md.
@@ -21,6 +21,12 @@ from msgspec import structs
 from chainfill.ingest.blocks.block_query import has_omitted_logs
 from chainfill.ingest.blocks.range_evidence import may_have_logs
 from chainfill.ingest.blocks.receipts_reader import get_profile, split_by_size
+from chainfill.ingest.head.announcements import (
+    adopt_full_headers,
+    fetch_full_headers,
+    has_same_commitments,
+    predict_header,
+)
 from chainfill.ingest.head.block_queries import BlockQueries
 from chainfill.ingest.head.evidence import UNREAD, BlockEvidence, EvidenceReader
 from chainfill.ingest.head.reads import BlockRead, HeadLogs, HeadRequest
@@ -57,8 +63,6 @@ class BlockReader:
         self._part_slots = asyncio.Semaphore(MAX_CONCURRENT_PARTS)
         self._mismatches: dict[bytes, str] = {}
         """By block hash. Only verified receipts replace those that have contradicted a header."""
-        self._lists_transactions = True
-        """False if the endpoint's full headers have no list either."""
 
     async def fetch_logs(self, request: HeadRequest) -> HeadLogs:
         """Raises `RpcError`."""
@@ -100,14 +104,11 @@ class BlockReader:
             return await self._read_part(request, profile)
 
     async def _read_part(self, request: HeadRequest, profile: ChainProfile) -> HeadLogs:
-        client, now = self._client, time.monotonic()
-        if profile.receipt_encoding is None or client.has_system_logs or not self._queries.has_receipts:
-            request = await self._complete_headers(request)
-        read = BlockRead(request, profile)
-        await self._gather_evidence(read)
-        if read.explain_unproven() and (completed := await self._complete_headers(request)) is not request:
-            read = BlockRead(completed, profile)
-            await self._gather_evidence(read)
+        now = time.monotonic()
+        if any(header.is_announced for header in request.headers):
+            read = await self._gather_announced_evidence(request, profile)
+        else:
+            await self._gather_evidence(read := BlockRead(request, profile))
         result, early = await self._judge_blocks(read)
         headers = read.request.headers
         early = [header for header in early if not self._unproven.is_settled(header)]
@@ -123,19 +124,23 @@ class BlockReader:
             result.logs = replace(result.logs, block_timestamp=block_timestamp)
         return result
 
-    async def _complete_headers(self, request: HeadRequest) -> HeadRequest:
-        """Return `request` itself unless it has headers without their transactions. Raises `RpcError`."""
-        hashes = [
-            item.hash for item in request.headers if item.transaction_count is None and not item.is_skipped
-        ]
-        if not (hashes and self._lists_transactions):
-            return request
-        found = {item.hash: item for item in await self._client.get_headers_by_hash(hashes) if item}
-        if not found.keys() >= set(hashes):
-            raise self._client.build_error(f"it does not have block {request.headers[-1].number} yet")
-        self._lists_transactions = any(item.transaction_count is not None for item in found.values())
-        headers = [item if item.is_skipped else found.get(item.hash, item) for item in request.headers]
-        return replace(request, headers=headers)
+    async def _gather_announced_evidence(self, request: HeadRequest, profile: ChainProfile) -> BlockRead:
+        """Where a root may prove the blocks, their receipts are requested beside their full headers."""
+        client, hints = self._client, list(map(predict_header, request.headers))
+        read, early_task = BlockRead(replace(request, headers=hints), profile), None
+        if profile.receipt_encoding is not None and self._queries.has_receipts and not client.has_system_logs:
+            early_task = asyncio.create_task(self._gather_evidence(read))
+        try:
+            request = replace(request, headers=await fetch_full_headers(client, request.headers))
+            if early_task and all(map(has_same_commitments, hints, request.headers)):
+                await early_task
+                if adopt_full_headers(read, request):
+                    return read
+        finally:
+            if early_task:
+                discard_task(early_task)
+        await self._gather_evidence(read := BlockRead(request, profile))
+        return read
 
     async def _gather_evidence(self, read: BlockRead) -> None:
         request = read.request
@@ -285,7 +290,7 @@ class BlockReader:
 
 
 def _check_log_count(request: HeadRequest, log_count: int) -> None:
-    if log_count > request.max_log_count:
+    if log_count > request.max_log_count and len(request.headers) > 1:
         raise RpcError(f"the blocks up to {request.headers[-1].number} have too many logs for a step")
 
 

@@ -116,7 +116,7 @@ class CheckedQueries:
         self._last_block = max(self._last_block, headers[-1].number)
         # On a chain with at most one block in each poll, every response can be checked.
         self._cap_check_credit += len(headers) == 1
-        request = _Request(log_filter, max_log_count)
+        request = _Request(log_filter, max_log_count if len(headers) > 1 else math.inf)
         logs = await self._fetch_ranges(headers, request, len(headers))
         return QueriedLogs(logs, True, request.indexed_blocks, request.empty_blocks)
 

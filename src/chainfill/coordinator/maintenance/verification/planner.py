@@ -454,12 +454,20 @@ class VerificationPlanner:
         return indexes or self._list_endpoints_with_range(first_block, last_block, True)
 
     def _list_settling_endpoints(self, block_number: int) -> list[int]:
-        """An endpoint that is kept from serving ranges may still have receipts that pass the root."""
+        """An endpoint that is kept from serving ranges may still have receipts that pass the root.
+
+        One that has the block counts although it trails the others, since it may have shown the difference.
+        """
         indexes = self._list_endpoints(block_number, block_number)
+        candidates = self._list_endpoints(block_number, 0, includes_unhealthy=True)
         return indexes + [
             index
             for index, status in enumerate(self._load.endpoints)
-            if status.is_healthy and index not in indexes and status.limits.history_start > block_number
+            if index not in indexes
+            and (
+                (status.is_healthy and status.limits.history_start > block_number)
+                or (index in candidates and (status.head_block or 0) >= block_number)
+            )
         ]
 
     def _add_lease(

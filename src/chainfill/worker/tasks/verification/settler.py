@@ -42,6 +42,8 @@ from chainfill.worker.tasks.verification.stored_rows import StoredRows, list_blo
 
 OTHER_ENDPOINT_TIMEOUT = 15.0
 """An endpoint that takes longer for one block is left out for the rest of the task."""
+AWAITED_ENDPOINT_TIMEOUT = 60.0
+"""The same for a repair that an earlier task has left undecided."""
 HEADER_CONFIRMATION_COUNT = 8
 OMISSION_CONFIRMATION_COUNT = 3
 TWO_ROOTS = Consistent(False, "the endpoints have different values of its receiptsRoot")
@@ -95,6 +97,7 @@ class BlockSettler:
         routes = {index: item for index, item in results if item.header or item.by_range}
         if not routes:
             raise TaskError(f"no endpoint serves block {number}")
+        lacks_witness = self._lacks_witness(number, routes)
         header = await self._choose_header(number, stored, routes)
         routes = {
             key: item for key, item in routes.items() if not item.header or _is_same(item.header, header)
@@ -144,6 +147,8 @@ class BlockSettler:
             if (is_branch_new or has_fork_rows) and header is not None:
                 await self._confirm_header(header, [index for index, item in routes.items() if item.header])
             wrong_block = _build_wrong_block(number, header, logs)
+        elif lacks_witness and not any(isinstance(item.verdict, Proven) for item in readings):
+            return Undecided(ABSENT_ENDPOINT_REASON, settled.endpoint_count + 1)
         witnesses = [item for item in readings if isinstance(item.verdict, Proven | Consistent | None)]
         witnesses = [item for item in witnesses if _is_equivalent(item.logs, logs)]
         contradictions = {
@@ -168,8 +173,22 @@ class BlockSettler:
             for index, limits in self._task.limits.items()
         )
 
+    def _lacks_witness(self, number: int, routes: Mapping[int, BlockRoutes]) -> bool:
+        """Tell whether an endpoint has not answered whose logs may have caused the block's mark."""
+        if number not in self._task.settled_logs or self._task.settled_logs[number] is not None:
+            return False
+        answered = {index for index, item in routes.items() if item.header and _list_readings(index, item)}
+        return len(self._task.limits) > 1 and any(
+            index not in answered
+            and limits.history_start <= number
+            and not self._abandoned_blocks[index].overlaps(number, number)
+            for index, limits in self._task.limits.items()
+        )
+
     def _limit_time(self, index: int) -> asyncio.Timeout:
-        return asyncio.timeout(None if index == self._task.endpoint_index else OTHER_ENDPOINT_TIMEOUT)
+        is_awaited = not self._task.disputed_blocks.keys().isdisjoint(self._task.settled_logs)
+        seconds = AWAITED_ENDPOINT_TIMEOUT if is_awaited else OTHER_ENDPOINT_TIMEOUT
+        return asyncio.timeout(None if index == self._task.endpoint_index else seconds)
 
     async def _read_routes(self, index: int, number: int) -> tuple[int, BlockRoutes]:
         client = self._clients[index]

@@ -1,0 +1,32 @@
+# A new block that was known to be wrong was served as rechecked
+
+**Found by** an independent tester (a model). On a chain without roots, endpoint A omitted a log of a new block, and the honest B showed each block 1.5 or 2.5 s later. The block was served without the log, at `rechecked_block`.
+
+**Causes.** Each of four steps took a missing answer for agreement:
+
+1. The second read passed a window at once if an endpoint lacked its last block, failed, or took 2 s longer than another.
+2. A difference was dropped after a further read that may have left out the endpoint that had shown it. This one was found by the new row with a slow endpoint, after the other three were fixed.
+3. The worker that settled the mark did not ask an endpoint whose head trailed, and removed the mark although an endpoint was absent.
+4. After two marks of that block number, committed or not and on any branch, the block passed.
+
+**Fix.** `head/recheck_queries.py` passes only the blocks for which every awaited endpoint has answered. Beside other endpoints, only a proof or a worker removes a difference.
+A worker leaves a marked block unchanged only with a proof, or once every endpoint that has the block has answered. The mark is in the commit log, so that holds across a failover. Marks are counted by block hash.
+
+## For how long an endpoint is awaited
+
+| Option | Why not |
+|---|---|
+| For ever | One stopped node would end all reads |
+| While it has the last block that passed | An endpoint that was left behind once is never awaited again, since a block passes within milliseconds |
+| 30 s for each block | A stopped node would delay every block by 30 s |
+
+So an endpoint is not awaited while its polls fail or hang, or once it has left a block unanswered for 30 s. It is awaited again when it answers the third read of a block, 10 to 15 s after the second.
+A first version gave each call 30 s instead of each block, and held the watermark for 66 s beside hanging queries.
+
+The second read starts when the block is committed, instead of 1 to 1.5 s later. The third reads run in a task of their own and share their queries, so they delay no new block. A failed round is repeated after 0.25 to 2 s instead of 5 s.
+A block that has waited for 5 s has a `stall_reason` that names the endpoint.
+
+**Cost.** Without roots, the watermark follows the slowest endpoint that is within 30 s. `latest` is refused while that one trails by more than about 4 s. An endpoint that stops, or whose queries fail, holds the watermark once for 30 s.
+A marked block whose witness stays down is refused until it returns or is removed.
+
+**Tests.** The rows `late_evidence/new_log_is_omitted_beside_an_honest_endpoint_that_*` and `late_evidence/second_read_goes_on_beside_an_endpoint_that_*`.

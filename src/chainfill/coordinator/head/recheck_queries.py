@@ -1,0 +1,159 @@
+"""The range queries of the head's second read, and the endpoints for which it waits.
+
+A block passes only once every *awaited* endpoint has answered for it, also one that trails or is slow. An
+endpoint is awaited unless
+
+- its polls fail or hang, or
+- it is *overdue*: it has left a block unanswered for `MAX_WAIT_SECONDS`, or is that far behind the blocks
+  that have passed. That ends when it answers a query of recent blocks.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
+
+from chainfill.coordinator.head.recheck_schedule import MAX_WAIT_SECONDS
+from chainfill.coordinator.head.shown_heads import HeadSource
+from chainfill.coordinator.head.stored_blocks import fetch_stored_headers
+from chainfill.ingest.head.plain_queries import query_range
+from chainfill.metastore.chain_state import ChainState
+from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.invalid_logs import InvalidLogScope
+from chainfill.rpc.log_filter import build_head_filter
+from chainfill.runtime.tasks import discard_task
+
+CHECK_SECONDS = 0.25
+"""Between two checks of whether an endpoint with a running call is still awaited."""
+MIN_CALL_SECONDS = 10.0
+"""A call gets this long even after the deadline of its blocks."""
+MAX_CALL_SECONDS = 60.0
+"""The timeout while no endpoint has answered."""
+
+Result = TypeVar("Result")
+
+
+class RecheckResponses(NamedTuple):
+    blocks: range
+    """A prefix of the requested blocks, which may be empty."""
+    logs: dict[int, LogBatch]
+    """By endpoint index."""
+    missing_indexes: set[int]
+    """Of the awaited endpoints that lack the first block, or have not answered the query."""
+
+
+class _Reach(NamedTuple):
+    last_block: int
+    """Of the requested blocks that the endpoint has. Below the first if it has none."""
+    head_timestamp: int = 0
+    """Of the last requested block or, if it lacks that, of its head."""
+    is_forked: bool = False
+    """It has another branch below the requested blocks."""
+
+
+class RecheckQueries:
+    def __init__(self, state: ChainState, client: ChainClient, sources: Sequence[HeadSource]) -> None:
+        self.overdue_indexes: set[int] = set()
+        self._state, self._client, self._sources = state, client, sources
+        self._indexes = range(len(client.chain.endpoints))
+
+    async def query_due_blocks(
+        self, definition: ChainDefinition, blocks: range, deadline: float
+    ) -> RecheckResponses:
+        """Query the blocks that all awaited endpoints have. At `deadline` the others are overdue."""
+        reaches = await self._call_endpoints(self._indexes, partial(self._find_reach, blocks), deadline)
+        newest_timestamp = max((reach.head_timestamp for reach in reaches.values()), default=0)
+        for index, reach in reaches.items():
+            is_old = newest_timestamp - reach.head_timestamp > MAX_WAIT_SECONDS
+            if reach.is_forked or (is_old and reach.last_block < blocks.start - 1):
+                self.overdue_indexes.add(index)
+        ends = {index: reach.last_block for index, reach in reaches.items() if reach.last_block in blocks}
+        if not ends:
+            return RecheckResponses(blocks[:0], {}, set())
+        if missing_indexes := self._find_missing_endpoints(ends, deadline):
+            return RecheckResponses(blocks[:0], {}, missing_indexes)
+        last_block = min(map(ends.__getitem__, filter(self._is_awaited, ends)), default=max(ends.values()))
+        blocks = range(blocks.start, last_block + 1)
+        indexes = [index for index, end in ends.items() if end >= last_block]
+        logs = await self._call_endpoints(indexes, partial(self._query_logs, definition, blocks), deadline)
+        return RecheckResponses(blocks, logs, self._find_missing_endpoints(logs, deadline) if logs else set())
+
+    async def query_passed_blocks(self, definition: ChainDefinition, blocks: range) -> RecheckResponses:
+        """No answer waits for this query, so it skips the endpoints that lack a block."""
+
+        async def query_endpoint(index: int) -> LogBatch | None:
+            client = self._client.get_head_client(index)
+            if await fetch_stored_headers(self._state, client.get_headers, blocks[-1:]):
+                return await self._query_logs(definition, blocks, index)
+            return None
+
+        logs = await self._call_endpoints(self._indexes, query_endpoint, -math.inf, waits_for_all=True)
+        self.overdue_indexes -= logs.keys()
+        return RecheckResponses(blocks, logs, set())
+
+    def _is_awaited(self, index: int) -> bool:
+        return not self._sources[index].is_silent and index not in self.overdue_indexes
+
+    def _find_missing_endpoints(self, answered_indexes: Iterable[int], deadline: float) -> set[int]:
+        missing_indexes = set(filter(self._is_awaited, self._indexes)).difference(answered_indexes)
+        if time.monotonic() >= deadline:
+            self.overdue_indexes |= missing_indexes
+        return missing_indexes - self.overdue_indexes
+
+    async def _call_endpoints(
+        self,
+        indexes: Iterable[int],
+        call: Callable[[int], Coroutine[Any, Any, Result | None]],
+        deadline: float,
+        waits_for_all: bool = False,
+    ) -> dict[int, Result]:
+        """Return the successful results, once there is one and no awaited endpoint's call is running."""
+
+        async def call_endpoint(index: int) -> None:
+            with contextlib.suppress(RpcError):
+                if (result := await call(index)) is not None:
+                    results[index] = result
+
+        results: dict[int, Result] = {}
+        tasks = {index: asyncio.create_task(call_endpoint(index)) for index in indexes}
+        start_time = time.monotonic()
+        deadline = max(deadline, start_time + MIN_CALL_SECONDS)
+        try:
+            while running := {index: task for index, task in tasks.items() if not task.done()}:
+                is_awaited = waits_for_all or any(map(self._is_awaited, running))
+                end_time = (
+                    (deadline if is_awaited else start_time) if results else start_time + MAX_CALL_SECONDS
+                )
+                if time.monotonic() >= end_time:
+                    break
+                done, _ = await asyncio.wait(
+                    running.values(), timeout=CHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                await asyncio.gather(*done)
+        finally:
+            for task in tasks.values():
+                discard_task(task)
+        return results
+
+    async def _find_reach(self, blocks: range, index: int) -> _Reach | None:
+        client, state = self._client.get_head_client(index), self._state
+        if headers := await fetch_stored_headers(state, client.get_headers, blocks[-1:]):
+            return _Reach(blocks[-1], headers[0].timestamp)
+        if (head := await client.get_tagged_header("latest")) is None:
+            return None
+        if head.number < blocks.start - 1 or head.hash == state.get_block_hash(head.number):
+            return _Reach(min(head.number, blocks[-1]), head.timestamp)
+        [parent] = await client.get_headers([blocks.start - 1], raises_if_pruned=False)
+        is_forked = parent is not None and state.get_block_hash(parent.number) not in (None, parent.hash)
+        return _Reach(blocks.start - 1, head.timestamp, is_forked)
+
+    async def _query_logs(self, definition: ChainDefinition, blocks: range, index: int) -> LogBatch:
+        client = self._client.get_head_client(index)
+        with InvalidLogScope(definition.sources, {}).activate():
+            return await query_range(client, blocks, build_head_filter(definition.sources))
