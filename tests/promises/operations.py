@@ -197,11 +197,28 @@ class Operator:
     async def _draw_first_faulty_block(self, location):
         """Each range has creation logs: near the head, every eighth block creates a child."""
         if location == "head":
+            await self._chain.take_sample()
             return self._chain.highest_head_block + 8
         if location == "finality":
             return self._chain.finalized_block
         children = (await self._chain.control.get("/children", from_block=1_000, to_block=19_000))["children"]
         return self._generator.choice(children)["creation_block"] - FAULTY_BLOCK_COUNT // 2
+
+    async def _wait_for_false_event(self, first_block, last_block):
+        """A false child that is created in these blocks may emit its first event only 75 blocks later."""
+        client, deadline = self.recorder.client, time.monotonic() + self.recorder.recovery_timeout
+        while time.monotonic() < deadline:
+            await client.get_page(
+                "operator", "children", 0, {"from_block": first_block, "to_block": last_block}
+            )
+            for address in client.false_children:
+                request = {"address": address, "from_block": first_block, "to_block": "watermark", "limit": 1}
+                if (await client.get_page("operator", "events", 0, request)).rows:
+                    return
+            await asyncio.sleep(0.25)
+        self._require(
+            Promise.RECOVERS, f"no false child of blocks {first_block} to {last_block} has an event"
+        )
 
     @contextlib.asynccontextmanager
     async def _store_wrong_logs(self, action, location):
@@ -218,6 +235,8 @@ class Operator:
         await self.recorder.wait_for_status(lambda status: (status["watermark"] or 0) >= last_block)
         if location != "head":
             await self._repair_range(first_block, last_block)
+        if action == "add-child":
+            await self._wait_for_false_event(first_block, last_block)
         async with self.recorder.run_consumers():
             await self.recorder.wait_for_consumers()
             try:

@@ -11,6 +11,7 @@ import aiohttp
 from chainfill.metastore.commit_log import CommitLog, list_log_names
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.model.assurance import DEFAULT_ASSURANCE
 from tests.promises.client import get_headers
 from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.deployment import START_TIMEOUT_SECONDS, Deployment
@@ -372,7 +373,7 @@ async def start_scenario(directory, workload, settings, **options):
             assert await recorder.wait_for_status(bool, START_TIMEOUT_SECONDS), "the nodes did not start"
             assert deployment.marker_path.exists() == deployment.is_patched, f"cannot plant {options}"
             await recorder.read_initial_config()
-            recorder.history.append(RequiredAssurance(options.get("required_assurance") or "fetched"))
+            recorder.history.append(RequiredAssurance(options.get("required_assurance") or DEFAULT_ASSURANCE))
             yield Scenario(deployment, recorder, workload.seed)
 
 
