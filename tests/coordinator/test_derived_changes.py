@@ -3,12 +3,10 @@
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
 from chainfill.coordinator.derived.driver import DerivedDriver
 from chainfill.coordinator.derived.runner import TimelineRunner
 from chainfill.metastore.derived import list_timeline_specs
-from chainfill.metastore.manifest import ChangeReason, ProposeDefinition, RemoveRecords
+from chainfill.metastore.manifest import ProposeDefinition, RemoveRecords
 from chainfill.metastore.operations import ActivateConfig
 from chainfill.metastore.refetched_rows import find_proposal_changes
 from chainfill.metastore.repair_requests import RepairRequest
@@ -37,28 +35,17 @@ def create_runner(chain, spec):
 async def repair_blocks(chain, first_block, last_block):
     """Return the published changes."""
     committer = Mock(commit=AsyncMock(side_effect=lambda decide: all(map(chain.commit, decide()))))
-    driver = DerivedDriver(Mock(state=chain.state), committer, Mock(), Mock(), Mock())
-    for spec in list_timeline_specs(chain.state.query_definition):
-        driver._runners[spec.key] = create_runner(chain, spec), Mock()
+    driver = DerivedDriver(Mock(state=chain.state), committer, Mock(), Mock(), Mock(), AsyncMock())
     position = chain.state.get_snapshot(chain.state.query_definition).feed_position
-    await driver._repair_rows(RepairRequest("test-1", None, first_block, last_block))
+    await driver._repair_range(RepairRequest("test-1", None, first_block, last_block))
     return list(chain.state.feed.list_changes(position))
-
-
-@pytest.mark.parametrize("missing_block", [0, 10])
-async def test_repair_discards_the_rows_above_a_fallen_watermark(missing_block):
-    chain, specs = build_filled_chain()
-    chain.apply(RemoveRecords((str(missing_block),)))
-    changes = await repair_blocks(chain, 20, 30)
-    assert [chain.state.derived[spec.key].ranges for spec in specs] == [((0, 19), (31, 60)), ((0, 19),)]
-    assert {(change.reason, change.ancestor_block) for change in changes} == {(ChangeReason.REPAIR, 19)}
 
 
 async def test_repair_discards_the_rows_of_earlier_configs_without_a_rollback():
     chain, specs = build_filled_chain()
     apply_definition(chain, parse_definition(fields=()))
     assert not await repair_blocks(chain, 20, 30)
-    assert [chain.state.derived[spec.key].ranges for spec in specs] == [((0, 19), (31, 60)), ((0, 19),)]
+    assert [chain.state.derived[spec.key].ranges for spec in specs] == [((0, 19), (31, 60))] * 2
 
 
 async def test_readers_of_discarded_fields_get_a_rollback_when_those_are_added_again():

@@ -3,13 +3,14 @@
 import asyncio
 import hashlib
 from collections import Counter
+from dataclasses import replace
 from random import Random
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from chainfill.ingest.derived import FetchRequest
+from chainfill.ingest.derived import FetchRequest, RowOrigin
 from chainfill.ingest.transactions.downloader import TransactionDownloader
 from chainfill.ingest.transactions.fetcher import TransactionFetcher
 from chainfill.ingest.transactions.responses import BLOCK, BLOCK_RECEIPTS, RECEIPT, TRANSACTION
@@ -125,8 +126,8 @@ class Node:
 
 
 class Fetcher:
-    def __init__(self, fields, *nodes, parts=PARTS, portal=None):
-        self.receipts, self.identity = RecentReceipts(), TimelineIdentity(parts, False, fields)
+    def __init__(self, fields, *nodes, portal=None):
+        self.receipts, self.identity = RecentReceipts(), TimelineIdentity(PARTS, False, fields)
         endpoints = [node.endpoint for node in nodes]
         client = SimpleNamespace(
             chain=SimpleNamespace(
@@ -138,26 +139,26 @@ class Fetcher:
         download = TransactionDownloader(client).complete_transactions
         self._fetcher = TransactionFetcher(client, self.identity, DerivedReader(INLINE_BLOBS), download)
 
-    async def fetch_rows(self, logs, timelines=()):
+    async def fetch_rows(self, logs, origins=()):
         request = FetchRequest(
             logs,
             1,
             DerivedTimeline(self.identity),
-            dict(timelines),
+            origins,
             None,
         )
         return await self._fetcher.fetch_rows(request)
 
-    async def fetch_values(self, logs, timelines=()):
+    async def fetch_values(self, logs, origins=()):
         """Return those of each log."""
-        rows = await self.fetch_rows(logs, timelines)
+        rows = await self.fetch_rows(logs, origins)
         return rows.select(self.identity.transaction_fields).take(find_rows(rows, logs)).to_pylist()
 
-    async def check_values(self, logs, timelines=()):
+    async def check_values(self, logs, origins=()):
         positions = zip(logs.block_number.tolist(), logs.transaction_index.tolist(), strict=True)
         names = self.identity.transaction_fields
         expected = [{name: get_values(*position)[name] for name in names} for position in positions]
-        assert await self.fetch_values(logs, timelines) == expected
+        assert await self.fetch_values(logs, origins) == expected
 
 
 @pytest.mark.parametrize(
@@ -320,18 +321,26 @@ async def test_receipts_of_the_head_are_used_only_for_their_block_hash():
 
 
 @pytest.mark.parametrize(
-    ("fields", "parts", "expected"),
+    ("fields", "earlier_branch", "expected"),
     [
-        (("from", "gas_used"), {"part", "added"}, {RECEIPT: 1}),
-        (TRANSACTION_FIELDS, {"part"}, {RECEIPT: 1, BLOCK: 2}),
-        (GAS_FIELDS, {"fetched again"}, {BLOCK_RECEIPTS: 2}),
+        (("from", "gas_used"), (), {RECEIPT: 1}),
+        (TRANSACTION_FIELDS, (), {RECEIPT: 1, BLOCK: 2}),
+        (GAS_FIELDS, ("fork",), {BLOCK_RECEIPTS: 2}),
     ],
 )
-async def test_a_new_timeline_copies_the_values_of_an_earlier_one(fields, parts, expected):
-    earlier, node = Fetcher(GAS_FIELDS, Node()), Node()
-    pages = await write_pages(None, "", [(0, 1)], await earlier.fetch_rows(build_logs([3, 3])), True)
-    timelines = {"earlier": DerivedTimeline(earlier.identity, pages, ((0, 1),))}
-    await Fetcher(fields, node, parts=frozenset(parts)).check_values(build_logs([3, 4]), timelines)
+async def test_a_new_timeline_copies_the_values_of_an_earlier_one(fields, earlier_branch, expected):
+    earlier, node = Fetcher(GAS_FIELDS, Node(branch=earlier_branch)), Node()
+    logs = [
+        replace(
+            build_log(block, index, index, compute_hash(block, index)),
+            block_hash=compute_hash(block, *earlier_branch),
+        )
+        for block in range(2)
+        for index in range(3)
+    ]
+    pages = await write_pages(None, "", [(0, 1)], await earlier.fetch_rows(build_batch(logs)), True)
+    origins = [RowOrigin(DerivedTimeline(earlier.identity, pages, ((0, 1),)))]
+    await Fetcher(fields, node).check_values(build_logs([3, 4]), origins)
     assert node.calls == expected
 
 

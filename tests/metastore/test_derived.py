@@ -127,7 +127,7 @@ def test_no_page_outlives_the_logs_that_it_was_fetched_for(seed):
     assert commit_count > 3
 
 
-def test_new_fields_keep_the_logs_and_prune_drops_only_the_earlier_timeline():
+def test_new_fields_keep_the_logs_and_prune_drops_only_the_copied_blocks():
     chain = Chain(parse_definition())
     [earlier] = list_timeline_specs(chain.state.query_definition)
     assert chain.commit(chain.build_append(earlier, 0, 30))
@@ -141,8 +141,12 @@ def test_new_fields_keep_the_logs_and_prune_drops_only_the_earlier_timeline():
     assert get_frontier(state.derived, [spec], LAST_BLOCK) is None
     assert not chain.commit(late_append)
     assert not chain.commit(chain.build_append(spec, 50, LAST_BLOCK + 1))
-    assert chain.commit(chain.build_append(spec, 0, 20)) and chain.commit(Prune(frozenset()))
-    assert list(state.derived) == [spec.key] and len(state.objects.blobs) == 1
+    prune = Prune(frozenset(), deletes_derived_rows=True)
+    assert chain.commit(chain.build_append(spec, 0, 20)) and chain.commit(prune)
+    assert state.derived[earlier.key].ranges == ((21, 30),)
+    assert chain.commit(chain.build_append(spec, 21, 30)) and chain.commit(Prune(frozenset()))
+    assert earlier.key in state.derived and chain.commit(prune)
+    assert list(state.derived) == [spec.key] and len(state.objects.blobs) == 2
 
 
 def test_a_switch_lowers_the_frontier_until_the_new_timeline_has_the_finalized_blocks():

@@ -38,7 +38,6 @@ async def _prune_events(
     import secrets
 
     from chainfill.metastore.commit_log import list_log_names
-    from chainfill.metastore.derived import find_unused_timelines
     from chainfill.metastore.prune_requests import (
         PruneRequest,
         are_inherited_owners_known,
@@ -64,15 +63,13 @@ async def _prune_events(
                 print(
                     "Restored segments are kept for the original deployment. Add --inherited if it is gone."
                 )
-        if timeline_keys := find_unused_timelines(state.derived, state.query_definitions):
-            row_count = sum(page.row_count for item in timeline_keys for page in state.derived[item].pages)
-            print(f"{names.get(key, key)}: {row_count:,} transactions and call results of an earlier config.")
+        has_derived_rows = _report_derived_rows(state, names.get(key, key), is_removed=key not in names)
         if deletes_inherited and not are_inherited_owners_known(state):
             print(
                 f"{names.get(key, key)}: --inherited deletes nothing. The chain was restored more than once, "
                 "and has no record of which deployment owns each inherited segment."
             )
-        if unused or timeline_keys or (deletes_inherited and state.objects.history.is_restored):
+        if unused or has_derived_rows or (deletes_inherited and state.objects.history.is_restored):
             requests.append(
                 PruneRequest(key, secrets.token_hex(8), frozenset(unused), None, deletes_inherited)
             )
@@ -96,6 +93,30 @@ async def _prune_events(
                 read_failure=partial(read_prune_failure, store, request),
             )
         print("The space is free.")
+
+
+def _report_derived_rows(state: "ChainState", chain_name: str, is_removed: bool) -> bool:
+    """Print what happens to the timelines that no config uses. Return whether any block is deleted."""
+    from chainfill.metastore.derived import find_unused_timelines
+    from chainfill.metastore.derived_retention import find_needed_blocks, list_deletable_ranges
+
+    deleted_count, kept_count, has_deletions = 0, 0, False
+    for key in state.derived if is_removed else find_unused_timelines(state.derived, state.query_definitions):
+        needed = None if is_removed else find_needed_blocks(state, key)
+        has_deletions |= not needed or bool(list_deletable_ranges(state, key))
+        for page in state.derived[key].pages:
+            if needed and needed.overlaps(page.first_block, page.last_block):
+                kept_count += page.row_count
+            else:
+                deleted_count += page.row_count
+    if has_deletions:
+        print(f"{chain_name}: {deleted_count:,} transactions and call results of an earlier config.")
+    if kept_count:
+        print(
+            f"{chain_name}: up to {kept_count:,} transactions and call results are kept until the config has "
+            "copied them. Prune again once transaction_frontier and call_frontier have caught up."
+        )
+    return has_deletions
 
 
 def _describe_rows(state: "ChainState", fingerprints: Set[str]) -> str:

@@ -29,7 +29,7 @@ def repair_range(
 async def _repair_range(store: "MetadataStore", chain_name: str, first_block: int, last_block: int) -> None:
     import secrets
 
-    from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request
+    from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request, take_repair_failures
 
     replica = await open_replica(store, chain_name)
     definition = replica.state.definition
@@ -64,6 +64,12 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
         }
 
     await wait_for_state(store, replica, is_complete, request.key, list_record_ids, requires_config=True)
+    if failures := await take_repair_failures(store, request):
+        raise ChainfillError(
+            "The events were fetched again, but these keep their stored values:\n"
+            + "".join(f"  {failure}\n" for failure in failures)
+            + "Repeat the command with an endpoint that serves those blocks."
+        )
     _check_end_block(replica.state, first_block, last_block)
 
 

@@ -61,6 +61,7 @@ from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.repair_requests import (
     RepairRequest,
     read_repair_progress,
+    save_repair_failures,
     save_repair_progress,
     submit_repair_request,
 )
@@ -183,6 +184,7 @@ class ChainLeader:
             blobs,
             partial(create_fetcher, self._client, self.calls),
             self.has_backlog,
+            partial(save_repair_failures, replica.store, leadership),
         )
         self.verification = VerificationDriver(
             chain,
@@ -275,15 +277,19 @@ class ChainLeader:
         self.repairs.start_request(request)
 
     def _check_timestamps(self, request: RepairRequest) -> bool:
-        """Start the check of a range's timestamps and derived rows if it is new. Return whether done."""
+        """Start the check of a range's timestamps if it is new. Return whether it is done."""
         saved = self._saved_repair_progress[request]
-        return saved.are_timestamps_checked or (
-            self._timestamps.update_repair(request) and self.derived.update_repair(request)
-        )
+        return saved.are_timestamps_checked or self._timestamps.update_repair(request)
 
     async def _update_range_repair(self, request: RepairRequest) -> bool:
         self._start_repair(request)
-        return self._check_timestamps(request) and await self.repairs.finish_request(request)
+        return (
+            self._check_timestamps(request)
+            # A repair of logs copies their stored derived rows, so these are fetched again after it.
+            and self.scheduler.repairs.is_complete(request)
+            and self.derived.update_repair(request)
+            and await self.repairs.finish_request(request)
+        )
 
     async def _update_object_repair(self, request: RepairRequest, key: str) -> bool:
         """A damaged object is replaced. What cannot be replaced is dropped only once the object is lost."""
@@ -297,8 +303,7 @@ class ChainLeader:
             self.derived.update_repair(request)
         if condition is ObjectCondition.LOST:
             await self._timestamps.discard_lost_page(key)
-            await self.derived.discard_lost_pages(key)
-            return await self.repairs.finish_request(request)
+            return await self.derived.discard_lost_pages(key) and await self.repairs.finish_request(request)
         return condition is ObjectCondition.INTACT
 
     async def _save_repair_progress(self, request: RepairRequest) -> None:

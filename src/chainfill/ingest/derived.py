@@ -1,14 +1,54 @@
 """What the fetchers of transaction fields and of contract calls have in common."""
 
-from collections.abc import Awaitable, Callable
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple, Protocol
 
+import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
-from chainfill.metastore.derived import DerivedTimeline, Timelines, TimelineSpec
+from chainfill.metastore.derived import DerivedTimeline, TimelineSpec
 from chainfill.model.logs import LogBatch
+from chainfill.storage import ObjectStoreError
+from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader
 
 PrefixCommitter = Callable[[int, pa.Table], Awaitable[None]]
+
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+
+class RowOrigin(NamedTuple):
+    """Another timeline, whose rows replace requests."""
+
+    timeline: DerivedTimeline
+    shared_source_mask: int = 0
+    """See `compute_shared_source_mask`. A row without a checksum applies only to the logs of these."""
+
+    async def read_rows(self, reader: DerivedReader, logs: LogBatch) -> pa.Table | None:
+        """Return the readable rows in the blocks of `logs`, with their checksums."""
+        tables = []
+        for page in self.timeline.get_pages(logs.block_number.item(0), logs.block_number.item(-1)):
+            if page.blob is not None:
+                # The page stays stored until an endpoint has replaced it, or a later attempt has read it.
+                with contextlib.suppress(ObjectStoreError):
+                    tables.append(await reader.read_page(page, includes_checksums=True))
+        return pa.concat_tables(tables) if any(tables) else None
+
+    def match_rows(
+        self, rows: pa.Table, logs: LogBatch, checksums: NDArray[np.uint32], is_unique: NDArray[np.bool_]
+    ) -> NDArray[np.bool_]:
+        """Tell whether each of `rows` was fetched for the log with the same index, which has `checksums`.
+
+        `is_unique` tells whether the row's position alone identifies it.
+        """
+        column = rows[CHECKSUM_FIELD.name]
+        bounds = np.array(self.timeline.changed_ranges, np.int64).reshape(-1, 2) + np.array([0, 1])
+        is_unchanged = bounds.ravel().searchsorted(logs.block_number, "right") % 2 == 0
+        is_shared = logs.source_mask & np.uint64(self.shared_source_mask) != 0
+        has_checksum: NDArray[np.bool_] = column.is_valid().to_numpy()
+        is_equal: NDArray[np.bool_] = column.fill_null(0).to_numpy() == checksums
+        return np.where(has_checksum, is_equal, is_unique & is_unchanged & is_shared)
 
 
 class FetchRequest(NamedTuple):
@@ -18,8 +58,8 @@ class FetchRequest(NamedTuple):
     """For the permits."""
     timeline: DerivedTimeline
     """If it is ordered, it is complete below `logs`. Its rows from their first block on must be ignored."""
-    reusable_timelines: Timelines | None
-    """All of the chain, as of the same state as `logs`. None if stored rows may be wrong."""
+    origins: Sequence[RowOrigin] | None
+    """As of the same state as `logs`, the preferred one first. None if stored rows may be wrong."""
     spec: TimelineSpec
     commit_prefix: PrefixCommitter | None = None
     """Takes a last block and the rows through it, which the result then omits. It may raise."""
@@ -27,7 +67,16 @@ class FetchRequest(NamedTuple):
 
 class RowFetcher(Protocol):
     async def fetch_rows(self, request: FetchRequest) -> pa.Table:
-        """Return the rows, sorted by the int64 column `block_number`. The leader may still discard them.
+        """Return the rows, sorted by the int64 column `block_number`. The last column is `CHECKSUM_FIELD`.
 
         An `RpcError` is the timeline's stall reason. The request is repeated with fewer blocks.
         """
+
+
+def compute_input_checksums(*hash_columns: NDArray[np.uint8]) -> NDArray[np.uint32]:
+    """Return a checksum of each row's 32-byte hashes. It is stored, so the function must never change."""
+    checksums = np.zeros(len(hash_columns[0]), np.uint64)
+    for words in np.hstack(hash_columns).view("<u8").T:
+        checksums = (checksums ^ words) * _MULTIPLIER
+        checksums ^= checksums >> np.uint64(32)
+    return checksums.astype(np.uint32)

@@ -67,6 +67,7 @@ from chainfill.metastore.manifest import (
     ReportHead,
     RequireTimestamps,
     ResetChildren,
+    RetireDerivedRows,
     Rollback,
     SaveDerivedPages,
     SaveTimestampPage,
@@ -550,10 +551,10 @@ class ChainState:
                 first_block, last_block
             ):
                 self._set_timestamps(self.timestamps.apply_mutation(mutation), first_block, last_block)
-            case SaveDerivedPages() | DropTimelines():
+            case SaveDerivedPages() | RetireDerivedRows() | DropTimelines():
                 self.derived = derived.apply_mutation(self.derived, mutation, self.objects)
-            case PublishChanges(changes):
-                self._publish_changes(changes)
+            case PublishChanges(changes, keeps_derived_rows):
+                self._publish_changes(changes, keeps_derived_rows)
             case StartLog(log_id, min_epoch, reason):
                 self.feed = self.feed.start_log(log_id, min_epoch, reason)
             case SkipEpochs(next_epoch):
@@ -566,7 +567,7 @@ class ChainState:
                 )
             case Rollback(ancestor_block, ancestor_hash):
                 change = Change(ChangeReason.REORG if ancestor_hash else ChangeReason.REPAIR, ancestor_block)
-                self._publish_changes([change])
+                self._publish_changes([change], keeps_derived_rows=False)
                 self._roll_back(mutation)
             case ReportHead():
                 self.head_report = mutation
@@ -599,9 +600,9 @@ class ChainState:
             case SetObjectNamespace(namespace, unix_time, is_store_exclusive):
                 self.objects.set_namespace(namespace, unix_time, is_store_exclusive)
 
-    def _publish_changes(self, changes: Sequence[Change]) -> None:
+    def _publish_changes(self, changes: Sequence[Change], keeps_derived_rows: bool) -> None:
         self.feed = self.feed.append_changes(changes, self.finalized_block)
-        for change in changes:
+        for change in () if keeps_derived_rows else changes:
             self.derived = derived.apply_change(self.derived, change, self.objects)
 
     def _raise_epoch_after_fall(self, previous_incomplete_block: int) -> None:

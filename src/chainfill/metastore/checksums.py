@@ -16,6 +16,7 @@ CHECKED_ITEM_PREFIXES = (
     "config/starts/",
     "endpoints",
     "prunes/",
+    "repair_failures/",
     "repairs/",
 )
 """The store adds and verifies these checksums, so the keys must not be watched.

@@ -3,6 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
 
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
@@ -64,6 +65,15 @@ class BlockSet:
         start, stop = self._find_overlap(first_block, last_block)
         return start < stop
 
+    def list_overlaps(self, first_block: int, last_block: int) -> list[tuple[int, int]]:
+        """Return the ranges from `first_block` to `last_block` that are in the set."""
+        start, stop = self._find_overlap(first_block, last_block)
+        return [
+            (max(first, first_block), min(last, last_block))
+            for first, last in zip(self._firsts[start:stop], self._lasts[start:stop], strict=True)
+            if first_block <= last_block
+        ]
+
     def list_gaps(self, first_block: int, last_block: int) -> list[tuple[int, int]]:
         """Return the ranges from `first_block` to `last_block` that are not in the set."""
         start, stop = self._find_overlap(first_block, last_block)
@@ -83,6 +93,13 @@ class BlockSet:
         """Return the lowest block at or above `first_block` that is in the set, or `MAX_BLOCK` + 1."""
         index = bisect_left(self._lasts, first_block)
         return max(first_block, self._firsts[index]) if index < len(self._firsts) else MAX_BLOCK + 1
+
+
+def limit_ranges(ranges: Iterable[tuple[int, int]], max_count: int) -> tuple[tuple[int, int], ...]:
+    """Return at most `max_count` ascending ranges that cover `ranges`, by closing the shortest gaps."""
+    merged = list(BlockSet(ranges))
+    gaps = sorted(((left[1], right[0]) for left, right in pairwise(merged)), key=lambda gap: gap[1] - gap[0])
+    return tuple(BlockSet([*merged, *gaps[: max(0, len(merged) - max_count)]]))
 
 
 class Coverage:

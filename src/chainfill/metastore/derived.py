@@ -3,7 +3,9 @@
 No I/O and no clock. Rules:
 
 - A timeline's pages are disjoint, and a page has the rows for all stored logs of its blocks.
-- The entry that changes or removes logs also removes their blocks from the timelines that depend on them.
+- A reorg deletes the rows of the abandoned blocks. Any other entry that may change logs *retires* their rows:
+  it moves them to a timeline that no query reads, from which the unchanged ones are copied back.
+- Retired rows are deleted by the mutation that saves their blocks again.
 - A timeline's key covers the parts of its sources, so rows are never joined to logs of another fetch.
 - No timeline holds the watermark back.
 """
@@ -17,13 +19,14 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.coverage import BlockSet, limit_ranges
 from chainfill.metastore.manifest import (
     Change,
     ChangeReason,
     DerivedPage,
     DropTimelines,
     RecordKind,
+    RetireDerivedRows,
     SaveDerivedPages,
     TimelineIdentity,
 )
@@ -33,6 +36,8 @@ from chainfill.model.config.derived import TRANSACTION_FIELDS, CallDefinition
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 
 MAX_CACHED_DEFINITIONS = 1024
+MAX_CHANGED_RANGES = 1024
+_RETIRED_SUFFIX = ".retired"
 
 
 class TimelineSpec(NamedTuple):
@@ -64,6 +69,8 @@ class DerivedTimeline(Struct, frozen=True):
     """The blocks of `pages`."""
     revision: int = 0
     """Rises whenever blocks are removed."""
+    changed_ranges: tuple[tuple[int, int], ...] = ()
+    """Logs of any source have changed in these blocks, so only rows with a checksum can be copied there."""
 
     def get_pages(self, first_block: int, last_block: int) -> tuple[DerivedPage, ...]:
         return self.pages[self.find_pages(first_block, last_block)]
@@ -74,10 +81,6 @@ class DerivedTimeline(Struct, frozen=True):
 
     def list_gaps(self, first_block: int, last_block: int) -> list[tuple[int, int]]:
         return BlockSet(self.ranges).list_gaps(first_block, last_block) if first_block <= last_block else []
-
-    def list_stored_ranges(self, first_block: int, last_block: int) -> list[tuple[int, int]]:
-        clipped = ((max(first, first_block), min(last, last_block)) for first, last in self.ranges)
-        return [(first, last) for first, last in clipped if first <= last]
 
     def slice_blocks(self, first_block: int, last_block: int) -> "DerivedTimeline":
         """Keep only the pages that intersect the range."""
@@ -141,8 +144,20 @@ def find_unused_timelines(timelines: Timelines, definitions: Sequence[ChainDefin
     return frozenset(timelines) - {spec.key for item in definitions for spec in list_timeline_specs(item)}
 
 
+def can_copy_rows(origin: TimelineIdentity, target: TimelineIdentity) -> bool:
+    if target.function:
+        return origin.function == target.function
+    return not set(origin.transaction_fields).isdisjoint(target.transaction_fields)
+
+
+def list_origins(timelines: Timelines, spec: TimelineSpec) -> list[DerivedTimeline]:
+    """Return the other timelines from which that of `spec` can copy rows. Its retired one comes first."""
+    keys = sorted(timelines.keys() - {spec.key}, key=lambda key: (not key.startswith(spec.key), key))
+    return [timelines[key] for key in keys if can_copy_rows(timelines[key].identity, spec.identity)]
+
+
 def find_changed_blocks(identity: TimelineIdentity, change: Change) -> tuple[int, int] | None:
-    """Return the blocks of a timeline that `change` makes stale. A config change gives it another key."""
+    """Return the blocks of a timeline that `change` may make stale. A config change gives it another key."""
     if change.reason is ChangeReason.CONFIG or change.kind is RecordKind.CHILDREN:
         return None
     if change.sources is not None and change.sources.isdisjoint(identity.parts):
@@ -151,6 +166,7 @@ def find_changed_blocks(identity: TimelineIdentity, change: Change) -> tuple[int
 
 
 def apply_change(timelines: Timelines, change: Change, objects: ObjectCatalog) -> Timelines:
+    """Delete the rows that a reorg, or an entry of format 4, makes stale."""
     updated = {
         key: _remove_blocks(timeline, *blocks, objects)
         for key, timeline in timelines.items()
@@ -160,8 +176,12 @@ def apply_change(timelines: Timelines, change: Change, objects: ObjectCatalog) -
 
 
 def apply_mutation(
-    timelines: Timelines, mutation: SaveDerivedPages | DropTimelines, objects: ObjectCatalog
+    timelines: Timelines,
+    mutation: SaveDerivedPages | RetireDerivedRows | DropTimelines,
+    objects: ObjectCatalog,
 ) -> Timelines:
+    if isinstance(mutation, RetireDerivedRows):
+        return _retire_rows(timelines, mutation, objects)
     if isinstance(mutation, DropTimelines):
         for key in timelines.keys() & mutation.keys:
             _remove_blocks(timelines[key], 0, MAX_BLOCK, objects)
@@ -169,15 +189,57 @@ def apply_mutation(
     timeline = timelines.get(mutation.key) or DerivedTimeline(mutation.identity)
     for blocks in mutation.lost_ranges:
         timeline = _remove_blocks(timeline, *blocks, objects)
-    for page in mutation.pages:
+    updated = {**timelines, mutation.key: _add_pages(timeline, mutation.pages, objects)}
+    if retired := updated.pop(mutation.key + _RETIRED_SUFFIX, None):
+        for page in mutation.pages:
+            retired = _remove_blocks(retired, page.first_block, page.last_block, objects)
+        if retired.pages:
+            updated[mutation.key + _RETIRED_SUFFIX] = retired
+    return updated
+
+
+def _retire_rows(timelines: Timelines, mutation: RetireDerivedRows, objects: ObjectCatalog) -> Timelines:
+    updated = dict(timelines)
+    for key, timeline in timelines.items():
+        if key.endswith(_RETIRED_SUFFIX) or (
+            mutation.parts is not None and mutation.parts.isdisjoint(timeline.identity.parts)
+        ):
+            continue
+        ranges = [(mutation.ranges[0][0], MAX_BLOCK)] if timeline.identity.is_ordered else mutation.ranges
+        pages = [
+            replace(page, first_block=max(page.first_block, first), last_block=min(page.last_block, last))
+            for first, last in ranges
+            for page in timeline.get_pages(first, last)
+        ]
+        if pages:
+            retired = timelines.get(key + _RETIRED_SUFFIX) or DerivedTimeline(timeline.identity)
+            retired = _add_changed_ranges(_add_pages(retired, pages, objects), timeline.changed_ranges)
+            updated[key + _RETIRED_SUFFIX] = retired
+            for blocks in ranges:
+                updated[key] = _remove_blocks(updated[key], *blocks, objects)
+    return {key: _add_changed_ranges(timeline, mutation.changed_ranges) for key, timeline in updated.items()}
+
+
+def _add_changed_ranges(timeline: DerivedTimeline, ranges: Sequence[tuple[int, int]]) -> DerivedTimeline:
+    stored = BlockSet(timeline.ranges)
+    added = (blocks for item in ranges for blocks in stored.list_overlaps(*item))
+    return replace(
+        timeline, changed_ranges=limit_ranges([*timeline.changed_ranges, *added], MAX_CHANGED_RANGES)
+    )
+
+
+def _add_pages(
+    timeline: DerivedTimeline, pages: Sequence[DerivedPage], objects: ObjectCatalog
+) -> DerivedTimeline:
+    for page in pages:
         first_block = page.first_block
         if page.blob is None:  # A run of blocks without rows is one page.
             previous = timeline.get_pages(first_block - 1, first_block - 1)
             first_block = next((item.first_block for item in previous if item.blob is None), first_block)
         added = replace(page, first_block=first_block)
         timeline = _replace_pages(timeline, first_block, page.last_block, [added], objects)
-    ranges = BlockSet([*timeline.ranges, *((page.first_block, page.last_block) for page in mutation.pages)])
-    return {**timelines, mutation.key: replace(timeline, ranges=tuple(ranges))}
+    ranges = BlockSet([*timeline.ranges, *((page.first_block, page.last_block) for page in pages)])
+    return replace(timeline, ranges=tuple(ranges))
 
 
 def _remove_blocks(

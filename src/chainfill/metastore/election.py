@@ -29,6 +29,8 @@ TAKEOVER_SECONDS = 1.5
 RECOVERY_SECONDS = 0.6
 """After an outage of the store, the time that the leader gets for its next heartbeat."""
 RENEWAL_TIMEOUT_SECONDS = 3.0
+FIRST_PROTOCOL_VERSIONS = {b"3": 3, b"4": 4, b"5": 6}
+"""By format version, the lowest protocol version whose leader can read that format."""
 
 
 class NotLeaderError(ChainfillError):
@@ -67,12 +69,10 @@ async def get_leader(store: MetadataStore) -> Leader | None:
 
 
 async def is_obsolete_leader(store: MetadataStore, leader: Leader) -> bool:
-    """A running standby can still be elected in a store that it cannot read.
-
-    Each format from 3 on was introduced with the protocol version of the same number.
-    """
-    version = await store.get(FORMAT_VERSION_KEY) or b""
-    return version.isdigit() and int(version) > max(2, leader.protocol_version)
+    """A running standby can still be elected in a store that it cannot read."""
+    return leader.protocol_version < FIRST_PROTOCOL_VERSIONS.get(
+        await store.get(FORMAT_VERSION_KEY) or b"", 0
+    )
 
 
 def parse_leader(record: bytes | None) -> Leader | None:

@@ -420,6 +420,8 @@ class PublishChanges(Struct, frozen=True, array_like=True, tag=13):
     """Add an epoch to the change feed. A `Rollback` adds its own."""
 
     changes: tuple[Change, ...]
+    keeps_derived_rows: bool = False
+    """False up to format 4, whose entries also delete the derived rows of the changed blocks."""
 
 
 class MarkRestored(Struct, frozen=True, array_like=True, tag=14):
@@ -526,6 +528,17 @@ class SaveDerivedPages(Struct, frozen=True, array_like=True, tag=100):
     lost_ranges: tuple[tuple[int, int], ...] = ()
 
 
+class RetireDerivedRows(Struct, frozen=True, array_like=True, tag=102):
+    """The logs of these blocks may change, so their rows move to a retired timeline until they are copied."""
+
+    parts: frozenset[str] | None
+    """None stands for all."""
+    ranges: tuple[tuple[int, int], ...]
+    """Ascending."""
+    changed_ranges: tuple[tuple[int, int], ...] = ()
+    """The blocks whose logs are known to change."""
+
+
 class DropTimelines(Struct, frozen=True, array_like=True, tag=101):
     keys: frozenset[str]
 
@@ -569,6 +582,7 @@ Mutation = (
     | SkipEpochs
     | LinkEntry
     | SaveDerivedPages
+    | RetireDerivedRows
     | DropTimelines
     | TimestampMutation
 )

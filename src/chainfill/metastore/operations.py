@@ -11,8 +11,9 @@ from msgspec import Struct
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import FeedPosition, limit_changes
-from chainfill.metastore.coverage import BlockSet
-from chainfill.metastore.derived import TimelineSpec, find_unused_timelines, list_timeline_specs
+from chainfill.metastore.coverage import BlockSet, limit_ranges
+from chainfill.metastore.derived import TimelineSpec, find_unused_timelines
+from chainfill.metastore.derived_retention import find_needed_blocks, list_deletable_ranges
 from chainfill.metastore.manifest import (
     PRUNE_REASON,
     ActivateDefinition,
@@ -45,6 +46,7 @@ from chainfill.metastore.manifest import (
     ReportHead,
     RequireTimestamps,
     ResetChildren,
+    RetireDerivedRows,
     Rollback,
     SaveDerivedPages,
     SaveTimestampPage,
@@ -72,6 +74,8 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 
 MAX_PUBLISHED_CHANGES = 256
+MAX_RETIRED_RANGES = 256
+"""For each source of a repair."""
 MAX_PROPOSAL_CHANGES = 16
 """They share their log entry with a definition, which may nearly fill it."""
 
@@ -95,6 +99,8 @@ class RecordDifference(Struct, frozen=True):
     """Likewise for the fetched record. The leader compares both with the timeline or the headers."""
     is_presumed: bool = False
     """The stored rows could not be read, so `changes` names all of them."""
+    changed_log_blocks: dict[str, tuple[tuple[int, int], ...]] | None = None
+    """By fingerprint, the block ranges whose logs differ in more than timestamps. None if unknown."""
 
 
 @dataclass(frozen=True)
@@ -185,6 +191,8 @@ class Prune:
     fingerprints: frozenset[str]
     first_block: int = 0
     last_block: int = MAX_BLOCK
+    deletes_derived_rows: bool = False
+    """An operator has asked for it, so the derived rows that no definition needs are deleted too."""
 
 
 @dataclass(frozen=True)
@@ -274,12 +282,10 @@ class AppendDerivedRows:
 
 @dataclass(frozen=True)
 class DiscardDerivedRows:
-    """Remove blocks from a timeline, so that they are fetched again."""
+    """Delete blocks of a timeline that no definition needs."""
 
     key: str
     ranges: tuple[tuple[int, int], ...]
-    may_be_wrong: bool = False
-    """Consumers are then told, since the new rows can't be compared with these."""
 
 
 TimestampOperation = AppendTimestamps | CompactTimestamps | InvalidateTimestamps
@@ -361,17 +367,21 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [evidence]
         case AppendTimestamps() | CompactTimestamps() | InvalidateTimestamps():
             return _build_timestamp_mutations(state, operation)
-        case AppendDerivedRows() | DiscardDerivedRows():
-            return _build_derived_mutations(state, operation)
+        case AppendDerivedRows(spec, pages, are_changed=are_changed):
+            blocks = pages[0].first_block - 1, pages[-1].last_block
+            changes = [Change(ChangeReason.REPAIR, *blocks, spec.identity.parts)] if are_changed else []
+            return [*_publish_changes(changes), SaveDerivedPages(spec.key, spec.identity, pages)]
+        case DiscardDerivedRows(key, ranges):
+            return [SaveDerivedPages(key, state.derived[key].identity, (), ranges)]
         case Compact(record, replaced_ids):
             return [RemoveRecords(replaced_ids), AddRecord(record)]
         case Repair():
             return _build_repair_mutations(state, operation)
         case InvalidateSources():
-            return _build_invalidation_mutations(operation)
+            return _build_invalidation_mutations(state, operation)
         case Prune():
-            keys = find_unused_timelines(state.derived, state.query_definitions)
-            return [*_build_prune_mutations(state, operation), *([DropTimelines(keys)] if keys else [])]
+            deletions = _delete_unneeded_rows(state) if operation.deletes_derived_rows else []
+            return [*deletions, *_build_prune_mutations(state, operation)]
         case ActivateConfig():
             changes = find_row_changes(state, *state.query_definitions)
             return [ActivateDefinition(), *_publish_changes(changes)]
@@ -379,12 +389,14 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             changes = find_proposal_changes(state, definition)
             return [ProposeDefinition(definition, True), *_publish_changes(changes, MAX_PROPOSAL_CHANGES)]
         case DeactivateDefinitions() if state.query_definition is not None:
-            return [operation, PublishChanges((Change(ChangeReason.CONFIG, -1),))]
+            return [operation, *_publish_changes([Change(ChangeReason.CONFIG, -1)])]
         case Reorg(ancestor, reason, unix_time):
+            changes = _list_lost_prefixes(state, operation)
             return [
                 Rollback(ancestor.number, ancestor.hash, reason, unix_time),
                 *map(AddRecord, operation.prefixes),
-                *_publish_changes(_list_lost_prefixes(state, operation)),
+                *_publish_changes(changes),
+                *_retire_rows(state, None, [(item.ancestor_block + 1, item.last_block) for item in changes]),
             ]
         case Finalize(number, mode, _, block_hash):
             if block_hash and not (
@@ -414,8 +426,56 @@ def _clear_assurance(repair: Repair) -> list[Mutation]:
 
 
 def _publish_changes(changes: Iterable[Change], max_count: int = MAX_PUBLISHED_CHANGES) -> list[Mutation]:
+    """Tell the consumers. A change of logs also needs `_retire_rows`."""
     limited = limit_changes(changes, max_count)
-    return [PublishChanges(limited)] if limited else []
+    return [PublishChanges(limited, keeps_derived_rows=True)] if limited else []
+
+
+def _retire_rows(
+    state: ChainState,
+    parts: frozenset[str] | None,
+    ranges: Sequence[tuple[int, int]],
+    changed_ranges: Sequence[tuple[int, int]] = (),
+) -> list[Mutation]:
+    if not (ranges and state.derived):
+        return []
+    return [
+        RetireDerivedRows(
+            parts, limit_ranges(ranges, MAX_RETIRED_RANGES), limit_ranges(changed_ranges, MAX_RETIRED_RANGES)
+        )
+    ]
+
+
+def is_change_proven(stored: ManifestEntry, repair: Repair) -> bool:
+    """The rows of an unreadable record count as changed, but only other digests or row counts prove it."""
+    records = stored, repair.record
+    digests = {record.content_digest for record in records}
+    # A digest also covers the source bits, and the timestamps that only some endpoints send.
+    has_same_layout = stored.sources == repair.record.sources and (
+        all(record.first_timestamp for record in records)
+        or not any(record.last_timestamp for record in records)
+    )
+    if has_same_layout and all(digests) and len(digests) > 1:
+        return True
+    return not repair.difference.is_presumed or any(
+        stored.count_source_rows(fingerprint) != repair.record.count_source_rows(fingerprint)
+        for fingerprint in filter(None, repair.record.sources)
+    )
+
+
+def _retire_repaired_rows(state: ChainState, repair: Repair) -> list[Mutation]:
+    difference = repair.difference
+    if repair.record.kind is not RecordKind.EVENTS:
+        return []
+    if (blocks := difference.changed_log_blocks) is None:
+        ranges = tuple((change.ancestor_block + 1, change.last_block) for change in difference.changes)
+        blocks = dict.fromkeys(filter(None, repair.record.sources), ranges)
+    is_proven = is_change_proven(state.records[repair.replaced_id], repair)
+    return [
+        mutation
+        for fingerprint, ranges in blocks.items()
+        for mutation in _retire_rows(state, frozenset([fingerprint]), ranges, ranges if is_proven else ())
+    ]
 
 
 def _list_lost_prefixes(state: ChainState, reorg: Reorg) -> list[Change]:
@@ -452,7 +512,7 @@ def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]
     if repair.difference.is_presumed:
         blocks = repair.record.first_block, repair.record.last_block
         mutations += _mark_unchecked_blocks(find_unused_fingerprints(state), *blocks)
-    mutations += _clear_assurance(repair) + _publish_changes(changes)
+    mutations += _clear_assurance(repair) + _publish_changes(changes) + _retire_repaired_rows(state, repair)
     return mutations + _require_timestamps(state, repair.record, repair.context)
 
 
@@ -492,46 +552,46 @@ def _build_timestamp_mutations(state: ChainState, operation: TimestampOperation)
             return [
                 DiscardTimestamps(*page_range, drops_rule),
                 RequireTimestamps(tuple(pending)),
-                *([PublishChanges((change,))] if are_wrong else []),
+                *_publish_changes([change] if are_wrong else []),
             ]
 
 
-def _build_derived_mutations(
-    state: ChainState, operation: AppendDerivedRows | DiscardDerivedRows
-) -> list[Mutation]:
-    if isinstance(operation, AppendDerivedRows):
-        pages, are_changed = operation.pages, operation.are_changed
-        save = SaveDerivedPages(operation.spec.key, operation.spec.identity, pages)
-        first_block, last_block = pages[0].first_block, pages[-1].last_block
-    else:
-        save = SaveDerivedPages(operation.key, state.derived[operation.key].identity, (), operation.ranges)
-        specs = (spec for item in state.query_definitions for spec in list_timeline_specs(item))
-        are_changed = any(
-            spec.key == operation.key and (spec.is_volatile or operation.may_be_wrong) for spec in specs
-        )
-        first_block, last_block = operation.ranges[0][0], operation.ranges[-1][1]
-    change = Change(ChangeReason.REPAIR, first_block - 1, last_block, save.identity.parts)
-    return [*_publish_changes([change] if are_changed else []), save]
+def _delete_unneeded_rows(state: ChainState) -> list[Mutation]:
+    keys = find_unused_timelines(state.derived, state.query_definitions)
+    dropped = frozenset(key for key in keys if not find_needed_blocks(state, key))
+    mutations: list[Mutation] = [DropTimelines(dropped)] if dropped else []
+    for key in sorted(keys - dropped):
+        if ranges := list_deletable_ranges(state, key):
+            mutations.append(SaveDerivedPages(key, state.derived[key].identity, (), ranges))
+    return mutations
 
 
 def _build_prune_mutations(state: ChainState, prune: Prune) -> list[Mutation]:
-    discard = DiscardSources(tuple(sorted(prune.fingerprints)), prune.first_block, prune.last_block)
+    blocks = prune.first_block, prune.last_block
+    pruned_ranges = [
+        (record.first_block, record.last_block)
+        for record in state.get_records(RecordKind.EVENTS, *blocks)
+        if not prune.fingerprints.isdisjoint(record.sources)
+    ]
+    mutations = _retire_rows(state, prune.fingerprints, pruned_ranges)
+    mutations.append(DiscardSources(tuple(sorted(prune.fingerprints)), *blocks))
     # If the pruned rows are fetched again, nothing compares their creations with those that were saved.
     dependents = find_dependent_fingerprints(state, prune.fingerprints) & find_unused_fingerprints(state)
-    marks = _mark_unchecked_blocks(dependents - prune.fingerprints, prune.first_block, prune.last_block)
-    for record in state.get_records(RecordKind.CHILDREN, prune.first_block, prune.last_block):
+    mutations += _mark_unchecked_blocks(dependents - prune.fingerprints, *blocks)
+    for record in state.get_records(RecordKind.CHILDREN, *blocks):
         if not prune.fingerprints.isdisjoint(record.sources):
-            marks += _mark_unchecked_blocks(dependents, record.first_block, MAX_BLOCK)
+            mutations += _mark_unchecked_blocks(dependents, record.first_block, MAX_BLOCK)
             # A process that has loaded these children would keep them if the source is added again.
-            return [discard, *marks, ResetChildren(record.first_block - 1, PRUNE_REASON, 0.0)]
-    return [discard, *marks]
+            return [*mutations, ResetChildren(record.first_block - 1, PRUNE_REASON, 0.0)]
+    return mutations
 
 
-def _build_invalidation_mutations(invalidation: InvalidateSources) -> list[Mutation]:
-    first_block, fingerprints = invalidation.change.block_number, tuple(sorted(invalidation.fingerprints))
+def _build_invalidation_mutations(state: ChainState, invalidation: InvalidateSources) -> list[Mutation]:
+    first_block, fingerprints = invalidation.change.block_number, invalidation.fingerprints
     return [
-        DiscardSources(fingerprints, first_block, MAX_BLOCK),
+        DiscardSources(tuple(sorted(fingerprints)), first_block, MAX_BLOCK),
         *map(AddRecord, invalidation.prefixes),
-        PublishChanges((Change(ChangeReason.REPAIR, first_block - 1, sources=invalidation.fingerprints),)),
+        *_publish_changes([Change(ChangeReason.REPAIR, first_block - 1, sources=fingerprints)]),
+        *_retire_rows(state, fingerprints, [(first_block, MAX_BLOCK)], [(first_block, first_block)]),
         ResetChildren(first_block - 1, invalidation.reason, invalidation.unix_time),
     ]

@@ -1,6 +1,7 @@
 """Requests to fetch stored blocks again. Any process submits one; the leader deletes it when it is done."""
 
 import contextlib
+from collections.abc import Sequence
 
 import msgspec
 from msgspec import Struct
@@ -10,6 +11,7 @@ from chainfill.metastore.manifest import RepairProgress
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_key_range
 
 _PREFIX = "repairs/"
+_FAILURE_PREFIX = "repair_failures/"
 
 
 class RepairRequest(Struct, frozen=True):
@@ -84,3 +86,22 @@ async def save_repair_progress(
 async def delete_repair_request(store: MetadataStore, leadership: Leadership, request: RepairRequest) -> None:
     """Has no effect once `leadership` has ended, since a deposed leader judges by an old state."""
     await store.transact(leadership.conditions, {}, [get_key_range(request.key)])
+
+
+async def save_repair_failures(
+    store: MetadataStore, leadership: Leadership, request: RepairRequest, failures: Sequence[str]
+) -> None:
+    """Tell the command what its repair could not fetch again. Has no effect once `leadership` has ended."""
+    key = _FAILURE_PREFIX + request.command_id
+    if failures:
+        await store.transact(leadership.conditions, {key: msgspec.msgpack.encode(failures)})
+    else:
+        await store.transact(leadership.conditions, {}, [get_key_range(key)])
+
+
+async def take_repair_failures(store: MetadataStore, request: RepairRequest) -> list[str]:
+    """Return and delete those of a request that has ended."""
+    if (value := await store.get(key := _FAILURE_PREFIX + request.command_id)) is None:
+        return []
+    await store.transact({}, {}, [get_key_range(key)])
+    return msgspec.msgpack.decode(value, type=list[str])

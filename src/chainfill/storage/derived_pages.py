@@ -24,6 +24,8 @@ MAX_SYNCHRONOUS_ROWS = 2048
 """A thread would cost more than the work on so few rows."""
 INDEXED_COLUMN = "from"
 """A page with this column of addresses has a filter of its values."""
+CHECKSUM_FIELD = pa.field("input_checksum", pa.uint32())
+"""Of the hashes for which the row was fetched, so that it is copied only for the same. Null in format 4."""
 ADDRESS_SIZE = 20
 KEYS_PER_FILTER_WORD = 4
 BITS_PER_KEY = 6
@@ -84,7 +86,14 @@ def encode_rows(rows: pa.Table) -> tuple[bytes, bytes]:
 def decode_rows(data: bytes) -> pa.Table:
     import pyarrow.parquet
 
-    return pyarrow.parquet.ParquetFile(pa.BufferReader(data)).read(use_threads=False).combine_chunks()
+    rows = pyarrow.parquet.ParquetFile(pa.BufferReader(data)).read(use_threads=False).combine_chunks()
+    if CHECKSUM_FIELD.name in rows.column_names:
+        return rows
+    return rows.append_column(CHECKSUM_FIELD, pa.nulls(len(rows), CHECKSUM_FIELD.type))
+
+
+def remove_checksums(rows: pa.Table) -> pa.Table:
+    return rows.remove_column(rows.num_columns - 1)
 
 
 def slice_rows(rows: pa.Table, first_block: int, last_block: int) -> pa.Table:
@@ -120,7 +129,7 @@ class DerivedReader:
         self._rows: LruCache[pa.Table] = LruCache(ROW_CACHE_BYTES)
         self._filters: LruCache[NDArray[np.uint64]] = LruCache(FILTER_CACHE_BYTES)
 
-    async def read_page(self, page: DerivedPage) -> pa.Table:
+    async def read_page(self, page: DerivedPage, includes_checksums: bool = False) -> pa.Table:
         """`page` has a blob."""
         assert page.blob is not None
         if (rows := self._rows.get(page.blob)) is None:
@@ -129,7 +138,9 @@ class DerivedReader:
             is_small = len(data) <= ADDRESS_SIZE * MAX_SYNCHRONOUS_ROWS
             rows = decode_rows(data) if is_small else await asyncio.to_thread(decode_rows, data)
             self._rows.put(page.blob, rows, rows.nbytes)
-        return slice_rows(rows, page.first_block, page.last_block)
+        return slice_rows(
+            rows if includes_checksums else remove_checksums(rows), page.first_block, page.last_block
+        )
 
     async def read_rows(self, timeline: DerivedTimeline, first_block: int, last_block: int) -> list[pa.Table]:
         """Return the rows that the timeline has in the range, in block order."""
@@ -137,12 +148,14 @@ class DerivedReader:
         tables = [await self.read_page(page) for page in pages]
         return [slice_rows(rows, first_block, last_block) for rows in tables]
 
-    async def read_pages(self, pages: Sequence[DerivedPage]) -> list[pa.Table]:
+    async def read_pages(
+        self, pages: Sequence[DerivedPage], includes_checksums: bool = False
+    ) -> list[pa.Table]:
         """Read the pages that have a blob concurrently."""
         pages = [page for page in pages if page.blob is not None]
         if missing := {page.blob: page for page in pages if self._rows.get(page.blob) is None}:
             await gather_or_cancel(map(self.read_page, missing.values()))
-        return [await self.read_page(page) for page in pages]
+        return [await self.read_page(page, includes_checksums) for page in pages]
 
     async def may_contain(self, page: DerivedPage, keys: FilterKeys) -> bool:
         """Return False only if the page's `INDEXED_COLUMN` has none of `keys`."""

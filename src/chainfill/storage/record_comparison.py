@@ -8,8 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from chainfill.metastore.change_feed import limit_values, unite_values
+from chainfill.metastore.coverage import limit_ranges
 from chainfill.metastore.manifest import Change, ChangeReason, ManifestEntry, ObjectBlob, RecordKind
-from chainfill.metastore.operations import ChildSetChange, RecordDifference
+from chainfill.metastore.operations import MAX_RETIRED_RANGES, ChildSetChange, RecordDifference
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
@@ -63,6 +64,7 @@ async def _compare_rows(
 ) -> RecordDifference:
     """Return one change for each source whose rows differ."""
     changes: dict[str, Change] = {}
+    log_blocks: dict[str, tuple[tuple[int, int], ...]] = {}
     removed: set[tuple[int, int]] = set()
     added: set[tuple[int, int]] = set()
     async for batches in align_rows([read_record_rows(blobs, record) for record in (stored, fetched)]):
@@ -70,7 +72,13 @@ async def _compare_rows(
             old, new = map(_select_source_rows, batches, source_bits)
             removed.update(_list_own_timestamps(old, new))
             added.update(_list_own_timestamps(new, old))
-            if rows := _list_changed_rows(old, new):
+            replaced, retimed = _find_changed_rows(old, new)
+            if replaced:
+                ranges = {(row.block_number, row.block_number) for row in replaced}
+                log_blocks[fingerprint] = limit_ranges(
+                    [*log_blocks.get(fingerprint, ()), *ranges], MAX_RETIRED_RANGES
+                )
+            if rows := sorted(replaced | retimed):
                 change = changes.get(fingerprint) or Change(
                     ChangeReason.REPAIR,
                     rows[0].block_number - 1,
@@ -80,7 +88,9 @@ async def _compare_rows(
                     kind=stored.kind,
                 )
                 changes[fingerprint] = _extend_change(change, rows)
-    return RecordDifference(tuple(changes.values()), None, frozenset(removed), frozenset(added))
+    return RecordDifference(
+        tuple(changes.values()), None, frozenset(removed), frozenset(added), changed_log_blocks=log_blocks
+    )
 
 
 def _list_own_timestamps(logs: LogBatch, other: LogBatch) -> Iterator[tuple[int, int]]:
@@ -95,7 +105,7 @@ def _list_own_timestamps(logs: LogBatch, other: LogBatch) -> Iterator[tuple[int,
 def find_first_changed_block(old: LogBatch, new: LogBatch, serves_null_timestamps: bool) -> int | None:
     """Return the first block whose logs differ in more than their sources."""
     old, new = (dataclasses.replace(logs, source_mask=np.zeros(len(logs), np.uint64)) for logs in (old, new))
-    blocks = [row.block_number for row in _list_changed_rows(old, new)]
+    blocks = [row.block_number for rows in _find_changed_rows(old, new) for row in rows]
     if serves_null_timestamps:
         blocks += (block for block, _ in (*_list_own_timestamps(old, new), *_list_own_timestamps(new, old)))
     return min(blocks, default=None)
@@ -116,13 +126,14 @@ def _select_source_rows(logs: LogBatch, bit: int) -> LogBatch:
     return logs.select(logs.source_mask >> np.uint64(bit) & np.uint64(1))
 
 
-def _list_changed_rows(stored: LogBatch, fetched: LogBatch) -> list[_Row]:
+def _find_changed_rows(stored: LogBatch, fetched: LogBatch) -> tuple[set[_Row], set[_Row]]:
+    """Return the rows that only one batch has, and those that differ only in their timestamp."""
     if stored == fetched:
-        return []
+        return set(), set()
     old, new = _map_timestamps(stored), _map_timestamps(fetched)
     # A timestamp of 0 is unknown, which depends on the endpoint and not on the log.
     retimed = {row for row in old.keys() & new.keys() if 0 != old[row] != new[row] != 0}
-    return sorted(old.keys() ^ new.keys() | retimed)
+    return old.keys() ^ new.keys(), retimed
 
 
 def _map_timestamps(logs: LogBatch) -> dict[_Row, int]:

@@ -2,25 +2,32 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import logging
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.derived.activation import would_lower_frontier
-from chainfill.coordinator.derived.runner import Ranges, RunnerContext, TimelineRunner
+from chainfill.coordinator.derived.refetching import RefetchJob
+from chainfill.coordinator.derived.runner import MAX_RETRY_SECONDS, Ranges, RunnerContext, TimelineRunner
 from chainfill.ingest.derived import RowFetcher
-from chainfill.metastore.derived import TimelineSpec, get_transaction_spec, list_timeline_specs
+from chainfill.metastore.coverage import BlockSet, limit_ranges
+from chainfill.metastore.derived import TimelineSpec, list_timeline_specs
+from chainfill.metastore.derived_retention import find_repairable_blocks, list_deletable_ranges
 from chainfill.metastore.operations import AppendDerivedRows, DiscardDerivedRows
 from chainfill.metastore.preconditions import PendingEntry, add_operation
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.timestamp_requests import TimestampRequest
-from chainfill.model.config.model import MAX_BLOCK
 from chainfill.query.scan.scanner import Scanner
 from chainfill.storage import BlobStore
 from chainfill.storage.derived_pages import DerivedReader
 
+logger = logging.getLogger(__name__)
+
 POLL_SECONDS = 0.25
+MAX_DESCRIBED_RANGES = 8
 MAX_CONCURRENT_REQUESTS = 16
 MAX_ENTRY_OPERATIONS = 16
 
@@ -35,7 +42,11 @@ class DerivedDriver:
         blobs: BlobStore,
         create_fetcher: FetcherFactory,
         has_backlog: Callable[[], bool],
+        save_failures: Callable[[RepairRequest, Sequence[str]], Awaitable[None]],
     ) -> None:
+        """`save_failures` takes what an operator's repair could not fetch again."""
+        self._save_failures = save_failures
+        self._damage_reasons: dict[RepairRequest, str] = {}
         self._replica = replica
         self._state = replica.state
         self._committer = committer
@@ -67,21 +78,20 @@ class DerivedDriver:
                 self._context.scanner.close()
 
     def handle_commit(self) -> None:
-        if self._runners:
+        if self._runners or self._repairs:
             self._next_commit.set()
             self._next_commit = asyncio.Event()
 
     def get_stall_reason(self) -> str | None:
-        reasons = (runner.get_stall_reason() for runner, _ in self._runners.values())
-        return ". ".join(filter(None, reasons)) or None
+        reasons = [runner.get_stall_reason() for runner, _ in self._runners.values()]
+        return ". ".join(filter(None, [*reasons, *list(self._damage_reasons.values())[:1]])) or None
 
     def allows_activation(self) -> bool:
-        """The switch waits for the pending config's transaction fields, unless they are stalled."""
-        pending = self._state.pending_query_definition
-        if pending is None or (spec := get_transaction_spec(pending)) is None:
+        """The switch waits for the timelines that replace active ones, unless they are stalled."""
+        if self._state.pending_query_definition is None:
             return True
-        is_stalled = spec.key in self._runners and self._runners[spec.key][0].get_stall_reason() is not None
-        return is_stalled or not would_lower_frontier(self._state)
+        stalled_keys = [key for key, (runner, _) in self._runners.items() if runner.get_stall_reason()]
+        return not would_lower_frontier(self._state, stalled_keys)
 
     def start_request(self, request: TimestampRequest) -> None:
         """Fetch the blocks that a query waits for."""
@@ -98,52 +108,77 @@ class DerivedDriver:
             return True
         if request not in self._repairs and self._is_running:
             self._update_runners()
-            self._repairs[request] = self._tasks.create_task(self._repair_rows(request))
+            repair = self._repair_object if request.object_key else self._repair_range
+            self._repairs[request] = self._tasks.create_task(repair(request))
         return request in self._repairs and self._repairs[request].done()
 
     def finish_repair(self, request: RepairRequest) -> None:
+        self._damage_reasons.pop(request, None)
         if (task := self._repairs.pop(request, None)) is not None:
             task.cancel()
 
-    async def discard_lost_pages(self, object_key: str) -> None:
+    async def discard_lost_pages(self, object_key: str) -> bool:
+        """Return whether no page has the object any more. One that the config needs waits for its return."""
+        await self._discard_rows(lambda key: list(self._find_object_blocks(key, object_key)))
+        return not any(self._find_object_blocks(key, object_key) for key in self._state.derived)
+
+    async def _discard_rows(self, list_ranges: Callable[[str], Ranges]) -> None:
+        """Delete the blocks that `list_ranges` returns for a timeline's key, unless the config needs them."""
         await self._committer.commit(
             lambda: [
                 DiscardDerivedRows(key, ranges)
                 for key in self._state.derived
-                if (ranges := self._find_ranges(key, object_key))
+                if (ranges := list_deletable_ranges(self._state, key, list_ranges(key)))
             ]
         )
 
-    def _find_ranges(self, timeline_key: str, object_key: str) -> tuple[tuple[int, int], ...]:
+    def _find_object_blocks(self, timeline_key: str, object_key: str) -> BlockSet:
         timeline = self._state.derived.get(timeline_key)
-        return tuple(
+        return BlockSet(
             (page.first_block, page.last_block)
             for page in (timeline.pages if timeline else ())
             if any(blob.key == object_key for blob in page.object_blobs)
         )
 
-    async def _repair_rows(self, request: RepairRequest) -> None:
-        if request.object_key is None:
-            await self._repair_range(request.first_block, request.last_block)
-            return
-        for key, (runner, _) in list(self._runners.items()):
-            for blocks in self._find_ranges(key, request.object_key):
-                await runner.refetch_blocks(*blocks, is_damaged=True)
+    async def _refetch_timelines(self, find_blocks: Callable[[str], BlockSet], is_damaged: bool) -> list[str]:
+        """Replace the blocks that `find_blocks` returns for each key in use, and describe those that fail."""
 
-    async def _repair_range(self, first_block: int, last_block: int) -> None:
-        """Rows that can't be fetched now are discarded: those of earlier configs, and above the watermark."""
-        for key in dict.fromkeys([*self._state.derived.keys() - self._runners.keys(), *self._runners]):
-            ranges: Ranges = []
-            if key in self._runners:
-                ranges = await self._runners[key][0].refetch_blocks(first_block, last_block, is_damaged=False)
-            elif timeline := self._state.derived.get(key):
-                end_block = MAX_BLOCK if timeline.identity.is_ordered else last_block
-                ranges = timeline.list_stored_ranges(first_block, end_block)
-            if ranges:
-                await self._discard_rows(DiscardDerivedRows(key, tuple(ranges), may_be_wrong=True))
+        def find_used_blocks(key: str) -> BlockSet:
+            return find_blocks(key) if key in self._runners else BlockSet()
 
-    async def _discard_rows(self, operation: DiscardDerivedRows) -> None:
-        await self._committer.commit(lambda: [operation] if operation.key in self._state.derived else [])
+        failures, finished_keys = [], set[str]()
+        while keys := sorted(self._runners.keys() - finished_keys):
+            runner, _ = self._runners[keys[0]]
+            job = RefetchJob(runner, partial(find_used_blocks, keys[0]), is_damaged)
+            if ranges := await job.run():
+                failures.append(f"{runner.spec.label} in blocks {_describe_ranges(ranges)}: {job.error}")
+            finished_keys.add(keys[0])
+            self._update_runners()
+        return failures
+
+    async def _repair_object(self, request: RepairRequest) -> None:
+        """Run until cancelled, since an endpoint that has the rows may be added at any time."""
+        assert request.object_key is not None
+        find_blocks = partial(self._find_object_blocks, object_key=request.object_key)
+        while True:
+            if failures := await self._refetch_timelines(find_blocks, is_damaged=True):
+                reason = f"object {request.object_key} is missing or corrupt, and no endpoint replaces its"
+                self._damage_reasons[request] = f"{reason} {failures[0]}"
+            await asyncio.sleep(MAX_RETRY_SECONDS)
+
+    async def _repair_range(self, request: RepairRequest) -> None:
+        """The rows of earlier configs cannot be fetched, and a later config must not copy wrong ones."""
+        blocks = request.first_block, request.last_block
+        failures = await self._refetch_timelines(
+            lambda key: find_repairable_blocks(self._state, key, *blocks), is_damaged=False
+        )
+        await self._discard_rows(lambda _: [blocks])
+        for failure in failures:
+            logger.warning("The repair keeps the stored %s", failure)
+        while True:
+            with contextlib.suppress(MetadataUnavailableError):
+                return await self._save_failures(request, failures)
+            await asyncio.sleep(POLL_SECONDS)
 
     def _update_runners(self) -> None:
         definitions = self._state.query_definitions
@@ -197,3 +232,8 @@ class DerivedDriver:
         entry = PendingEntry(self._state)
         accepted += [operation for operation in operations if add_operation(entry, operation) is None]
         return accepted
+
+
+def _describe_ranges(ranges: Ranges) -> str:
+    limited = limit_ranges(ranges, MAX_DESCRIBED_RANGES)
+    return ", ".join(f"{first_block} to {last_block}" for first_block, last_block in limited)

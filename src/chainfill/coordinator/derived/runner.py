@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from chainfill.coordinator.derived.planning import StepSizer, choose_merge
 from chainfill.coordinator.timestamps.fetcher import BACKGROUND_PRIORITY, URGENT_PRIORITY_BEHIND_BACKFILL
-from chainfill.ingest.derived import FetchRequest, PrefixCommitter, RowFetcher
+from chainfill.ingest.derived import FetchRequest, PrefixCommitter, RowFetcher, RowOrigin
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.derived import (
@@ -21,8 +21,10 @@ from chainfill.metastore.derived import (
     TimelineSpec,
     find_changed_blocks,
     get_timeline,
+    list_origins,
     list_timeline_specs,
 )
+from chainfill.metastore.derived_retention import compute_shared_source_mask
 from chainfill.metastore.manifest import Change, InlineBlob
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.operations import AppendDerivedRows
@@ -35,7 +37,7 @@ from chainfill.query.positions import ScanRange
 from chainfill.query.scan.scanner import Scanner
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
-from chainfill.storage.derived_pages import DerivedReader, write_pages
+from chainfill.storage.derived_pages import DerivedReader, remove_checksums, write_pages
 from chainfill.storage.record_builder import create_id
 
 logger = logging.getLogger(__name__)
@@ -54,8 +56,6 @@ REQUEST_SECONDS = 3.0
 """How long a request starts further steps. A query that still waits has repeated it by then."""
 MAX_STEP_SECONDS = 15.0
 """Then a step ends with its next prefix, and the rest gets a new priority."""
-MAX_REFETCH_ATTEMPTS = 6
-"""The endpoints may have pruned what they once served, and a repair of logs must still end."""
 MERGE_INTERVAL_SECONDS = 2.0
 FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 10.0
 
@@ -81,6 +81,15 @@ class _Step(NamedTuple):
     logs: LogBatch
 
 
+class RefetchResult(NamedTuple):
+    last_block: int
+    """Of the step."""
+    first_log_block: int
+    last_log_block: int
+    """Both are the step's first block if it has read no log."""
+    error: str | None
+
+
 class _StepEndedError(Exception):
     """The rest of the step is left to another."""
 
@@ -98,6 +107,8 @@ class TimelineRunner:
         self._request_deadline = 0.0
         self._failures: dict[int, str] = {}
         """By the first block of the failed step."""
+        self._damaged_keys: set[str] = set()
+        """Of the objects that could not be read. Merges leave their pages out."""
 
     def get_stall_reason(self) -> str | None:
         timeline = self._get_timeline()
@@ -131,27 +142,22 @@ class TimelineRunner:
                 continue
             return
 
-    async def refetch_blocks(self, first_block: int, last_block: int, is_damaged: bool) -> Ranges:
-        """Replace the stored rows of the range. Consumers are told if they may differ.
+    async def refetch_step(self, blocks: tuple[int, int], is_damaged: bool) -> RefetchResult | None:
+        """Replace the rows of a prefix of `blocks`. Consumers are told if they may differ.
 
-        Return the stored blocks that are left because the watermark has fallen below them.
+        Return None after a wait for the watermark.
         """
-        failure_count = 0
-        while True:
-            timeline, watermark = self._get_timeline(), self._get_watermark()
-            end_block = -1 if watermark is None else min(last_block, watermark)
-            if not (ranges := timeline.list_stored_ranges(first_block, end_block)):
-                return timeline.list_stored_ranges(first_block, last_block)
-            if failure_count >= MAX_REFETCH_ATTEMPTS and not is_damaged:
-                logger.warning(
-                    "The repair keeps the stored %s from block %d on", self.spec.label, first_block
-                )
-                return []
-            failure_count += 1
-            async with self._guard_step(ranges[0][0]):
-                if (step := await self._read_step(ranges[:1])) and await self._replace_rows(step, is_damaged):
-                    first_block, failure_count = step.ranges[0][1] + 1, 0
-            await _wait_before_retry(failure_count)
+        if (watermark := self._get_watermark()) is None or watermark < blocks[0]:
+            await self._context.wait_for_commit()
+            return None
+        result = RefetchResult(blocks[1], blocks[0], blocks[0], None)
+        async with self._guard_step(blocks[0]) as errors:
+            if (step := await self._read_step([(blocks[0], min(blocks[1], watermark))])) is not None:
+                numbers = step.logs.block_number if step.logs else np.array(blocks[:1])
+                result = RefetchResult(step.ranges[0][1], int(numbers[0]), int(numbers[-1]), None)
+            if step is None or not await self._replace_rows(step, is_damaged):
+                errors.append("the logs have changed, or the rows of earlier blocks are missing")
+        return result._replace(error=next(iter(errors), None))
 
     def _get_timeline(self) -> DerivedTimeline:
         return get_timeline(self._state.derived, self.spec)
@@ -219,7 +225,7 @@ class TimelineRunner:
                         self._claim_blocks(step.ranges)
                 if step is None or await self._run_step(step, priority):
                     failure_count = 0
-            await _wait_before_retry(failure_count)
+            await wait_before_retry(failure_count)
 
     async def _plan_requested_step(self, requested: BlockSet) -> _Step | None:
         """One range replaces the single blocks if it has at most twice as many blocks with logs."""
@@ -314,21 +320,28 @@ class TimelineRunner:
     ) -> pa.Table | None:
         if not step.logs:
             return None
-        timelines, start_time = step.snapshot.derived, time.monotonic()
-        timeline = get_timeline(timelines, self.spec)
+        timeline, start_time = get_timeline(step.snapshot.derived, self.spec), time.monotonic()
+        origins = self._list_origins(step) if may_reuse else None
         if self.spec.identity.is_ordered:  # The page that the step replaces may be damaged.
             timeline = timeline.slice_blocks(0, step.ranges[0][0] - 1)
         try:
             rows = await self._fetcher.fetch_rows(
-                FetchRequest(
-                    step.logs, priority, timeline, timelines if may_reuse else None, self.spec, commit_prefix
-                )
+                FetchRequest(step.logs, priority, timeline, origins, self.spec, commit_prefix)
             )
         except RpcError:
             self._sizer.record_failure(len(step.logs))
             raise
         self._sizer.record_success(len(step.logs), time.monotonic() - start_time)
         return rows
+
+    def _list_origins(self, step: _Step) -> list[RowOrigin]:
+        return [
+            RowOrigin(
+                item, compute_shared_source_mask(self._state, step.snapshot.definition, self.spec, item)
+            )
+            for item in list_origins(step.snapshot.derived, self.spec)
+            if item.get_pages(step.ranges[0][0], step.ranges[-1][1])
+        ]
 
     async def _commit_rows(self, step: _Step, rows: pa.Table | None, are_changed: bool = False) -> bool:
         objects = self._state.objects
@@ -341,17 +354,31 @@ class TimelineRunner:
         )
 
     async def _replace_rows(self, step: _Step, is_damaged: bool) -> bool:
-        rows = await self._fetch_rows(step, self._get_urgent_priority(), may_reuse=False)
+        rows = await self._fetch_rows(step, self._get_urgent_priority(), may_reuse=is_damaged)
         if is_damaged:
             return await self._commit_rows(step, rows, are_changed=self.spec.is_volatile)
-        timeline = get_timeline(step.snapshot.derived, self.spec)
-        stored = list(filter(None, await self._context.reader.read_rows(timeline, *step.ranges[0])))
-        is_equal = rows.equals(pa.concat_tables(stored)) if rows and stored else not (rows or stored)
-        return is_equal or await self._commit_rows(step, rows, are_changed=True)
+        return await self._has_rows(step, rows) or await self._commit_rows(step, rows, are_changed=True)
+
+    async def _has_rows(self, step: _Step, rows: pa.Table | None) -> bool:
+        """Tell whether the timeline has exactly `rows` in the blocks of `step`."""
+        if (timeline := self._get_timeline()).list_gaps(*step.ranges[0]):
+            return False
+        try:
+            stored = list(filter(None, await self._context.reader.read_rows(timeline, *step.ranges[0])))
+        except (MissingObjectError, CorruptObjectError):
+            return False
+        if rows and stored:
+            return bool(remove_checksums(rows).equals(pa.concat_tables(stored)))
+        return not (rows or stored)
 
     async def _merge_pages(self) -> None:
         while True:
-            definition, pages = self._find_definition(), choose_merge(self._get_timeline().pages)
+            pages = self._get_timeline().pages
+            if damaged_keys := self._damaged_keys:
+                pages = tuple(
+                    page for page in pages if damaged_keys.isdisjoint(blob.key for blob in page.object_blobs)
+                )
+            definition, pages = self._find_definition(), tuple(choose_merge(pages))
             if definition is not None and pages:
                 snapshot, blocks = (
                     self._state.get_snapshot(definition),
@@ -359,28 +386,33 @@ class TimelineRunner:
                 )
                 step = _Step(snapshot, self._state.fetch_epoch, [blocks], LogBatch.empty())
                 async with self._guard_step(blocks[0]):
-                    tables = await self._context.reader.read_pages(pages)
+                    tables = await self._context.reader.read_pages(pages, includes_checksums=True)
                     if await self._commit_rows(step, pa.concat_tables(tables) if tables else None):
                         continue
             await asyncio.sleep(MERGE_INTERVAL_SECONDS)
 
     @contextlib.asynccontextmanager
-    async def _guard_step(self, first_block: int) -> AsyncIterator[None]:
-        """End the block at a failure, which stalls only this timeline."""
+    async def _guard_step(self, first_block: int) -> AsyncIterator[list[str]]:
+        """End the block at a failure, which stalls only this timeline. The yielded list gets its message."""
+        errors: list[str] = []
         is_stored = not self._get_timeline().list_gaps(first_block, first_block)
         try:
-            yield
+            yield errors
         except (RpcError, ObjectStoreError, QueryError) as error:
+            errors.append(str(error))
             if not is_stored:  # The step may have committed a prefix.
                 first_block = self._get_timeline().list_gaps(first_block, MAX_BLOCK)[0][0]
-            if not self._failures:
-                logger.warning("Cannot fetch %s from block %d on: %s", self.spec.label, first_block, error)
-            self._failures[first_block] = str(error)
+                if not self._failures:
+                    logger.warning(
+                        "Cannot fetch %s from block %d on: %s", self.spec.label, first_block, error
+                    )
+                self._failures[first_block] = str(error)
             if isinstance(error, MissingObjectError | CorruptObjectError):
+                self._damaged_keys.add(error.key)
                 await self._context.report_damage(error.key)
 
 
-async def _wait_before_retry(failure_count: int) -> None:
+async def wait_before_retry(failure_count: int) -> None:
     await asyncio.sleep(
         failure_count and min(FIRST_RETRY_SECONDS * 2 ** min(failure_count, 16), MAX_RETRY_SECONDS)
     )

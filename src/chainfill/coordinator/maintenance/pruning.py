@@ -83,7 +83,9 @@ class Pruner:
         if self._is_chain_removed:
             await self._committer.commit(lambda: [DeactivateDefinitions()])
         await self._committer.commit(
-            lambda: [Prune(request.fingerprints - find_used_fingerprints(self._state))]
+            lambda: [
+                Prune(request.fingerprints - find_used_fingerprints(self._state), deletes_derived_rows=True)
+            ]
         )
         self._started_ids.add(request.command_id)
         self._rewrite_time = time.monotonic()

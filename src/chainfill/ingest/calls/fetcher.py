@@ -7,18 +7,19 @@ from bisect import bisect_left
 from collections.abc import AsyncGenerator, Callable, Sequence
 from operator import attrgetter
 
+import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from chainfill.ingest.calls.endpoint_caller import CallOutput
 from chainfill.ingest.calls.known_keys import KnownKeys, find_new_keys
-from chainfill.ingest.calls.requests import CallRequest, find_call_sites
-from chainfill.ingest.derived import FetchRequest
+from chainfill.ingest.calls.requests import CallRequest, CallSites, find_call_sites
+from chainfill.ingest.derived import FetchRequest, compute_input_checksums
 from chainfill.model.abi.call_rows import ADDRESS_SIZE, CALL_SCHEMA
 from chainfill.model.config.derived import CallDefinition
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.execution_errors import ExecutionError
-from chainfill.storage import ObjectStoreError
-from chainfill.storage.derived_pages import DerivedReader
+from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader, slice_rows
 
 CallFunction = Callable[[CallDefinition, Sequence[CallRequest], int], AsyncGenerator[list[CallOutput]]]
 """See `CallExecutor.execute_calls`."""
@@ -38,8 +39,9 @@ class CallFetcher:
     async def fetch_rows(self, request: FetchRequest) -> pa.Table:
         call = request.spec.call
         assert call is not None
-        calls = await self._list_calls(call, request)
-        outputs = await self._read_stored_outputs(request, calls)
+        sites = await self._find_sites(call, request)
+        calls = sites.list_requests(request.logs)
+        outputs = await self._read_stored_outputs(request, sites, calls)
         outputs.update(
             ((item.block_number, item.key), PRECOMPILE_ERROR)
             for item in calls
@@ -72,37 +74,39 @@ class CallFetcher:
             raise
         return _build_rows(calls, outputs)
 
-    async def _list_calls(self, call: CallDefinition, request: FetchRequest) -> list[CallRequest]:
+    async def _find_sites(self, call: CallDefinition, request: FetchRequest) -> CallSites:
         logs = request.logs
         sites = await asyncio.to_thread(find_call_sites, call, request.spec.source_events, logs)
         if request.spec.identity.is_ordered:
             last_block, key_size = logs.block_number.item(0) - 1, sites.keys.itemsize
             known = await self._known_keys.list_sorted_keys(request.timeline, last_block, key_size)
             sites = sites.take(await asyncio.to_thread(find_new_keys, sites.keys, known))
-        return sites.list_requests(logs)
+        return sites
 
     async def _read_stored_outputs(
-        self, request: FetchRequest, calls: Sequence[CallRequest]
+        self, request: FetchRequest, sites: CallSites, calls: Sequence[CallRequest]
     ) -> dict[tuple[int, bytes], CallOutput]:
-        """A changed source gives its tables new timelines, and the earlier ones have most of their calls."""
+        """After a changed source or a repair, other timelines have most of the calls."""
         outputs: dict[tuple[int, bytes], CallOutput] = {}
-        identity = request.spec.identity
-        for key, timeline in (request.reusable_timelines or {}).items() if calls else ():
-            # Otherwise a repair of a stored fork may have reached only one of the two.
-            has_same_logs = (
-                timeline.identity.parts <= identity.parts or timeline.identity.parts >= identity.parts
-            )
-            if key != request.spec.key and timeline.identity.function == identity.function and has_same_logs:
-                with contextlib.suppress(ObjectStoreError):  # The endpoints have the same results.
-                    blocks = calls[0].block_number, calls[-1].block_number
-                    for rows in await self._reader.read_rows(timeline, *blocks):
-                        outputs.update(
-                            ((number, call_key), output if error is None else ExecutionError(error))
-                            for number, call_key, output, error in zip(
-                                *rows.to_pydict().values(), strict=True
-                            )
-                        )
+        for origin in request.origins or () if calls else ():
+            logs = request.logs.take(sites.rows)
+            if (rows := await origin.read_rows(self._reader, logs)) is None:
+                continue
+            rows = slice_rows(rows, calls[0].block_number, calls[-1].block_number)
+            keys = zip(rows["block_number"].to_pylist(), rows["key"].to_pylist(), strict=True)
+            row_indexes = {key: index for index, key in enumerate(keys)}
+            indexes = np.array([row_indexes.get((item.block_number, item.key), -1) for item in calls])
+            logs, rows = logs.take(np.flatnonzero(indexes >= 0)), rows.take(indexes[indexes >= 0])
+            checksums, is_unique = compute_input_checksums(logs.block_hash), np.ones(len(logs), np.bool_)
+            rows = rows.filter(origin.match_rows(rows, logs, checksums, is_unique))
+            for number, key, output, error, _ in zip(*rows.to_pydict().values(), strict=True):
+                outputs.setdefault((number, key), output if error is None else ExecutionError(error))
         return outputs
+
+
+def _compute_checksums(calls: Sequence[CallRequest]) -> NDArray[np.uint32]:
+    hashes = np.frombuffer(b"".join(item.block_hash for item in calls), np.uint8)
+    return compute_input_checksums(hashes.reshape(-1, 32))
 
 
 def _build_rows(calls: Sequence[CallRequest], outputs: dict[tuple[int, bytes], CallOutput]) -> pa.Table:
@@ -112,5 +116,6 @@ def _build_rows(calls: Sequence[CallRequest], outputs: dict[tuple[int, bytes], C
         [item.key for item in calls],
         [b"" if isinstance(value, ExecutionError) else value for value in values],
         [value.description if isinstance(value, ExecutionError) else None for value in values],
+        _compute_checksums(calls),
     ]
-    return pa.table(columns, CALL_SCHEMA)
+    return pa.table(columns, CALL_SCHEMA.append(CHECKSUM_FIELD))

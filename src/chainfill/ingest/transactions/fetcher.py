@@ -8,19 +8,17 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from chainfill.ingest.derived import FetchRequest
+from chainfill.ingest.derived import FetchRequest, RowOrigin, compute_input_checksums
 from chainfill.ingest.transactions.downloader import Downloader
 from chainfill.ingest.transactions.portal import PortalTransactions
 from chainfill.ingest.transactions.responses import Transaction, read_block_receipts, read_receipt
 from chainfill.ingest.transactions.routes import list_methods
-from chainfill.metastore.derived import Timelines
 from chainfill.metastore.manifest import TimelineIdentity
 from chainfill.model.logs import LogBatch
 from chainfill.model.transactions.rows import build_schema, find_rows
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
-from chainfill.storage import ObjectStoreError
-from chainfill.storage.derived_pages import DerivedReader
+from chainfill.storage.derived_pages import CHECKSUM_FIELD, DerivedReader
 
 MAX_UNSAVED_COUNT = 100_000
 
@@ -30,7 +28,6 @@ class TransactionFetcher:
         self, client: ChainClient, identity: TimelineIdentity, reader: DerivedReader, download: Downloader
     ) -> None:
         self._client = client
-        self._identity = identity
         self._fields = identity.transaction_fields
         self._reader = reader
         self._download = download
@@ -44,6 +41,9 @@ class TransactionFetcher:
         logs, is_continued = _select_first_logs(request.logs)
         hashes = zip(_format_hashes(logs.block_hash), _format_hashes(logs.transaction_hash), strict=True)
         keys = list(hashes)
+        if request.origins is None:  # An earlier attempt may have copied stored values.
+            for key in keys:
+                self._unsaved.pop(key, None)
         failed = [self._unsaved[key] for key in keys if key in self._unsaved]
         transactions = [
             self._unsaved.pop(key) if key in self._unsaved else Transaction(number, *key)
@@ -52,9 +52,11 @@ class TransactionFetcher:
         for transaction in transactions:
             if transaction.has_system_hash:
                 transaction.values = dict.fromkeys(self._fields)
-        if request.reusable_timelines is not None:
+        checksums = compute_input_checksums(logs.block_hash, logs.transaction_hash)
+        if request.origins is not None:
             is_unique = ~is_continued & ~np.append(is_continued[1:], False)
-            await self._copy_stored_values(request.reusable_timelines, logs, is_unique, transactions)
+            for origin in request.origins:
+                await self._copy_stored_values(origin, logs, checksums, is_unique, transactions)
             self._read_recent_receipts(transactions)
             if self._portal is not None and request.priority > 0:
                 await self._portal.add_values(logs, transactions, request.priority)
@@ -70,39 +72,27 @@ class TransactionFetcher:
             raise
         positions = logs.block_number, logs.transaction_index, logs.log_index * is_continued
         values = ([item.values[name] for item in transactions] for name in self._fields)
-        return pa.table([*positions, *values], build_schema(self._fields))
+        return pa.table([*positions, *values, checksums], build_schema(self._fields).append(CHECKSUM_FIELD))
 
     async def _copy_stored_values(
         self,
-        timelines: Timelines,
+        origin: RowOrigin,
         logs: LogBatch,
+        checksums: NDArray[np.uint32],
         is_unique: NDArray[np.bool_],
         transactions: list[Transaction],
     ) -> None:
-        """If one timeline has all logs of the other, an index with one hash in both is one transaction."""
-        parts, blocks = self._identity.parts, (logs.block_number.item(0), logs.block_number.item(-1))
-        for timeline in timelines.values():
-            other = timeline.identity
-            names = [name for name in other.transaction_fields if name in self._fields]
-            if other == self._identity or not names or not (other.parts <= parts or other.parts >= parts):
-                continue
-            try:
-                tables = await self._reader.read_rows(timeline, *blocks)
-            except ObjectStoreError:
-                continue  # The endpoints have the same values.
-            if not tables:
-                continue
-            rows = pa.concat_tables(tables)
-            indexes = find_rows(rows, logs)
-            is_divided = np.append(rows["log_index"].to_numpy(), 0) > 0
-            known = np.flatnonzero(
-                is_unique & (indexes >= 0) & ~is_divided[indexes] & ~is_divided[indexes + 1]
-            )
-            for name in names:
-                for index, value in zip(
-                    known.tolist(), rows[name].take(indexes[known]).to_pylist(), strict=True
-                ):
-                    transactions[index].values[name] = value
+        """`is_unique` tells whether a log's transaction index has only one hash."""
+        if (rows := await origin.read_rows(self._reader, logs)) is None:
+            return
+        indexes = find_rows(rows, logs)
+        is_divided = np.append(rows["log_index"].to_numpy(), 0) > 0
+        is_unique = is_unique & ~is_divided[indexes] & ~is_divided[indexes + 1]
+        rows = rows.take(indexes.clip(0))
+        known = np.flatnonzero((indexes >= 0) & origin.match_rows(rows, logs, checksums, is_unique))
+        for name in set(self._fields) & set(rows.column_names):
+            for index, value in zip(known.tolist(), rows[name].take(known).to_pylist(), strict=True):
+                transactions[index].values.setdefault(name, value)
 
     def _read_recent_receipts(self, transactions: Sequence[Transaction]) -> None:
         receipts, chain_name = self._client.transport.recent_receipts, self._client.chain.definition.name

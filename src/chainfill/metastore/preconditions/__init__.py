@@ -99,7 +99,9 @@ def _check_operation(entry: PendingEntry, operation: Operation) -> Rejection | N
             return timestamps.check_compact(entry, operation)
         case AppendDerivedRows():
             return derived.check_append(entry, operation)
-        case InvalidateTimestamps() | DiscardDerivedRows():
+        case DiscardDerivedRows():
+            return derived.check_discard(entry.state, operation)
+        case InvalidateTimestamps():
             return None  # It removes no log, and queries wait for the new values.
         case Finalize():
             return branch.check_finalize(entry, operation)

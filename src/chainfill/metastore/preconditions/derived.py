@@ -1,8 +1,10 @@
 """The preconditions of the operations on the timelines of derived rows."""
 
+from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.derived import find_changed_blocks, get_timeline, list_timeline_specs
+from chainfill.metastore.derived_retention import find_needed_blocks
 from chainfill.metastore.manifest import RecordKind
-from chainfill.metastore.operations import AppendDerivedRows
+from chainfill.metastore.operations import AppendDerivedRows, DiscardDerivedRows
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 from chainfill.metastore.preconditions.records import check_object
 
@@ -34,3 +36,14 @@ def check_append(entry: PendingEntry, append: AppendDerivedRows) -> Rejection | 
         return Rejection(f"the rows below block {first_block} are missing")
     blobs = {blob for page in append.pages for blob in page.object_blobs}
     return next(filter(None, (check_object(entry, blob) for blob in blobs)), None)
+
+
+def check_discard(state: ChainState, discard: DiscardDerivedRows) -> Rejection | None:
+    """Rows that a definition reads, or has yet to copy, are only ever replaced."""
+    if discard.key not in state.derived:
+        return Rejection(f"timeline {discard.key} does not exist")
+    needed = find_needed_blocks(state, discard.key)
+    for first_block, last_block in discard.ranges:
+        if needed.overlaps(first_block, last_block):
+            return Rejection(f"the config needs rows of blocks {first_block} to {last_block}")
+    return None

@@ -5,7 +5,6 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from functools import partial
-from operator import attrgetter
 
 from chainfill.coordinator.committer import CommitCallback, Committer
 from chainfill.coordinator.maintenance.repair.child_digests import maintain_child_digests
@@ -16,8 +15,8 @@ from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetc
 from chainfill.coordinator.record_prefixes import prepare_invalidation
 from chainfill.coordinator.scheduling.scheduler import Scheduler
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
-from chainfill.metastore.operations import ChildSetChange, FetchContext, Operation, Repair
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.operations import ChildSetChange, FetchContext, Operation, Repair, is_change_proven
 from chainfill.metastore.preconditions import Rejection, build_entry
 from chainfill.metastore.preconditions.records import CHANGED_CHILDREN
 from chainfill.metastore.repair_requests import RepairRequest
@@ -33,20 +32,6 @@ from chainfill.storage.timestamp_reader import TimestampReader
 logger = logging.getLogger(__name__)
 
 POLL_SECONDS = 0.25
-
-_get_layout = attrgetter("sources", "lacks_timestamps")
-
-
-def _is_change_proven(stored: ManifestEntry, repair: Repair) -> bool:
-    """The rows of an unreadable record count as changed, but only other digests or row counts prove it."""
-    digests = stored.content_digest, repair.record.content_digest
-    # A digest also covers the source bits, and the timestamps that only some endpoints send.
-    if all(digests) and digests[0] != digests[1] and _get_layout(stored) == _get_layout(repair.record):
-        return True
-    return not repair.difference.is_presumed or any(
-        stored.count_source_rows(fingerprint) != repair.record.count_source_rows(fingerprint)
-        for fingerprint in filter(None, repair.record.sources)
-    )
 
 
 class RepairDriver:
@@ -177,7 +162,7 @@ class RepairDriver:
             return None
         if isinstance(entry := build_entry(self._state, [repair]), Rejection):
             return entry  # Rows that no second fetch has confirmed must not lower the watermark.
-        is_proven = _is_change_proven(self._state.records[repair.replaced_id], repair)
+        is_proven = is_change_proven(self._state.records[repair.replaced_id], repair)
         try:
             if is_proven:
                 changes = repair.difference.changes

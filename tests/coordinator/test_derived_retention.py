@@ -1,0 +1,264 @@
+"""No operation loses a saved transaction field or call result that the provider no longer serves."""
+
+import asyncio
+import re
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from chainfill.coordinator.derived import driver, refetching, runner
+from chainfill.metastore.derived import get_frontier, get_timeline, list_timeline_specs
+from chainfill.metastore.manifest import RecordKind, RemoveRecords
+from chainfill.metastore.operations import (
+    ChildSetChange,
+    DiscardDerivedRows,
+    InvalidateSources,
+    InvalidateTimestamps,
+    Prune,
+    find_straddling_records,
+)
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.source_dependencies import find_unused_fingerprints
+from chainfill.storage import derived_pages
+from tests.coordinator.derived_harness import CONTRACTS, PAID, PINGED, Leader, build_definition
+
+BLOCK_COUNT = 250
+
+
+@pytest.fixture
+async def leader(tmp_path, monkeypatch, request):
+    monkeypatch.setattr(driver, "POLL_SECONDS", 0.01)
+    monkeypatch.setattr(driver, "MAX_RETRY_SECONDS", 0.02)
+    monkeypatch.setattr(refetching, "RETRY_TIMEOUT_SECONDS", 0.02)
+    monkeypatch.setattr(runner, "MAX_RETRY_SECONDS", 0.02)
+    monkeypatch.setattr(runner, "MERGE_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(derived_pages, "MAX_INLINE_BYTES", 0)
+    leader = Leader(tmp_path, getattr(request, "param", 0))
+    yield leader
+    await leader.stop()
+
+
+@pytest.fixture(params=[4, 5], ids=["format_4", "format_5"])
+async def filled_leader(leader, monkeypatch, request):
+    """The rows of format 4 have no checksum."""
+    with monkeypatch.context() as patch:
+        if request.param == 4:
+            encode_rows = derived_pages.encode_rows
+            patch.setattr(
+                derived_pages, "encode_rows", lambda rows: encode_rows(derived_pages.remove_checksums(rows))
+            )
+        await leader.index_history(build_definition(), BLOCK_COUNT)
+        await leader.start()
+    return leader
+
+
+def find_block(leader, first_block=20):
+    """Return a block that has rows in all unordered timelines."""
+    rows = leader.list_expected_rows(list_timeline_specs(leader.state.query_definition)[2])
+    return next(number for number, _ in rows if number >= first_block)
+
+
+async def invalidate_sources(leader, block_number):
+    """Discard the logs of one part from the start of a record on, as after a wrong child set."""
+    fingerprint = leader.state.definition.sources[0].fingerprint
+    records = find_straddling_records(leader.state, {fingerprint}, block_number)
+    change = ChildSetChange(fingerprint, min([block_number, *(item.first_block for item in records)]), "")
+    await leader.commit(InvalidateSources(change, leader.state.branch_epoch, frozenset([fingerprint]), (), 0))
+    await leader.fetch_missing_logs()
+
+
+async def run_operation(leader, random):
+    provider = leader.provider
+    block_number = random.randint(1, provider.head_block)
+    match random.choice(
+        ["mine", "prune", "prune", "collect", "restart", "restore", "lose", "retime", "change", "invalidate"]
+    ):
+        case "mine":
+            await leader.mine_blocks(random.randint(1, 20))
+        case "prune":
+            await leader.prune()
+        case "collect":
+            await leader.collect_garbage()
+        case "restart":
+            await leader.start()
+        case "restore":
+            await leader.restore()
+        case "lose":
+            await leader.repair_records(block_number, is_lost=True, timestamp=random.randrange(3))
+        case "retime":
+            await leader.repair_records(block_number, timestamp=random.randrange(3))
+            await leader.commit(InvalidateTimestamps(0, block_number, are_wrong=True))
+        case "change":
+            logs, fork_hash = provider.blocks[block_number], random.randbytes(32)
+            provider.blocks[block_number] = random.choice(
+                [
+                    logs[1:],
+                    provider.build_logs(block_number),
+                    [replace(log, block_hash=fork_hash) for log in logs],
+                    [replace(log, transaction_hash=random.randbytes(32)) for log in logs],
+                ]
+            )
+            await leader.commit(Prune(frozenset(find_unused_fingerprints(leader.state))))
+            await leader.repair_records(block_number, is_lost=random.random() < 0.5)
+        case "invalidate":
+            await invalidate_sources(leader, block_number)
+
+
+@pytest.mark.parametrize("leader", range(12), indirect=True)
+async def test_no_sequence_of_operations_repeats_an_old_request_or_keeps_a_stale_row(leader):
+    random = Random(leader.provider.random.random())
+    await leader.index_history(build_definition(), BLOCK_COUNT)
+    for _ in range(6):
+        leader.provider.refuses_old_blocks = random.random() < 0.7
+        apply_index = random.randrange(6)
+        for index in range(5):
+            if index == apply_index:
+                leader.provider.refuses_old_blocks = True  # Else the switch waits for each copy.
+                definition = build_definition(
+                    random.sample(CONTRACTS[:3], random.randint(1, 3)),
+                    random.choice([[PAID], [PAID, PINGED]]),
+                    random.choice([["from"], ["from", "to"]]),
+                    has_pool=random.random() < 0.7,
+                )
+                await leader.apply_definition(definition)
+            await run_operation(leader, random)
+            await asyncio.sleep(random.choice([0, 0, 0.01]))
+        leader.provider.refuses_old_blocks = False
+        await leader.check_rows()
+    await leader.prune()
+    assert leader.state.derived.keys() == {
+        item.key for item in list_timeline_specs(leader.state.query_definition)
+    }
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_repair_with_equal_logs_and_other_timestamps_keeps_all_rows(filled_leader, is_lost):
+    await filled_leader.repair_records(20, is_lost, timestamp=0 if is_lost else 2)
+    await filled_leader.check_rows()
+
+
+async def test_wrong_timestamps_remove_no_row(filled_leader):
+    timelines = filled_leader.state.derived
+    await filled_leader.commit(InvalidateTimestamps(0, BLOCK_COUNT, are_wrong=True))
+    assert [item.ranges for item in filled_leader.state.derived.values()] == [((0, BLOCK_COUNT),)] * len(
+        timelines
+    )
+
+
+async def test_only_the_rows_of_changed_blocks_are_fetched_again(filled_leader):
+    provider = filled_leader.provider
+    for number in find_block(filled_leader, 5), find_block(filled_leader, 40):
+        provider.blocks[number] = [replace(log, block_hash=b"\1" * 32) for log in provider.blocks[number]]
+    await filled_leader.repair_records(20)
+    provider.refuses_old_blocks = False
+    await filled_leader.check_rows()
+
+
+async def test_discarded_sources_get_their_rows_back(filled_leader):
+    await invalidate_sources(filled_leader, 0)
+    await filled_leader.prune()
+    await filled_leader.collect_garbage()
+    await filled_leader.check_rows()
+
+
+async def test_narrowed_source_copies_its_rows_and_those_of_other_sources(filled_leader):
+    await filled_leader.apply_definition(build_definition(CONTRACTS[:1]))
+    await filled_leader.prune()
+    await filled_leader.collect_garbage()
+    await filled_leader.check_rows()
+
+
+async def test_prune_keeps_the_rows_that_a_stalled_timeline_has_yet_to_copy(filled_leader):
+    await filled_leader.apply_definition(build_definition(CONTRACTS[:3]))
+    assert "is pruned" in filled_leader.driver.get_stall_reason()
+    await filled_leader.prune()
+    await filled_leader.repair_derived_rows(0, 100)
+    await filled_leader.collect_garbage()
+    filled_leader.provider.refuses_old_blocks = False
+    await filled_leader.check_rows()
+
+
+async def test_switch_waits_for_the_copy_of_a_table(leader):
+    await leader.index_history(build_definition(fields=(), has_pool=False), BLOCK_COUNT)
+    await leader.apply_definition(build_definition(events=[PAID, PINGED], fields=(), has_pool=False))
+    specs = list_timeline_specs(leader.state.query_definition)
+    assert get_frontier(leader.state.derived, specs, BLOCK_COUNT) == BLOCK_COUNT
+
+
+async def test_rows_in_use_cannot_be_discarded(filled_leader):
+    for key in filled_leader.state.derived:
+        rejection = await filled_leader.committer.commit_operation(DiscardDerivedRows(key, ((10, 20),)))
+        assert rejection.reason == "the config needs rows of blocks 10 to 20"
+
+
+async def test_new_latest_values_change_no_other_timeline(filled_leader):
+    filled_leader.provider.latest_salt = 1
+    failures = await filled_leader.repair_derived_rows(0, BLOCK_COUNT)
+    await filled_leader.check_rows()
+    labels = sorted(failure.split()[0] for failure in failures)
+    assert labels == ["calls.every_event", "calls.first_event", "transaction_fields"]
+
+
+@pytest.mark.parametrize("refused_blocks", [range(0), range(123), range(60, 61)])
+async def test_repair_replaces_all_rows_that_the_provider_serves_and_names_the_others(leader, refused_blocks):
+    await leader.index_history(build_definition(), BLOCK_COUNT)
+    provider, specs = leader.provider, list_timeline_specs(leader.state.query_definition)[:3]
+    if len(refused_blocks) == 1:
+        refused_blocks = range(number := find_block(leader, 60), number + 1)
+    stored = [await leader.read_rows(spec) for spec in specs]
+    provider.salt, provider.refuses_old_blocks, provider.refused_blocks = 1, False, refused_blocks
+
+    failures = await leader.repair_derived_rows(0, BLOCK_COUNT)
+
+    for spec, old_rows in zip(specs, stored, strict=True):
+        rows = zip(old_rows, leader.list_expected_rows(spec), strict=True)
+        assert await leader.read_rows(spec) == [old if old[0] in refused_blocks else new for old, new in rows]
+        kept_blocks = [row[0] for row in old_rows if row[0] in refused_blocks]
+        descriptions = [failure for failure in failures if failure.startswith(spec.label)]
+        assert len(descriptions) == bool(kept_blocks)
+        for description in descriptions:
+            bounds = [tuple(map(int, item)) for item in re.findall(r"(\d+) to (\d+)", description)]
+            assert all(any(first <= block <= last for first, last in bounds) for block in kept_blocks)
+            assert description.endswith(f"block {kept_blocks[0]} is pruned")
+
+
+@pytest.mark.parametrize("missing_block", [1, 60])
+async def test_repair_replaces_the_rows_above_a_fallen_watermark_once_it_has_risen(leader, missing_block):
+    await leader.index_history(build_definition(), 100)
+    state, stored_timelines = leader.state, leader.state.derived
+    [record] = state.get_records(RecordKind.EVENTS, missing_block, missing_block)
+    state.apply(state.sequence + 1, [RemoveRecords((record.id,))])
+    leader.provider.salt, position = 1, state.get_snapshot(state.query_definition).feed_position
+
+    repair = asyncio.create_task(leader.repair_derived_rows(0, 100))
+    await asyncio.sleep(0.1)
+    assert not repair.done()
+    assert all(state.derived[key].ranges == item.ranges for key, item in stored_timelines.items())
+    await leader.fetch_missing_logs()
+
+    assert await repair == []
+    await leader.check_rows()
+    assert min(change.ancestor_block for change in state.feed.list_changes(position)) == -1
+
+
+async def test_lost_page_stays_until_its_file_returns(filled_leader):
+    leader = filled_leader
+    spec = list_timeline_specs(leader.state.query_definition)[2]
+    [page] = get_timeline(leader.state.derived, spec).get_pages(*[find_block(leader)] * 2)
+    data = await leader.objects.get(page.blob.key)
+    await leader.objects.delete([page.blob.key])
+    await leader.start()
+
+    await leader.wait_until(
+        lambda: (
+            leader.driver.update_repair(RepairRequest("test-1", page.blob.key))
+            or leader.driver.get_stall_reason()
+        )
+    )
+    is_discarded = await leader.driver.discard_lost_pages(page.blob.key)
+    await leader.collect_garbage()
+    await leader.objects.put(page.blob.key, data)
+
+    await leader.check_rows()
+    assert not is_discarded and page.blob.key in leader.driver.get_stall_reason()
