@@ -96,6 +96,7 @@ def open_response(
     timeout: float = SILENCE_TIMEOUT_SECONDS,
     *,
     extra_headers: Mapping[str, str] | None = None,
+    may_retry: bool = True,
 ) -> Iterator[HTTPResponse]:
     """Send a GET, or a POST of `body`. A refusal or a lost connection raises `ApiRequestError`."""
     _check_url(api_url)
@@ -118,7 +119,7 @@ def open_response(
                     is_retryable = (
                         response.status == HTTPStatus.TOO_MANY_REQUESTS or "missing_timestamp_block" in error
                     )
-                    if not is_retryable or time.monotonic() > deadline:
+                    if not (may_retry and is_retryable) or time.monotonic() > deadline:
                         raise ApiRequestError(
                             _describe_refusal(api_url, response, error), error.get("code"), error
                         )

@@ -42,6 +42,6 @@ class ChainUpdate(Struct):
     is_current: bool = True
     """False while the chain is stalled or below its head, or the server has no fresh head for it."""
     reorg_block: int | None = None
-    """The first block that a reorg has abandoned since the cursor. The tables' `changed_blocks` cover it."""
+    """The first block whose hash may have changed since the cursor. The tables' `changed_blocks` cover it."""
     views: list[str] = []
     """Their names. Each has a `/changes` of its own."""

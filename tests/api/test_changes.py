@@ -22,6 +22,7 @@ from chainfill.metastore.manifest import (
     RemoveRecords,
     Rollback,
     SetFinalized,
+    SetObjectNamespace,
     SkipEpochs,
 )
 from chainfill.metastore.stored_config import apply_config
@@ -371,3 +372,15 @@ async def test_format_2_feed_cursor_above_the_watermark_is_rolled_back_before_a_
         token = encode_cursor(msgspec.structs.replace(cursor, position=position, to_block=to_block))
         table, *_ = (await server.get("changes", cursor=token, timeout=0))["tables"]
         assert [blocks["first_block"] for blocks in table["changed_blocks"]] == expected
+
+
+async def test_restore_reports_the_blocks_whose_branch_is_unknown(server, leader):
+    cursor = decode_token((await server.get("changes"))["cursor"], FeedCursor)
+    other_cursor = msgspec.structs.replace(cursor, namespace="other")
+    assert (await server.get("changes", cursor=encode_cursor(other_cursor)))["reorg_block"] == 0
+    await publish_repair(server, leader)
+    assert (await server.get("changes", cursor=encode_cursor(cursor)))["reorg_block"] is None
+
+    await leader.commit(MarkRestored(1000), SetObjectNamespace("scripted", 0.0))
+    lost_cursor = msgspec.structs.replace(cursor, position=cursor.position._replace(epoch=500))
+    assert (await server.get("changes", cursor=encode_cursor(lost_cursor)))["reorg_block"] == 101

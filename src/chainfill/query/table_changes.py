@@ -162,9 +162,23 @@ def _list_changed_blocks(state: ChainState, ranges: list[tuple[int, int]]) -> li
 
 
 def find_reorg_block(state: ChainState, cursor: FeedCursor) -> int | None:
-    """Return the first block that a reorg has abandoned since `cursor`."""
-    reorgs = (item for item in state.feed.list_changes(cursor.position) if item.reason is ChangeReason.REORG)
-    return min((reorg.ancestor_block + 1 for reorg in reorgs), default=None)
+    """Return the first block that may have another hash than at `cursor`.
+
+    That is so wherever the whole chain was cut back: a restore loses the reorgs of the blocks that it lacks.
+    """
+    changes = [
+        *state.feed.list_changes(cursor.position),
+        *state.list_lost_blocks(cursor.position, cursor.to_block or 0),
+    ]
+    return min(
+        (
+            change.ancestor_block + 1
+            for change in changes
+            if change.reason is not ChangeReason.CONFIG
+            and (change.sources, change.kind, change.last_block) == (None, None, MAX_BLOCK)
+        ),
+        default=None,
+    )
 
 
 def _build_scope(table: EventTable, definitions: Iterable[ChainDefinition]) -> Scope:

@@ -61,9 +61,14 @@ class FeedClient:
         )
         return msgspec.convert(body, ChainUpdate)
 
-    def fetch_view_update(self, name: str, request: ViewUpdateRequest) -> ViewUpdate:
+    def fetch_view_update(
+        self, name: str, request: ViewUpdateRequest, timeout: float | None = None
+    ) -> ViewUpdate:
+        """With a `timeout` in seconds, a refusal is not retried."""
         path, body = self._build_path(f"views/{name}/changes", ""), msgspec.to_builtins(request)
-        with open_response(*self._access, path, body, EXPORT_SILENCE_TIMEOUT_SECONDS) as response:
+        with open_response(
+            *self._access, path, body, timeout or EXPORT_SILENCE_TIMEOUT_SECONDS, may_retry=timeout is None
+        ) as response:
             return msgspec.json.decode(response.read(), type=ViewUpdate)
 
     def stream_rows(

@@ -83,6 +83,10 @@ async def get_changes(request: web.Request) -> web.Response:
             related = None  # The first entry after the loss has arrived meanwhile.
         latest_block = snapshot.watermark if to_block == "finalized" else cursor.to_block
         event_tables = list_table_updates(reader.replica.state, snapshot.definition, related, narrowed)
+        # Nothing is known about the branch of a cursor from another log.
+        reorg_block = 0 if "cursor" in query else None
+        if related is not None:
+            reorg_block = find_reorg_block(reader.replica.state, related)
         update = ChainUpdate(
             tables=[
                 *limit_by_transactions(event_tables, snapshot.definition, cursor),
@@ -94,7 +98,7 @@ async def get_changes(request: web.Request) -> web.Response:
             branch_epoch=cursor.position.epoch,
             config_version=cursor.config_version,
             is_current=_is_current(reader) and reader.is_latest_block(snapshot, latest_block),
-            reorg_block=None if related is None else find_reorg_block(reader.replica.state, related),
+            reorg_block=reorg_block,
             views=[view.name for view in snapshot.definition.views or ()],
         )
         return create_json_response(update)

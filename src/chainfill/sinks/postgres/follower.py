@@ -109,8 +109,7 @@ class ChainFollower:
         update_time = schema.read_time()  # A later time could follow a pause and a reorg.
         is_first_update = schema.cursor is None
         update = self._client.fetch_update(schema.cursor, waits_for_change=waits_for_change)
-        if update.reorg_block is not None:
-            self._views.leave_branch(connection, update.reorg_block)
+        self._views.prepare_update(connection, schema.cursor, update)
         writer = TableWriter(schema, self._client, update, self._history)
         try:
             # At the head, the only load saves the cursor, so that a block waits for one commit.

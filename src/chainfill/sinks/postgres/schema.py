@@ -122,6 +122,14 @@ def _create_schema(connection: Connection, name: str) -> None:
         connection.execute(SQL("CREATE SCHEMA {}").format(Identifier(name)))
 
 
+def list_stored_views(connection: Connection, chain: str) -> dict[str, int | None]:
+    """Return the watermarks by view name."""
+    if connection.execute("SELECT to_regclass('chainfill.views')").fetchall() == [(None,)]:
+        return {}
+    query = "SELECT view_name, watermark FROM chainfill.views WHERE chain = %s"
+    return dict(connection.execute(query, [convert_name(chain)]).fetchall())
+
+
 def extend_primary_key(connection: Connection, error: psycopg.errors.UniqueViolation) -> bool:
     """Add `address` to the key if two logs have one position. Return False for any other violation."""
     schema, table, name = error.diag.schema_name, error.diag.table_name, error.diag.constraint_name
@@ -334,11 +342,16 @@ class ChainSchema:
         return cast(datetime, time)
 
     def save_cursor(self, update: ChainUpdate) -> None:
+        """Its lock on the cursor keeps views from committing, so that their branch can be checked."""
         self._connection.execute(
             "UPDATE chainfill.cursors SET finalized_block = %s, config_version = %s, cursor = %s"
             " WHERE chain = %s",
             [update.finalized_block, update.config_version, update.cursor, self._chain],
         )
+        if (reorg_block := update.reorg_block) is not None:
+            for name, watermark in list_stored_views(self._connection, self._chain).items():
+                if watermark is not None and watermark >= reorg_block:
+                    raise ConcurrentWriteError(f"view {name} has just received blocks of the previous branch")
         self.cursor = update.cursor
 
     def save_update_time(self, update: ChainUpdate, time: datetime) -> None:

@@ -3,12 +3,13 @@
 import hashlib
 import json
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 from uuid import UUID
 
 import msgspec
+import psycopg
 from psycopg.sql import SQL, Identifier
 from psycopg.types.json import Jsonb
 
@@ -73,14 +74,6 @@ def _get_group_id(key: bytes) -> UUID:
     return UUID(bytes=hashlib.sha256(key).digest()[:16])
 
 
-def list_stored_views(connection: Connection, chain: str) -> dict[str, int | None]:
-    """Return the watermarks by view name."""
-    if connection.execute("SELECT to_regclass('chainfill.views')").fetchall() == [(None,)]:
-        return {}
-    query = "SELECT view_name, watermark FROM chainfill.views WHERE chain = %s"
-    return dict(connection.execute(query, [convert_name(chain)]).fetchall())
-
-
 def create_view_catalog(connection: Connection) -> None:
     with begin_transaction(connection):
         connection.execute("SELECT pg_advisory_xact_lock(%s)", [SETUP_LOCK_ID])
@@ -116,6 +109,20 @@ class ViewTable:
             )
             self._columns = list(map(tuple, columns)) if table else []
             yield StoredView(*fields) if self._columns else StoredView(None, -1, None)
+
+    def read_chain_cursor(self, lock_clause: str = "") -> str | None:
+        """Return the cursor of the event tables."""
+        query = f"SELECT cursor FROM chainfill.cursors WHERE chain = %(chain)s {lock_clause}"
+        cursor: str | None = (self._execute(query).fetchone() or [None])[0]
+        return cursor
+
+    def lock_chain_cursor(self, is_accepted: Callable[[str | None], bool]) -> bool:
+        """If the cursor of the event tables `is_accepted`, keep it until the commit and return True."""
+        with self._connection.transaction():
+            if is_accepted(self.read_chain_cursor("FOR SHARE")):
+                return True
+            raise psycopg.Rollback  # To the savepoint, which releases the lock.
+        return False
 
     def save_position(self, view: StoredView) -> None:
         self._execute(
