@@ -20,9 +20,9 @@ from tests.fixtures.create_store import query_derived_tables
 
 FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 
-RELEASE_FIXTURE = "store_0_2_0"
-"""It also has assurance levels, derived data, cursors and a backup."""
-FIXTURE_NAMES = [*(f"store_format_{version}" for version in range(1, FORMAT_VERSION + 1)), RELEASE_FIXTURE]
+RELEASE_FIXTURES = "store_0_2_0", "store_format_5"
+"""They also have assurance levels, derived data, cursors and a backup."""
+FIXTURE_NAMES = [*(f"store_format_{version}" for version in range(1, FORMAT_VERSION + 1)), "store_0_2_0"]
 
 
 def copy_fixture(name, directory):
@@ -71,7 +71,7 @@ def test_run_serves_the_fixture_without_a_provider(testbed, name):
         anchor = {"branch_epoch": stored_feed.epoch, "anchor_block": status["watermark"]}
         assert indexer.api.list_events(to_block="finalized", timeout=30, **anchor) == events
         assert indexer.api.count_rollbacks() == stored_feed.change_count
-        if name == RELEASE_FIXTURE:
+        if name in RELEASE_FIXTURES:
             assert query_derived_tables(indexer) == expected["tables"]
             assert_cursors_continue(indexer.api, expected["cursors"], expected["events"])
         assert indexer.stop() == 0
@@ -95,8 +95,9 @@ def test_fixture_has_each_stored_structure(tmp_path, name):
     assert any(record.children for record in state.get_records(RecordKind.CHILDREN))
 
 
-async def test_backup_of_the_release_restores_the_records_and_derived_pages(tmp_path):
-    copy_fixture(RELEASE_FIXTURE, tmp_path)
+@pytest.mark.parametrize("name", RELEASE_FIXTURES)
+async def test_backup_of_the_release_restores_the_records_and_derived_pages(tmp_path, name):
+    copy_fixture(name, tmp_path)
     location = get_embedded_locations(tmp_path / "restored" / "data").metadata
     location.path.parent.mkdir(parents=True)
     async with create_metadata_store(location) as store:

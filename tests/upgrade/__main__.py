@@ -13,9 +13,9 @@ from tests.upgrade.commits import install_commit
 from tests.upgrade.rolling import Variant, check_rolling_upgrade
 from tests.upgrade.stores import check_store
 
-LAST_RELEASE = "311ec84"
-STORE_COMMITS = ("182fc0e", "f1caf36", LAST_RELEASE, "4f4c0ca")
-"""One for each stored format."""
+LAST_RELEASE = "899a58e6"
+STORE_COMMITS = ("182fc0e", "f1caf36", "311ec84", "4f4c0ca", LAST_RELEASE)
+"""One for each earlier stored format, and the last release."""
 CASES = {
     "rolling": (check_rolling_upgrade, LAST_RELEASE, Variant()),
     "rolling-early-takeover": (check_rolling_upgrade, LAST_RELEASE, Variant(has_early_takeover=True)),

@@ -22,6 +22,7 @@ def apply_config_file(
     wait: Annotated[bool, typer.Option("--wait", help="Return when the new config has caught up.")] = False,
 ) -> None:
     """Change the config of a running deployment. Only what is missing is fetched."""
+    from chainfill.metastore.connect import check_current_format
     from chainfill.metastore.replica import ChainReplica
     from chainfill.metastore.stored_config import apply_config
     from chainfill.model.config.changes import describe_changes
@@ -33,6 +34,7 @@ def apply_config_file(
     config_key = read_config_key(data_directory)
 
     async def replace_config(store: "MetadataStore") -> None:
+        await check_current_format(store)
         await check_endpoints(config)
         replicas = {name: ChainReplica(store, chain.definition.key) for name, chain in config.chains.items()}
         for replica in replicas.values():
@@ -62,7 +64,7 @@ async def _report_outcome(
     first_sequence = replica.state.sequence
     subject = f"{definition.name}: config version {definition.version}"
     is_newest = partial(_is_newest, definition)
-    await wait_for_state(store, replica, is_newest, requires_config=True)
+    await wait_for_state(store, replica, is_newest, requires_config=True, config_version=definition.version)
     if replica.state.pending_definition is not None:
         print(f"{subject} is backfilling, and becomes active when it has caught up.", flush=True)
         if not waits_for_switch:
@@ -71,6 +73,7 @@ async def _report_outcome(
             store,
             replica,
             lambda state: state.pending_definition is None or not is_newest(state),
+            get_activity=_get_pending_progress,
             requires_config=True,
         )
         if not is_newest(replica.state):
@@ -108,5 +111,14 @@ async def _wait_for_head(
         await wait_for_state(store, replica, has_caught_up, requires_config=True)
 
 
+def _get_pending_progress(state: "ChainState") -> object:
+    """The commits of the active config's head do not count, so a stall of the pending one ends the wait."""
+    pending = state.pending_definition
+    return pending and (state.get_saved_block(pending), state.get_watermark(pending))
+
+
 def _is_newest(definition: "ChainDefinition", state: "ChainState") -> bool:
-    return any(newest.version == definition.version for newest in state.query_definitions[-1:])
+    from chainfill.metastore.truncated_definitions import is_truncated
+
+    newest = state.query_definitions[-1:]
+    return any(item.version == definition.version and not is_truncated(item, definition) for item in newest)

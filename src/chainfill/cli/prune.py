@@ -38,6 +38,7 @@ async def _prune_events(
     import secrets
 
     from chainfill.metastore.commit_log import list_log_names
+    from chainfill.metastore.connect import check_current_format
     from chainfill.metastore.prune_requests import (
         PruneRequest,
         are_inherited_owners_known,
@@ -49,6 +50,7 @@ async def _prune_events(
     from chainfill.metastore.source_dependencies import find_stored_fingerprints, find_unused_fingerprints
     from chainfill.metastore.stored_config import read_definitions
 
+    await check_current_format(store)
     names = {definition.key: name for name, definition in (await read_definitions(store)).items()}
     replicas = {key: ChainReplica(store, key) for key in await list_log_names(store)}
     requests = []

@@ -29,8 +29,10 @@ def repair_range(
 async def _repair_range(store: "MetadataStore", chain_name: str, first_block: int, last_block: int) -> None:
     import secrets
 
+    from chainfill.metastore.connect import check_current_format
     from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request, take_repair_failures
 
+    await check_current_format(store)
     replica = await open_replica(store, chain_name)
     definition = replica.state.definition
     watermark = None if definition is None else replica.state.get_watermark(definition)

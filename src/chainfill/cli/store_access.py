@@ -81,12 +81,14 @@ async def wait_for_state(
     *,
     read_failure: Callable[[], Awaitable[str | None]] | None = None,
     requires_config: bool = False,
+    config_version: str | None = None,
 ) -> None:
     """Wait for `predicate`, unless the chain has no leader or is stalled for `LEADER_TIMEOUT_SECONDS`.
 
     The leader must also have deleted `request_key`. A stall does not count while `get_activity` changes.
     `read_failure` returns what blocks a request that does not depend on the chain's stall.
-    With `requires_config`, the removal of the chain from the config is an error.
+    With `requires_config`, the removal of the chain from the config is an error. So is a config
+    of the chain with another version than `config_version`, if that is set.
     """
     import time
 
@@ -101,10 +103,14 @@ async def wait_for_state(
         state = replica.state
         if not is_pending and predicate(state):
             return
-        if requires_config and all(
-            definition.key != replica.chain_key for definition in (await read_definitions(store)).values()
-        ):
-            raise ChainfillError(f"A later config has removed chain {replica.chain_key}.")
+        if requires_config:
+            versions = {item.key: item.version for item in (await read_definitions(store)).values()}
+            if replica.chain_key not in versions:
+                raise ChainfillError(f"A later config has removed chain {replica.chain_key}.")
+            if config_version not in (None, versions[replica.chain_key]):
+                raise ChainfillError(
+                    f"{replica.chain_key}: config version {config_version} was replaced by a later config."
+                )
         stall_reason = await read_failure() if read_failure else state.stall_reason
         # Under a low rate limit, a healthy leader may commit nothing for minutes.
         heartbeat = None if stall_reason else await read_leader_heartbeat(store, replica.chain_key)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -20,15 +21,19 @@ from chainfill.coordinator.scheduling.sessions import UnknownEntryError
 from chainfill.metastore.batched_reads import get_batched_reads
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.log_identity import decide_log_start
+from chainfill.metastore.manifest import RelabelDefinition
 from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
-from chainfill.metastore.replica import get_tick_delay
-from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.metastore.replica import ChainReplica, get_tick_delay
+from chainfill.metastore.store import STORE_ID_KEY, MetadataStore, MetadataUnavailableError, create_store_id
+from chainfill.metastore.truncated_definitions import is_truncated
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.request_context import redact_endpoints
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.storage import ObjectStore
+
+logger = logging.getLogger(__name__)
 
 REQUEST_INTERVAL_SECONDS = 1.0
 SAVE_INTERVAL_SECONDS = 1.0
@@ -96,6 +101,7 @@ class Term:
             # The election has fenced the previous leader, so this read sees its last commits. A delayed
             # commit of a failed run makes the next one fail on its sequence number, which restarts the term.
             await replica.synchronize()
+            await self._relabel_truncated_definitions(replica, chain)
             children.retain_definitions(replica.state.definitions)
             operations = await decide_log_start(replica, name)
             await Committer(replica.state, replica.log, self.leadership, lambda _: None).commit(
@@ -137,6 +143,21 @@ class Term:
                     await asyncio.sleep(SAVE_INTERVAL_SECONDS)
                     with contextlib.suppress(MetadataUnavailableError):
                         await endpoint_state.save_state()
+
+    async def _relabel_truncated_definitions(self, replica: ChainReplica, chain: ChainConfig) -> None:
+        """Processes cache by version, so the same transaction restarts all of them with a new store id."""
+        state = replica.state
+        stored = [*state.query_definitions, *state.previous_definitions.values()]
+        if versions := {item.version for item in stored if is_truncated(item, chain.definition)}:
+            logger.warning(
+                "An earlier release has ignored keys in the config of chain %s. All processes restart, "
+                "and the complete config then backfills",
+                chain.definition.name,
+            )
+            committer = Committer(state, replica.log, self.leadership, lambda _: None)
+            committer.lock_puts = lambda _: contextlib.nullcontext({STORE_ID_KEY: create_store_id()})
+            await committer.commit(lambda: list(map(RelabelDefinition, versions)))
+            await asyncio.Future()
 
     async def _serve_workers(self, leader: ChainLeader, chain: ChainConfig) -> None:
         """Workers have no replica, so the leader detects that the log has lost entries which they cache."""

@@ -82,6 +82,9 @@ class Assurance:
         """Return the blocks that have `mark`. The caller must not change them."""
         return self._marks.get(mark) or Coverage()
 
+    def list_pass_names(self) -> list[str]:
+        return [mark for mark in self._marks if mark not in _FIXED_MARKS]
+
     def get_prefix_end(self, mark: str, sources: Iterable[Source]) -> int:
         """Return the last block through which all events and children of `sources` have `mark`."""
         coverage = self.get_coverage(mark)

@@ -63,6 +63,7 @@ from chainfill.metastore.manifest import (
     RaiseObjectGeneration,
     RecordKind,
     RejectLogs,
+    RelabelDefinition,
     RemoveRecords,
     ReportHead,
     RequireTimestamps,
@@ -91,6 +92,7 @@ from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
 from chainfill.metastore.shared_values import share_record_values
 from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
 from chainfill.metastore.timestamps import TimestampTimeline
+from chainfill.metastore.truncated_definitions import relabel_definition
 from chainfill.metastore.watermark_falls import ChainError, describe_fall, may_lower_watermark
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.fingerprints import MatchRule
@@ -583,6 +585,8 @@ class ChainState:
             case ProposeDefinition(definition, narrows_addresses):
                 self._retain_definition(self.pending_query_definition)
                 self._propose_definition(definition, narrows_addresses)
+            case RelabelDefinition(version):
+                self._relabel_definition(version)
             case ActivateDefinition():
                 self._retain_definition(self.query_definition)
                 self.query_definition, self.pending_query_definition = self.pending_query_definition, None
@@ -636,6 +640,15 @@ class ChainState:
             self.previous_definitions.pop(definition.version, None)
             retained = [*self.previous_definitions.values(), definition][-RETAINED_DEFINITIONS:]
             self.previous_definitions = {item.version: item for item in retained}
+
+    def _relabel_definition(self, version: str) -> None:
+        self._retain_definition(
+            relabel_definition(item) if (item := self.previous_definitions.pop(version, None)) else None
+        )
+        self.query_definition, self.pending_query_definition = (
+            relabel_definition(item) if item and item.version == version else item
+            for item in (self.query_definition, self.pending_query_definition)
+        )
 
     def _propose_definition(self, definition: ChainDefinition, narrows_addresses: bool) -> None:
         active, pending = self.query_definition, self.pending_query_definition

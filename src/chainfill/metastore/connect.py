@@ -54,6 +54,16 @@ async def open_metadata_store(location: MetadataLocation, must_exist: bool = Fal
     return store
 
 
+async def check_current_format(store: MetadataStore) -> None:
+    """Raise while an earlier release may lead, since it would carry out only a part of a request."""
+    if (version := await store.get(FORMAT_VERSION_KEY)) in READABLE_FORMAT_VERSIONS[:-1]:
+        assert version is not None
+        raise FormatVersionError(
+            f"The deployment runs an earlier release, with store format {version.decode()}, so nothing was "
+            "changed. Restart it with this version first, or use the command of that release."
+        )
+
+
 async def ensure_store_id(store: MetadataStore) -> None:
     """Give an id to a store of an earlier release. Call this before starting a process that compares it."""
     if await store.get(STORE_ID_KEY) is None:

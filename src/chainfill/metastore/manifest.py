@@ -11,7 +11,7 @@ from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.derived import TransactionField
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """Each version reads all earlier ones. See docs/storage-format.md."""
 REORG_REASON = "reorg"
 """`Rollback.reason` for an ordinary reorg."""
@@ -237,6 +237,12 @@ class ProposeDefinition(Struct, frozen=True, array_like=True, tag=7):
     definition: ChainDefinition
     narrows_addresses: bool = False
     """See `divide_sources`. False in formats 1 and 2, whose entries must keep their parts."""
+
+
+class RelabelDefinition(Struct, frozen=True, array_like=True, tag=103):
+    """Give the stored definition with this version another one. See `truncated_definitions`."""
+
+    version: str
 
 
 class ActivateDefinition(Struct, frozen=True, array_like=True, tag=8):
@@ -563,6 +569,7 @@ Mutation = (
     | ReportHead
     | DisputeBlocks
     | ProposeDefinition
+    | RelabelDefinition
     | ActivateDefinition
     | SetStallReason
     | SetSuspectRanges

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import FeedPosition, limit_changes
+from chainfill.metastore.copied_assurance import list_inherited_evidence
 from chainfill.metastore.coverage import BlockSet, limit_ranges
 from chainfill.metastore.derived import TimelineSpec, find_unused_timelines
 from chainfill.metastore.derived_retention import find_needed_blocks, list_deletable_ranges
@@ -42,6 +43,7 @@ from chainfill.metastore.manifest import (
     RaiseObjectGeneration,
     RecordKind,
     RejectLogs,
+    RelabelDefinition,
     RemoveRecords,
     ReportHead,
     RequireTimestamps,
@@ -88,6 +90,17 @@ class ChildSetChange(Struct, frozen=True):
     description: str
 
 
+class RemovedLog(Struct, frozen=True, array_like=True):
+    """A stored log that the fetched rows of its block have less often, whatever its position."""
+
+    block_number: int
+    block_hash: bytes
+    content_digest: int
+    """Of its address, topics and data."""
+    kept_count: int
+    """Of the fetched logs with that content."""
+
+
 class RecordDifference(Struct, frozen=True):
     """How a record that was fetched again differs from the stored one."""
 
@@ -101,6 +114,8 @@ class RecordDifference(Struct, frozen=True):
     """The stored rows could not be read, so `changes` names all of them."""
     changed_log_blocks: dict[str, tuple[tuple[int, int], ...]] | None = None
     """By fingerprint, the block ranges whose logs differ in more than timestamps. None if unknown."""
+    removed_logs: tuple[RemovedLog, ...] = ()
+    """One for each of the lowest few blocks that have any."""
 
 
 @dataclass(frozen=True)
@@ -115,6 +130,8 @@ class FetchContext:
     """None if the rows were checked against stored block hashes."""
     input_fingerprints: tuple[str, ...] = ()
     """The stored sources from which the rows were copied instead."""
+    input_ids: tuple[str, ...] = ()
+    """Of the records from which they were copied."""
 
 
 @dataclass(frozen=True)
@@ -303,6 +320,7 @@ Bookkeeping = (
     | DisputeBlocks
     | SetEndBlock
     | ProposeDefinition
+    | RelabelDefinition
     | DeactivateDefinitions
     | SetStallReason
     | SetSuspectRanges
@@ -362,7 +380,7 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
     match operation:
         case Append(record, context):
             added = AddRecord(record, context.input_fingerprints)
-            return [added, *_assure_record(operation), *_require_timestamps(state, record, context)]
+            return [added, *_assure_record(state, operation), *_require_timestamps(state, record, context)]
         case Assure(evidence):
             return [evidence]
         case AppendTimestamps() | CompactTimestamps() | InvalidateTimestamps():
@@ -388,6 +406,9 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
         case ProposeDefinition(definition):
             changes = find_proposal_changes(state, definition)
             return [ProposeDefinition(definition, True), *_publish_changes(changes, MAX_PROPOSAL_CHANGES)]
+        case RelabelDefinition(version):
+            change = Change(ChangeReason.CONFIG, -1, versions=frozenset([version]))
+            return [operation, *_publish_changes([change])]
         case DeactivateDefinitions() if state.query_definition is not None:
             return [operation, *_publish_changes([Change(ChangeReason.CONFIG, -1)])]
         case Reorg(ancestor, reason, unix_time):
@@ -408,10 +429,11 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [operation]
 
 
-def _assure_record(append: Append) -> list[Mutation]:
+def _assure_record(state: ChainState, append: Append) -> Sequence[Mutation]:
     record, fingerprints = append.record, tuple(filter(None, append.record.sources))
     if append.level is AssuranceLevel.FETCHED and not append.is_head:
-        return []
+        context = append.context
+        return list_inherited_evidence(state, record, context.input_fingerprints, context.input_ids)
     return [SetAssurance(fingerprints, record.first_block, record.last_block, append.level, (record.kind,))]
 
 

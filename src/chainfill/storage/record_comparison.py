@@ -1,16 +1,19 @@
 """Finds where a record that was fetched again differs from the stored one."""
 
 import dataclasses
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
+import xxhash
 from msgspec.structs import replace
 
 from chainfill.metastore.change_feed import limit_values, unite_values
 from chainfill.metastore.coverage import limit_ranges
 from chainfill.metastore.manifest import Change, ChangeReason, ManifestEntry, ObjectBlob, RecordKind
-from chainfill.metastore.operations import MAX_RETIRED_RANGES, ChildSetChange, RecordDifference
+from chainfill.metastore.operations import MAX_RETIRED_RANGES, ChildSetChange, RecordDifference, RemovedLog
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
@@ -18,6 +21,7 @@ from chainfill.storage.record_content import align_rows, read_record_children, r
 from chainfill.storage.row_summary import compute_child_digests
 
 LOST_CHILDREN_DESCRIPTION = "lost children differ from those fetched again"
+MAX_REMOVED_LOGS = 16
 
 _SourceBits = dict[str, tuple[int, int]]
 """By fingerprint, a source's bit in the stored record and in the fetched one."""
@@ -65,6 +69,7 @@ async def _compare_rows(
     """Return one change for each source whose rows differ."""
     changes: dict[str, Change] = {}
     log_blocks: dict[str, tuple[tuple[int, int], ...]] = {}
+    removed_logs: dict[int, RemovedLog] = {}
     removed: set[tuple[int, int]] = set()
     added: set[tuple[int, int]] = set()
     async for batches in align_rows([read_record_rows(blobs, record) for record in (stored, fetched)]):
@@ -74,6 +79,9 @@ async def _compare_rows(
             added.update(_list_own_timestamps(new, old))
             replaced, retimed = _find_changed_rows(old, new)
             if replaced:
+                numbers = sorted({row.block_number for row in replaced} - removed_logs.keys())
+                logs = islice(_find_removed_logs(old, new, numbers), MAX_REMOVED_LOGS - len(removed_logs))
+                removed_logs.update((log.block_number, log) for log in logs)
                 ranges = {(row.block_number, row.block_number) for row in replaced}
                 log_blocks[fingerprint] = limit_ranges(
                     [*log_blocks.get(fingerprint, ()), *ranges], MAX_RETIRED_RANGES
@@ -89,8 +97,32 @@ async def _compare_rows(
                 )
                 changes[fingerprint] = _extend_change(change, rows)
     return RecordDifference(
-        tuple(changes.values()), None, frozenset(removed), frozenset(added), changed_log_blocks=log_blocks
+        tuple(changes.values()),
+        None,
+        frozenset(removed),
+        frozenset(added),
+        changed_log_blocks=log_blocks,
+        removed_logs=tuple(removed_logs.values()),
     )
+
+
+def count_log_contents(logs: LogBatch) -> Counter[int]:
+    """Return the number of logs for each digest of an address, topics and data."""
+    return Counter(
+        xxhash.xxh3_64_intdigest(
+            b"".join([logs.address[row], logs.topic_count[row], *logs.get_topics(row), logs.get_data(row)])
+        )
+        for row in range(len(logs))
+    )
+
+
+def _find_removed_logs(stored: LogBatch, fetched: LogBatch, numbers: Iterable[int]) -> Iterator[RemovedLog]:
+    """Yield one for each of the blocks `numbers` that has any."""
+    for number in numbers:
+        logs = stored.slice_blocks(number, number)
+        kept_counts = count_log_contents(fetched.slice_blocks(number, number))
+        for digest in islice(count_log_contents(logs) - kept_counts, 1):
+            yield RemovedLog(number, bytes(logs.block_hash[0]), digest, kept_counts[digest])
 
 
 def _list_own_timestamps(logs: LogBatch, other: LogBatch) -> Iterator[tuple[int, int]]:
