@@ -14,7 +14,7 @@ logger = logging.getLogger(__name__)
 SEARCH_INTERVAL_SECONDS = 0.5
 IDLE_SEARCH_INTERVAL_SECONDS = 5.0
 MAX_TASKS_PER_WORKER = 8
-"""Of all chains and coordinators, which bounds its memory."""
+"""Of all chains and coordinators, which bounds its memory. See `_has_reserved_slot` for the exception."""
 MAX_TASKS_PER_SEARCH = 16
 TASKS_PER_SEARCH_STEP, SEARCH_STEP_SECONDS = 100, 0.02
 
@@ -63,6 +63,14 @@ class VerificationAssigner:
         self._search_time = self._min_search_time
         self._chain.on_change()
 
+    def _has_reserved_slot(self) -> bool:
+        """While answers wait, each pass may have a task, since those of stalled chains keep their slots."""
+        state, pass_count = self._chain.state, len(self._planner.rechecks) + len(self._planner.block_checks)
+        return len(self._owners) < pass_count and any(
+            state.get_watermark(definition) != state.get_saved_block(definition)
+            for definition in state.query_definitions
+        )
+
     def _iterate_sessions(self) -> Iterator[WorkerSession]:
         """Yield the least loaded session each time, on the assumption that the previous one got a task."""
         max_count = max(1, MAX_TASKS_PER_WORKER // self.leader_count)
@@ -74,6 +82,6 @@ class VerificationAssigner:
         heapq.heapify(heap)
         while heap:
             task_count, index, session = heapq.heappop(heap)
-            if len(self._sessions[session]) < max_count:
+            if len(self._sessions[session]) < max_count or self._has_reserved_slot():
                 yield session
                 heapq.heappush(heap, (task_count + 1, index, session))
