@@ -30,6 +30,15 @@ def engine():
         ("SELECT 2 IN $1, 2 IN $2, $3", "[[1, 2], [], [[1], [null]]]", [True, False, [[1], [None]]]),
         ("SELECT $1::TIMESTAMP", '["2024-03-02 09:00:00+02"]', ["2024-03-02 07:00:00"]),
         ("SELECT count(*) FROM (FROM range($1) LIMIT $2)", "[9, 4]", [4]),
+        (
+            "SELECT 'é', (?), count(*) OVER w, -?, count(*) OVER w FROM range(?) t(n) WHERE n > ?"
+            " WINDOW w AS (ORDER BY n ROWS ? PRECEDING) ORDER BY n DESC LIMIT ?",
+            "[7, 8, 60, 50, 2, 1]",
+            ["é", 7, 3, -8, 3],
+        ),
+        ("FROM (SELECT ? AS x) SELECT ?, x, position(? IN ?)", '[1, 2, "b", "ab"]', [2, 1, 2]),
+        ("SELECT 7::BIGNUM IN $1, 7::BIGNUM > ALL($1)", '[["7", "5"]]', [True, False]),
+        pytest.param("SELECT length($1)", json.dumps(["é" * 200_000]), [200_000], id="long text"),
     ],
 )
 def test_values_are_constants(engine, query, parameters, expected):

@@ -217,15 +217,18 @@ class Node:
             except DamagedLayerError:
                 view.clear_cache()
 
+    async def run_query(self, query, last_block):
+        snapshot = replace(self.chain.snapshot, watermark=last_block)
+        chain = SimpleNamespace(definition=self.chain.definition, snapshot=snapshot)
+        with closing(LocalSession(self.readers, [chain])) as session:
+            return await asyncio.to_thread(self.sql_engine.run_query, query, session)
+
     async def check_view(self, last_block, index=0):
         view = await self.get_view(index)
         rows = await self.read_rows(view, last_block)
         keys = [f'"{column.name}"' for column in view.plan.key_columns]
         query = f"FROM ({view.view.sql})" + f" ORDER BY {', '.join(keys)}" * bool(keys)
-        snapshot = replace(self.chain.snapshot, watermark=last_block)
-        chain = SimpleNamespace(definition=self.chain.definition, snapshot=snapshot)
-        with closing(LocalSession(self.readers, [chain])) as session:
-            result = await asyncio.to_thread(self.sql_engine.run_query, query, session)
+        result = await self.run_query(query, last_block)
         assert [(item.name, item.type) for item in view.plan.columns] == [
             (c.name, c.type) for c in result.columns
         ]

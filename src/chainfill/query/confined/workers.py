@@ -22,8 +22,10 @@ from chainfill.query.readers.dispatcher import Dispatcher, WorkerChannel, exit_o
 from chainfill.query.readers.frames import Buffer, receive_frame, send_frame
 from chainfill.query.sql import messages
 from chainfill.query.sql.engine.api_client import ApiClient
+from chainfill.query.sql.engine.builtin_names import load_builtin_names
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.row_functions import load_row_functions
+from chainfill.query.sql.engine.error_messages import format_error
 from chainfill.query.sql.engine.fragments import FilterFragment, run_fragment
 from chainfill.query.sql.engine.queries import run_query
 from chainfill.query.sql.sandbox.confinement import confine_process, confine_to_directory, import_seccomp
@@ -66,6 +68,7 @@ def _load_code(limits: messages.Limits) -> None:
             request = messages.QueryRequest("SELECT bignum_multiply(1, 1)::DECIMAL, '1'", file_format)
             run_query(database, request, ApiClient(lambda _: b""))
         load_row_functions(database.connection)
+        load_builtin_names()
         rows = pa.table({"value": [1]})
         list(FilterFragment(rows.schema, ["value"], pc.field("value") > 0).apply(database, rows.to_batches()))
 
@@ -213,14 +216,4 @@ def _catch_failure(run: Callable[[], Value]) -> Value | messages.Failure:
     except duckdb.FatalException:
         raise  # The database can run no further query.
     except (duckdb.Error, pa.ArrowException, OSError) as error:  # An Arrow stream has DuckDB's as OSError.
-        return messages.Failure(_format_error(error))
-
-
-def _format_error(error: Exception) -> str:
-    message = str(error).partition("\n\nAt:")[0]
-    if message.startswith("Out of Memory Error"):
-        return messages.MEMORY_LIMIT_MESSAGE
-    if message.startswith("Catalog Error: Table with name"):
-        # The database has only the tables that the query names, so DuckDB would suggest its own.
-        return f"{message.splitlines()[0]} A table is named SOURCE_EVENT, and SHOW TABLES lists them."
-    return message
+        return messages.Failure(format_error(error))

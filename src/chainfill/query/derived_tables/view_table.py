@@ -12,7 +12,7 @@ from chainfill.query.derived_tables.interface import DerivedTable, TableContext
 from chainfill.query.errors import UnavailableError
 from chainfill.query.readers.frames import Buffer, view_buffer
 from chainfill.query.readers.reader_client import ReaderClient
-from chainfill.query.sql.messages import Scan, TableSchema, TextField
+from chainfill.query.sql.messages import Scan, TableSchema
 from chainfill.query.sql.partitions import PartitionStream
 from chainfill.query.views.definitions import View, list_views
 from chainfill.query.views.keys import END_KEY, build_key_filter
@@ -42,9 +42,11 @@ class ViewTable(DerivedTable):
         plan = await self.load_plan(self.chain, self.view)
         stored = read_schema(plan.layer_schema)
         schema = pa.schema(stored.field(column.stored_name).with_name(column.name) for column in plan.columns)
-        text_fields = tuple(TextField((column.name,), column.keeps_case) for column in plan.columns)
+        text_fields = tuple(item for column in plan.columns for item in column.text_fields)
         content = schema.serialize().to_pybytes()
-        return TableSchema(self.chain, self.name, content, text_fields, is_event_table=False)
+        return TableSchema(
+            self.chain, self.name, content, text_fields, is_event_table=False, has_chain_name=False
+        )
 
     async def stream_rows(self, context: TableContext, scan: Scan) -> PartitionStream:
         maintained = await context.views.open_view(self.view)

@@ -76,6 +76,8 @@ class TableSchema(Struct, frozen=True):
     """Only a scan of one takes a fragment."""
     encodings: tuple[tuple[str, Encoding], ...] = ()
     """The columns that a `NarrowInput` can have in a narrow form."""
+    has_chain_name: bool = True
+    """Its column `chain`, if any, is the name of its chain. That of a view can have any value."""
 
 
 class RequiredChains(Struct, tag=True):

@@ -29,8 +29,10 @@ from chainfill.query.views.messages import (
     EngineCall,
     LayerRequest,
     LayerResult,
+    OutputError,
     PlanRequest,
     ReadResults,
+    ReadStates,
     ViewPlan,
     WriteGroups,
 )
@@ -40,6 +42,7 @@ from chainfill.runtime.fairness.accounts import run_in_thread
 PRIORITY_CPU_SECONDS = 1.0
 MAX_CONCURRENT_SCANS = 6
 MAX_SMALL_BUILD_EVENTS = 100_000
+MAX_INLINE_KEYS = 32
 MAX_INLINE_OUTPUT_BYTES = 16 << 10
 """Handing less to a thread takes longer than processing it."""
 
@@ -81,7 +84,7 @@ class EngineClient:
         tables, first_block = {table.name: table for table in view.tables}, get_stack_end(stack) + 1
         records = snapshot.get_records(RecordKind.EVENTS, first_block, last_block)
         is_small = sum(record.row_count for record in records) <= MAX_SMALL_BUILD_EVENTS
-        request = LayerRequest(replace(plan, scans=()), is_small)
+        request = LayerRequest(replace(plan, scans=()), is_small, has_previous_state=bool(stack))
         if is_small:
             request.direct_rows = await self._read_direct_rows(
                 plan, tables, snapshot, first_block, last_block
@@ -97,6 +100,8 @@ class EngineClient:
             if isinstance(call, ReadResults):
                 return first_results.pop() if first_results else await anext(results, [])
             if isinstance(call, WriteGroups) and len(call.content) <= MAX_INLINE_OUTPUT_BYTES:
+                return output.answer_call(call)
+            if isinstance(call, ReadStates) and len(call.keys) <= MAX_INLINE_KEYS:
                 return output.answer_call(call)
             return await run_in_thread(output.answer_call, call)
 
@@ -136,6 +141,8 @@ class EngineClient:
             await connection.send_frame(msgspec.msgpack.encode(request))
             while True:
                 match message := _message_decoder.decode(await connection.receive_frame()):
+                    case LayerResult(output_error=str(output_error)):
+                        raise OutputError(output_error)
                     case ViewPlan() | LayerResult():
                         return message
                     case messages.Failure():

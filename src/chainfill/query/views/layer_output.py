@@ -10,7 +10,15 @@ from msgspec.structs import replace
 from chainfill.query.readers.frames import Buffer, view_buffer
 from chainfill.query.views.keys import END_KEY
 from chainfill.query.views.layers import Layer, LayerWriter
-from chainfill.query.views.messages import BLOCK_COLUMN, KEY_COLUMN, ReadRuns, ViewPlan, WriteGroups, WriteRun
+from chainfill.query.views.messages import (
+    BLOCK_COLUMN,
+    KEY_COLUMN,
+    ReadRuns,
+    ReadStates,
+    ViewPlan,
+    WriteGroups,
+    WriteRun,
+)
 from chainfill.query.views.stack_reads import find_rows
 
 
@@ -35,10 +43,17 @@ class LayerOutput:
         self._runs: list[Layer] = []
         self._key_ranges: Iterator[list[Buffer]] | None = None
 
-    def answer_call(self, call: WriteGroups | WriteRun | ReadRuns) -> Sequence[Buffer]:
+    def answer_call(self, call: ReadStates | WriteGroups | WriteRun | ReadRuns) -> Sequence[Buffer]:
         match call:
+            case ReadStates():
+                if rows := find_rows(self._stack, call.keys):
+                    return [view_buffer(pa.concat_batches(rows).select(self._state_names).serialize())]
+                return []
             case WriteGroups():
-                return self._write_groups(_read_batch(call.content, self._schema), call.is_merged)
+                batch = _read_batch(call.content, self._schema)
+                blocks = pa.array(np.full(len(batch), self._writer.footer.cursor.covered_block))
+                self._writer.append_rows(batch.append_column(BLOCK_COLUMN, blocks))
+                return []
             case WriteRun():
                 if call.index > len(self._runs):
                     self._finish_run()
@@ -54,13 +69,6 @@ class LayerOutput:
     def close(self) -> None:
         if self._run_writer is not None:
             self._run_writer.discard_file()
-
-    def _write_groups(self, batch: pa.RecordBatch, is_merged: bool) -> Sequence[Buffer]:
-        if self._stack and not is_merged and (rows := find_rows(self._stack, batch[KEY_COLUMN].to_pylist())):
-            return [view_buffer(pa.concat_batches(rows).select(self._state_names).serialize())]
-        blocks = pa.array(np.full(len(batch), self._writer.footer.cursor.covered_block))
-        self._writer.append_rows(batch.append_column(BLOCK_COLUMN, blocks))
-        return []
 
     def _finish_run(self) -> None:
         if self._run_writer is not None:

@@ -35,9 +35,10 @@ from chainfill.query.views.directory import LayerDirectory, hold_lock
 from chainfill.query.views.engine_client import EngineClient
 from chainfill.query.views.layer_output import read_schema
 from chainfill.query.views.layers import DamagedLayerError, Footer, Layer, write_layer
-from chainfill.query.views.messages import BLOCK_COLUMN, ViewPlan
+from chainfill.query.views.messages import BLOCK_COLUMN, OutputError, ViewPlan
 from chainfill.query.views.stack_reads import scan_rows
 from chainfill.query.views.stacks import choose_stack, get_stack_end, plan_merges
+from chainfill.runtime.printable import escape_unprintable, shorten_text
 
 LAYER_FORMAT = 1
 """Raise it when the same plan comes to give other files."""
@@ -48,6 +49,8 @@ LARGE_LOCK_SECONDS = 600.0
 MIN_RETRY_SECONDS = 1.0
 RETRY_FACTOR = 4
 """A build that its SQL has made fail is not repeated for this many times its duration."""
+MAX_ERROR_LENGTH = 400
+"""DuckDB's message may quote a string of any event."""
 MAX_CACHED_STACKS = 64
 MAX_FILTERED_READS = 16
 """Of one old block. Each computes only its own groups, and the next one computes all."""
@@ -86,7 +89,7 @@ class Head(NamedTuple):
 
 @dataclass
 class _Failure:
-    message: str
+    error: InvalidRequestError
     cursor: Cursor
     retry_time: float
 
@@ -233,11 +236,16 @@ class MaintainedView:
         return layers
 
     def _raise_recent_failure(self, snapshot: Snapshot, last_block: int) -> None:
+        failure = self._find_failure(snapshot, last_block)
+        if failure and time.monotonic() <= failure.retry_time:
+            raise type(failure.error)(str(failure.error))
+
+    def _find_failure(self, snapshot: Snapshot, last_block: int) -> _Failure | None:
+        """Return the last one if its cause applies to `last_block` too."""
         failure = self._failure
-        if not failure or time.monotonic() > failure.retry_time or last_block < failure.cursor.covered_block:
-            return
-        if not self._find_change(failure.cursor, snapshot.definition):
-            raise InvalidRequestError(failure.message)
+        if not failure or not _applies_to_block(failure.error, failure.cursor.covered_block, last_block):
+            return None
+        return None if self._find_change(failure.cursor, snapshot.definition) else failure
 
     def _choose_key_values(
         self, last_block: int, values: Mapping[str, Sequence[str]]
@@ -284,8 +292,9 @@ class MaintainedView:
             build.waiter_count -= 1
             if not build.waiter_count and lane is not Lane.HEAD:
                 build.task.cancel()
-        if not build.task.cancelled() and build.snapshot is snapshot and build.last_block <= last_block:
-            build.task.result()
+        error = None if build.task.cancelled() else build.task.exception()
+        if error and build.snapshot is snapshot and _applies_to_block(error, build.last_block, last_block):
+            raise error
 
     async def _build_layers(self, lane: Lane, snapshot: Snapshot, last_block: int) -> None:
         """Add one layer towards `last_block`, unless another process does."""
@@ -303,10 +312,13 @@ class MaintainedView:
                 await locks.enter_async_context(lock)
                 cursor, stack = self._create_cursor(snapshot, last_block), find_stack()
                 if get_stack_end(stack) == last_block or self._find_change(cursor, snapshot.definition):
-                    return
+                    return None
                 # Otherwise the next reorg would discard all of this work.
-                if (is_large or not stack) and get_stack_end(stack) < _get_finalized_block(snapshot):
-                    last_block = min(last_block, _get_finalized_block(snapshot))
+                if (is_large or not stack) and get_stack_end(stack) < _get_finalized_block(
+                    snapshot
+                ) < last_block:
+                    with suppress(OutputError):
+                        return await self._write_layer(snapshot, stack, _get_finalized_block(snapshot))
                 await self._write_layer(snapshot, stack, last_block)
         except DamagedLayerError:
             self.clear_cache()
@@ -321,15 +333,27 @@ class MaintainedView:
                 if not stack or any(record.logs for record in _list_records(snapshot, stack, last_block)):
                     await self._engine.write_layer(self.view, self.plan, snapshot, stack, last_block, writer)
         except InvalidRequestError as error:
-            message = f"The SQL of view {self.view.name} fails at or below block {last_block}: {error}"
+            cursor, subject = footer.cursor, "on the aggregates of a group"
+            if not isinstance(error, OutputError):
+                # The event that has failed an earlier build is still there.
+                earlier = self._find_failure(snapshot, last_block)
+                cursor = earlier.cursor if earlier and not isinstance(earlier.error, OutputError) else cursor
+                subject = f"at or below block {cursor.covered_block}"
+            cause = escape_unprintable(shorten_text(str(error).partition("\n\nLINE ")[0], MAX_ERROR_LENGTH))
+            described = type(error)(f"The SQL of view {self.view.name} fails {subject}: {cause}")
             retry_seconds = max(MIN_RETRY_SECONDS, RETRY_FACTOR * (time.monotonic() - start_time))
-            self._failure = _Failure(message, footer.cursor, time.monotonic() + retry_seconds)
-            raise InvalidRequestError(message) from None
+            self._failure = _Failure(described, cursor, time.monotonic() + retry_seconds)
+            raise described from None
 
     def _write_merged_layer(self, layers: Sequence[Layer], footer: Footer) -> None:
         with write_layer(self._directory.path, footer) as writer:
             for batch in scan_rows(layers):
                 writer.append_rows(batch)
+
+
+def _applies_to_block(error: BaseException, failed_block: int, last_block: int) -> bool:
+    """A failing event is part of every later block's result. Aggregates change from block to block."""
+    return last_block == failed_block if isinstance(error, OutputError) else last_block >= failed_block
 
 
 def _list_records(snapshot: Snapshot, stack: Stack, last_block: int) -> list[ManifestEntry]:

@@ -8,7 +8,8 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from chainfill.query.sql.messages import Scan, TableSchema
+from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql.messages import Scan, TableSchema, TextField
 
 INTERNAL_PREFIX = "_chainfill_"
 MAX_SCAN_VALUES = 1000
@@ -30,6 +31,8 @@ class ViewColumn(Struct, frozen=True):
     is_key: bool
     keeps_case: bool
     """Its text comes from a `string` argument, so a hex value is not changed to lower case for it."""
+    text_fields: tuple[TextField, ...] = ()
+    """The same for each text within it."""
 
 
 class DirectInput(Struct, frozen=True):
@@ -82,26 +85,35 @@ class LayerRequest(Struct, tag=True):
     plan: ViewPlan
     is_small: bool
     """One thread is then faster: with 16, a block takes 2.5 times the CPU time."""
+    has_previous_state: bool
+    """Whether the layer lies on top of others."""
     direct_rows: dict[str, bytes] | None = None
     """The Arrow IPC messages of each direct input's scan, in place of `ReadResults`."""
 
 
 class LayerResult(Struct, tag=True):
-    pass
+    output_error: str | None = None
+    """The message of an `OutputError`."""
+
+
+class OutputError(InvalidRequestError):
+    """A column of a view fails on the aggregates through one block. That says nothing about another block."""
 
 
 class ReadResults(Struct, tag=True):
     """Answered with the next results of the plan's scans, or with no bytes at their end."""
 
 
-class WriteGroups(Struct, tag=True):
-    """The next groups in key order. An answer that is not empty has their previous state.
+class ReadStates(Struct, tag=True):
+    """Answered with the previous state of those groups that have one. `keys` ascend."""
 
-    They are then sent again, with that state merged in.
-    """
+    keys: list[bytes]
+
+
+class WriteGroups(Struct, tag=True):
+    """The next groups in key order."""
 
     content: bytes
-    is_merged: bool
 
 
 class WriteRun(Struct, tag=True):
@@ -117,4 +129,4 @@ class ReadRuns(Struct, tag=True):
     max_bytes: int
 
 
-EngineCall = ReadResults | WriteGroups | WriteRun | ReadRuns
+EngineCall = ReadResults | ReadStates | WriteGroups | WriteRun | ReadRuns

@@ -4,7 +4,8 @@ Each expression of integers and decimals has an exact form: an integer expressio
 divides it. The form replaces the expression if that is an integer and involves a BIGNUM. DuckDB has no type
 for a wide fraction, so such an expression stays a DOUBLE, and only a comparison or a cast uses its form.
 
-Whatever is not rewritten is subject to `plan_checks`, so a missed expression is refused and not rounded.
+Whatever is not rewritten is subject to `plan_checks` and `rounded_fractions`, so a missed expression is
+refused and not rounded.
 """
 
 import math
@@ -14,13 +15,23 @@ from fractions import Fraction
 from typing import NamedTuple
 
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.engine.markers import BIGNUM_TYPE_NAMES, is_bignum_call
-from chainfill.query.sql.engine.number_constants import MAX_DIGITS, count_decimal_places, evaluate_constant
+from chainfill.query.sql.engine.builtin_names import get_cast_type
+from chainfill.query.sql.engine.comparisons import list_comparisons, list_fields, project_compared_columns
+from chainfill.query.sql.engine.group_keys import find_group_key_uses
+from chainfill.query.sql.engine.markers import is_bignum_call
+from chainfill.query.sql.engine.number_constants import (
+    MAX_DIGITS,
+    NumberConstant,
+    count_decimal_places,
+    evaluate_constant,
+    parse_number,
+)
 from chainfill.query.sql.engine.operand_types import NumberType, bind_operand_types
+from chainfill.query.sql.engine.plan_checks import INTEGER_TYPES
 from chainfill.query.sql.engine.syntax import (
     Node,
     Parser,
-    build_expression_key,
+    copy_tree,
     create_column,
     find_nodes,
     list_arguments,
@@ -42,11 +53,8 @@ _OPERAND_COUNTS = dict.fromkeys(["+", "-", "round", "trunc"], (1, 2)) | dict.fro
     ["*", "/", "//", "%"], (2,)
 )
 _ROUNDINGS = {"floor": "floor", "ceil": "ceil", "round": "round", "trunc": "divide"}
-_COMMON_AGGREGATES = ("sum", "count", "count_star", "min", "max")
 _SCHEMA_PATHS: tuple[list[str], ...] = ([], ["main"], ["system"], ["system", "main"], ["pg_catalog"])
-_INTEGER_TYPE_NAMES = frozenset(
-    f"{sign}{name}" for sign in ("", "u") for name in ("tinyint", "smallint", "integer", "bigint", "hugeint")
-) | {"int1", "int16", "int32", "int64", "int128", "uint8", "uint16", "uint32", "uint64", "uint128", "long"}
+_EXACT_TYPES = INTEGER_TYPES | {"BIGNUM", "DECIMAL"}
 _BOUND_ROUNDINGS: dict[str, list[Callable[[Fraction], int] | None]] = {
     "COMPARE_GREATERTHAN": [math.ceil, math.floor],
     "COMPARE_GREATERTHANOREQUALTO": [math.floor, math.ceil],
@@ -108,6 +116,9 @@ def rewrite_arithmetic(parser: Parser, tree: Node, must_bind: bool = False) -> b
         if name.lower() in _OPERATORS and [part.lower() for part in path] not in _SCHEMA_PATHS:
             call["arguments"].insert(0, {"name": "", "expression": create_column(*path)})
             call |= {"schema": "", "catalog": "", "qualified_name": {"path": [name]}}
+    for node in find_nodes(tree, "SUBQUERY"):
+        if node.get("subquery_type") == "ANY" and any(map(_get_operator, list_fields(node["child"]))):
+            project_compared_columns(parser, node)
     types: dict[int, NumberType] = {}
     try:
         types = bind_operand_types(parser, tree, _list_bound_operands)
@@ -117,7 +128,7 @@ def rewrite_arithmetic(parser: Parser, tree: Node, must_bind: bool = False) -> b
         # DuckDB needs an operand to stay constant, such as an alias in an argument of `round`.
         with suppress(InvalidRequestError):
             types = bind_operand_types(parser, tree, _list_inexact_operands)
-    rewriter = _Rewriter(parser, types, _find_groups(tree))
+    rewriter = _Rewriter(parser, types, find_group_key_uses(tree))
     for node in reversed(list(walk_nodes(tree))):
         if "class" in node:
             rewriter.visit_node(node)
@@ -128,8 +139,8 @@ def _get_operator(node: Node) -> str | None:
     return _OPERATORS.get(node["function_name"].lower()) if node.get("class") == "FUNCTION" else None
 
 
-def _get_cast_type(node: Node) -> str:
-    return str((node.get("type_expr") or {}).get("type_name", "")).lower()
+def _is_nullif(node: Node) -> bool:
+    return node.get("function_name", "").lower() == "nullif" and len(list_arguments(node)) == 2
 
 
 def _list_operands(node: Node) -> list[Node]:
@@ -137,16 +148,11 @@ def _list_operands(node: Node) -> list[Node]:
     if operator := _get_operator(node):
         operands = list_arguments(node)
         return operands if len(operands) in _OPERAND_COUNTS.get(operator, (1,)) else []
-    match node.get("class"), node.get("type"):
-        case "COMPARISON", _:
-            return [node["left"], node["right"]]
-        case "BETWEEN", _:
-            return [node["input"], node["lower"], node["upper"]]
-        case "OPERATOR", "COMPARE_IN" | "COMPARE_NOT_IN":
-            return list(node["children"])
-        case "CAST", _ if _get_cast_type(node) in (*BIGNUM_TYPE_NAMES, *_INTEGER_TYPE_NAMES, "decimal"):
-            return [node["child"]]
-    return []
+    if node.get("class") == "CAST":
+        return [node["child"]] if get_cast_type(node) in _EXACT_TYPES else []
+    if _is_nullif(node):
+        return list_arguments(node)
+    return [operand for operands in list_comparisons(node) for operand in operands]
 
 
 def _list_bound_operands(node: Node) -> list[Node]:
@@ -154,7 +160,7 @@ def _list_bound_operands(node: Node) -> list[Node]:
     operands = _list_operands(node)
     may_be_wide = any(
         item.get("class") in ("COLUMN_REF", "POSITIONAL_REFERENCE", "STAR", "SUBQUERY")
-        or _get_cast_type(item) in BIGNUM_TYPE_NAMES
+        or get_cast_type(item) == "BIGNUM"
         or is_bignum_call(item)
         for item in walk_nodes(operands and node)
     )
@@ -166,25 +172,6 @@ def _list_inexact_operands(node: Node) -> list[Node]:
     operands = _list_bound_operands(node) if _get_operator(node) in ("*", "//", "%", "abs") else []
     constants = filter(None, map(evaluate_constant, operands))
     return operands if all(constant.is_integer for constant in constants) else []
-
-
-def _is_group_key(expression: Node) -> bool:
-    """A superset, for the operations in the list of a SELECT with groups."""
-    names = (call["function_name"].lower() for call in find_nodes(expression, "FUNCTION"))
-    return bool(_get_operator(expression)) and not any(name in _COMMON_AGGREGATES for name in names)
-
-
-def _find_groups(tree: Node) -> set[int]:
-    """Return the ids of the operations that equal a group's key, and so cannot be taken apart."""
-    ids = set()
-    for select in find_nodes(tree, "SELECT_NODE"):
-        if select["group_sets"] or select["aggregate_handling"] != "STANDARD_HANDLING":
-            groups = filter(_is_group_key, (*select["group_expressions"], *select["select_list"]))
-            if keys := list(map(build_expression_key, groups)):
-                clauses = [select[name] for name in ("select_list", "having", "qualify", "modifiers")]
-                operations = filter(_get_operator, find_nodes(clauses, "FUNCTION"))
-                ids |= {id(node) for node in operations if build_expression_key(node) in keys}
-    return ids
 
 
 class _Rewriter:
@@ -199,20 +186,32 @@ class _Rewriter:
         """Its operands must have been visited."""
         if constant := evaluate_constant(node):
             is_native = node["class"] == "CONSTANT" and node["literal"]["kind"] == "INTEGER"
-            scale = count_decimal_places(constant.value) or 0
-            digits = int(constant.value * 10**scale)
-            self._forms[id(node)] = _Form(digits, scale, False, constant.is_integer, is_native)
-            return
-        operands = _list_operands(node)
-        forms = [form for form in map(self._get_form, operands) if form is not None]
-        if not operands or len(forms) < len(operands):
-            return
-        if operator := _get_operator(node):
-            self._visit_operation(node, operator, forms)
-        elif node["class"] == "CAST":
-            self._visit_cast(node, forms[0])
-        else:
-            self._visit_comparison(node["type"], operands, forms)
+            self._forms[id(node)] = _convert_constant(constant, is_native)
+        elif comparisons := list_comparisons(node):
+            for operands in comparisons:
+                if forms := self._list_forms(operands):
+                    # The bound of one field of a tuple cannot be rounded, since a tie goes to the next field.
+                    self._visit_comparison(node["type"] if len(comparisons) == 1 else "", operands, forms)
+                elif node["class"] == "BETWEEN" and len(comparisons) == 1:
+                    self._split_between(node)
+        elif forms := self._list_forms(_list_operands(node)):
+            if (operator := _get_operator(node)) == "/":
+                forms[1] = _find_cast_integer(list_arguments(node)[1]) or forms[1]
+            if operator:
+                self._visit_operation(node, operator, forms)
+            elif node["class"] == "CAST":
+                self._visit_cast(node, forms[0])
+            else:
+                self._visit_nullif(node, forms)
+
+    def _list_forms(self, operands: list[Node]) -> list[_Form]:
+        """Return none unless each has one. Beside a BIGNUM, a string constant counts as its number."""
+        forms = list(map(self._get_form, operands))
+        if any(form and form.is_wide for form in forms):
+            for index, operand in enumerate(operands):
+                if _is_string(operand) and (constant := parse_number(operand["literal"]["text"].strip())):
+                    forms[index] = _convert_constant(constant, is_native=False)
+        return [] if None in forms else list(filter(None, forms))
 
     def _get_form(self, node: Node) -> _Form | None:
         if id(node) in self._forms:
@@ -277,18 +276,38 @@ class _Rewriter:
         ), 0 if operator == "//" else scale
 
     def _visit_cast(self, cast: Node, operand: _Form) -> None:
-        type_name = _get_cast_type(cast)
+        type_id = get_cast_type(cast)
         if isinstance(operand.digits, int) and operand.is_integer:
             if not operand.is_native:
                 self._replace_node(cast["child"], "$1", operand.digits)
-        elif type_name == "decimal":
+        elif type_id == "DECIMAL":
             if operand.is_wide:
                 self._replace_node(cast["child"], "_bignum_text($1, $2)", operand.digits, operand.scale)
-        elif not operand.is_native and (operand.is_wide or type_name in BIGNUM_TYPE_NAMES):
+        elif not operand.is_native and (operand.is_wide or type_id == "BIGNUM"):
             self._replace_node(cast["child"], "$1", self._round_digits(operand, "round", 0)[0])
 
+    def _split_between(self, node: Node) -> None:
+        """A bound that is a DOUBLE does not keep the comparison with the other one from being exact."""
+        if any(
+            item.is_wide and not item.is_integer
+            for item in filter(None, map(self._get_form, _list_operands(node)))
+        ):
+            operands = node["input"], node["lower"], copy_tree(node["input"]), node["upper"]
+            self._replace_node(node, "$1 >= $2 AND $3 <= $4", *operands)
+
+    def _visit_nullif(self, call: Node, operands: list[_Form]) -> None:
+        """Its first operand is both compared and returned, so only the comparison gets the exact form."""
+        if any(item.is_wide and not item.is_integer for item in operands):
+            scale = max(item.scale for item in operands)
+            digits = [self._scale_digits(item, scale) for item in operands]
+            value = copy_tree(list_arguments(call)[0])
+            self._replace_node(call, "CASE WHEN $1 = $2 THEN NULL ELSE $3 END", *digits, value)
+
     def _visit_comparison(self, kind: str, nodes: list[Node], operands: list[_Form]) -> None:
-        if all(item.is_native for item in operands):
+        # Beside integers, a string is cast to one, and `plan_checks` refuses it if it has a fraction.
+        converted = [(node, item) for node, item in zip(nodes, operands, strict=True) if not item.is_native]
+        has_only_strings = all(_is_string(node) for node, _ in converted)
+        if not converted or (has_only_strings and not all(item.is_integer for _, item in converted)):
             return
         if not any(item.is_wide for item in operands):
             # A DOUBLE has 53 bits, so a comparison of `10**18` with a BIGINT would round too.
@@ -300,9 +319,11 @@ class _Rewriter:
         roundings = _BOUND_ROUNDINGS.get(kind, [None] * len(operands))
         if kind == "COMPARE_BETWEEN" and isinstance(operands[0].digits, int):
             roundings = [None] * 3
-        pairs = list(zip(operands, roundings, strict=True))
-        scale = max(item.scale for item, rounding in pairs if not (rounding and isinstance(item.digits, int)))
-        for node, (item, rounding) in zip(nodes, pairs, strict=True):
+        bounds = list(zip(operands, roundings, strict=True))
+        scale = max(
+            item.scale for item, rounding in bounds if not (rounding and isinstance(item.digits, int))
+        )
+        for node, (item, rounding) in zip(nodes, bounds, strict=True):
             if rounding and isinstance(item.digits, int):
                 digits: Node | int = rounding(Fraction(item.digits * 10**scale, 10**item.scale))
             else:
@@ -350,6 +371,24 @@ class _Rewriter:
     def _replace_node(self, node: Node, template: str, *operands: Node | int) -> None:
         replace_node(node, self._build(template, *operands))
         self.has_changed = True
+
+
+def _convert_constant(constant: NumberConstant, is_native: bool) -> _Form:
+    scale = count_decimal_places(constant.value) or 0
+    return _Form(int(constant.value * 10**scale), scale, False, constant.is_integer, is_native)
+
+
+def _find_cast_integer(node: Node) -> _Form | None:
+    """Return the value of a constant such as `1e18::BIGINT`, which has the form of a column otherwise."""
+    if get_cast_type(node) not in _EXACT_TYPES or node["try_cast"]:
+        return None
+    child = node["child"]
+    constant = parse_number(child["literal"]["text"]) if _is_string(child) else evaluate_constant(child)
+    return _convert_constant(constant, is_native=False) if constant and constant.is_integer else None
+
+
+def _is_string(node: Node) -> bool:
+    return bool(node["class"] == "CONSTANT" and node["literal"]["kind"] == "STRING")
 
 
 def _is_cheap_expression(tree: object) -> bool:

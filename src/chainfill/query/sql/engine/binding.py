@@ -12,7 +12,7 @@ from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.catalog import TABLE_LIST_QUERY, Catalog
 from chainfill.query.sql.engine.database import Database
-from chainfill.query.sql.engine.exactness import is_mix_with_decimal, make_exact
+from chainfill.query.sql.engine.exactness import is_mix_with_decimal, make_exact, may_bind_when_exact
 from chainfill.query.sql.engine.parameters import bind_parameters
 from chainfill.query.sql.engine.results import PreparedQuery
 from chainfill.query.sql.engine.shapes import MAX_CACHED_LENGTH, Shape, find_shape, make_room
@@ -140,7 +140,7 @@ def _bind_exact_query(database: Database, statement: Statement, catalog: Catalog
     try:
         relation = connection.sql(statement.text)
     except duckdb.BinderException as error:
-        if not is_mix_with_decimal(error):
+        if not may_bind_when_exact(error):
             raise
         _name_columns(parser, statement.tree)
     names = None if relation is None else relation.columns

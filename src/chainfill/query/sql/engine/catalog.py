@@ -169,10 +169,10 @@ def format_union(datasets: dict[str, TableDataset]) -> str:
     selects = []
     for name, dataset in datasets.items():
         chain = f"{quote_string(dataset.table.chain)} AS chain"
-        if dataset.table.is_event_table:
-            selects.append(f"SELECT * REPLACE ({chain}) FROM {name}")
-        elif "chain" in map(str.lower, dataset.schema.names):
-            selects.append(f"FROM {name}")
-        else:
+        if "chain" not in map(str.lower, dataset.schema.names):
             selects.append(f"SELECT *, {chain} FROM {name}")
+        elif dataset.table.has_chain_name:
+            selects.append(f"SELECT * REPLACE ({chain}) FROM {name}")
+        else:
+            selects.append(f"FROM {name}")
     return " UNION ALL BY NAME ".join(selects)

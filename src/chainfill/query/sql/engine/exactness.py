@@ -35,6 +35,7 @@ from chainfill.query.sql.engine.plan_checks import (
     list_time_locations,
 )
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
+from chainfill.query.sql.engine.rounded_fractions import check_fractions
 from chainfill.query.sql.engine.syntax import (
     Location,
     Node,
@@ -87,12 +88,13 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
             plan = parser.bind_query(statement.text)
         except InvalidRequestError as error:
             remove_markers(tree)
-            if not is_mix_with_decimal(error):
+            if not may_bind_when_exact(error):
                 raise
             if not (has_changed := rewrite_arithmetic(parser, tree, must_bind=True)):
                 raise
             continue
         findings = check_plan(plan, lineage := PlanLineage(plan))
+        check_fractions(tree, plan, lineage, findings)
         if _has_unconverted_time(tree, findings, utc_times):
             remove_markers(tree)
             # The next pass checks the skipped casts again.
@@ -127,6 +129,7 @@ def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) ->
             if findings.errors:
                 raise InvalidRequestError(findings.errors[-1])
             check_pivot_values(parser, tree)
+            statement.plan = plan
             statement.mark_edited(None if has_changed else original_text)
             return has_changed
         has_changed = True
@@ -137,6 +140,13 @@ def is_mix_with_decimal(error: Exception) -> bool:
     """DuckDB has no common type for BIGNUM and DECIMAL, so their comparison binds only once it is exact."""
     summary = str(error).partition("\n")[0]
     return "BIGNUM" in summary and "DECIMAL" in summary
+
+
+def may_bind_when_exact(error: Exception) -> bool:
+    """DuckDB also converts no element of a list, such as a wide integer that was sent as a string."""
+    message = str(error).partition("\n\nLINE ")[0]
+    is_mismatch = "Cannot deduce template type" in message or "Cannot compare values" in message
+    return is_mix_with_decimal(error) or (is_mismatch and ("BIGNUM" in message or "DOUBLE" in message))
 
 
 def _cast_large_integers(parser: Parser, tree: Node) -> bool:

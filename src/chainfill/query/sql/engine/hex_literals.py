@@ -79,6 +79,21 @@ def list_lowered_literals(tree: Node, plan: Node, lineage: PlanLineage, fields: 
     return [node for constant, node in nodes.items() if not tracer.must_keep_case(constant)]
 
 
+def list_text_fields(
+    name: str, result: Node, lineage: PlanLineage, fields: TextFields
+) -> tuple[TextField, ...]:
+    """Describe the text within `result`, a column of a plan, for a table that stores it as `name`."""
+    return tuple(
+        TextField((name, *map(_get_stored_name, origin.path)), bool(origin.value))
+        for origin in sorted(_Tracer(lineage, fields, ()).trace_value(result), key=repr)
+    )
+
+
+def _get_stored_name(field: _Field) -> str:
+    """Arrow names the fields of a tuple."""
+    return field.name or f"element{(field.position or 0) + 1}"
+
+
 class _Tracer:
     """Follows text from the tables and the constants, and records which values meet."""
 

@@ -1,5 +1,6 @@
 """Wraps expressions of a syntax tree in calls that keep them visible in its bound plan."""
 
+from chainfill.query.sql.engine.builtin_names import list_type_ids
 from chainfill.query.sql.engine.pivots import list_pivots
 from chainfill.query.sql.engine.syntax import (
     Node,
@@ -22,7 +23,6 @@ MARKER_MACROS = {
 }
 """Calls of these exist only while the plan is checked."""
 
-BIGNUM_TYPE_NAMES = frozenset({"bignum", "varint"})
 TIMESTAMP_TYPES = frozenset({"datetime", *(f"timestamp{unit}" for unit in ("", "_s", "_ms", "_us", "_ns"))})
 ZONED_TYPES = frozenset({"timestamptz", "timestamptz_ns", "timestamp with time zone"})
 
@@ -60,9 +60,9 @@ def add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
         if id(node) in pivot_cast_ids and (type_names & TIMESTAMP_TYPES or _is_integer(node["child"])):
             continue
         is_time_cast = type_names & TIMESTAMP_TYPES and (marks_times or may_drop_offset(node))
-        if type_names & BIGNUM_TYPE_NAMES or is_time_cast:
+        if "BIGNUM" in list_type_ids(node) or is_time_cast:
             markers.append((node["child"], "_unfolded"))
-        elif type_names & {"double", "float8"}:
+        elif "DOUBLE" in list_type_ids(node):
             markers.append((node["child"], "_text"))
         elif is_bignum_call(node):
             markers += [(argument, "_unfolded") for argument in list_arguments(node)]

@@ -10,7 +10,7 @@ from chainfill.query.sql.engine.syntax import Node, list_arguments
 MAX_DIGITS = 1000
 """Of a constant, before and after its point. Another one is left to DuckDB."""
 _MAX_VALUE = 10**MAX_DIGITS
-_NUMBER = re.compile(r"-?(\d[\d_]*\.?[\d_]*|\.\d[\d_]*)([eE][-+]?\d{1,4})?")
+_NUMBER = re.compile(r"[-+]?(\d[\d_]*(\.[\d_]*)?|\.\d[\d_]*)([eE][-+]?\d{1,4})?", re.ASCII)
 _POWER_FUNCTIONS = ("**", "^", "pow", "power")
 
 
@@ -37,9 +37,8 @@ def evaluate_constant(node: Node) -> NumberConstant | None:
     """Return None unless `node` has only numbers, `+`, `-`, `*` and whole powers."""
     constant = None
     if node["class"] == "CONSTANT":
-        text = node["literal"]["text"]
-        if node["literal"]["kind"] in ("INTEGER", "NUMERIC") and _NUMBER.fullmatch(text):
-            constant = NumberConstant(Fraction(Decimal(text)), "e" in text.lower(), "." in text)
+        if node["literal"]["kind"] in ("INTEGER", "NUMERIC"):
+            return parse_number(node["literal"]["text"])
     elif (name := node.get("function_name", "").lower()) in ("+", "-", "*", *_POWER_FUNCTIONS):
         operands: list[NumberConstant] = []
         for argument in reversed(list_arguments(node)):  # A chain nests on the left, so this ends sooner.
@@ -52,10 +51,19 @@ def evaluate_constant(node: Node) -> NumberConstant | None:
         ):
             is_float = name in _POWER_FUNCTIONS or any(item.is_float for item in operands)
             constant = NumberConstant(value, is_float, any(item.has_point for item in operands))
-    is_small = (
-        constant and abs(constant.value) < _MAX_VALUE and count_decimal_places(constant.value) is not None
-    )
-    return constant if is_small else None
+    return constant if constant and _has_few_digits(constant.value) else None
+
+
+def parse_number(text: str) -> NumberConstant | None:
+    """Return None unless `text` is a decimal number within `MAX_DIGITS`."""
+    if len(text) > 3 * MAX_DIGITS or not _NUMBER.fullmatch(text):
+        return None
+    value = Fraction(Decimal(text))
+    return NumberConstant(value, "e" in text.lower(), "." in text) if _has_few_digits(value) else None
+
+
+def _has_few_digits(value: Fraction) -> bool:
+    return abs(value) < _MAX_VALUE and count_decimal_places(value) is not None
 
 
 def _apply_operator(name: str, *values: Fraction) -> Fraction | None:

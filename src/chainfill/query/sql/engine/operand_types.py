@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
+from chainfill.query.sql.engine.comparisons import list_comparisons
 from chainfill.query.sql.engine.markers import add_markers
 from chainfill.query.sql.engine.plan_checks import INTEGER_TYPES, get_type, list_texts
 from chainfill.query.sql.engine.syntax import (
@@ -43,6 +44,7 @@ def bind_operand_types(
     originals = dict(zip(map(id, walk_nodes(labeled_tree)), map(id, walk_nodes(tree)), strict=True))
     nodes = [(node, operands) for node in walk_nodes(labeled_tree) if (operands := list_operands(node))]
     keys = _build_shared_keys(labeled_tree, [node for node, _ in nodes])
+    comparison_ids = {id(node) for node, _ in nodes if list_comparisons(node)}
     label_indexes: dict[object, int] = {}
     labels: dict[int, int] = {}
     for node, operands in nodes:
@@ -55,7 +57,7 @@ def bind_operand_types(
             label["literal"]["text"] = f"operand {labels[originals[id(operand)]]}"
             replace_node(operand, parser.parse_expression("_labeled($1, $2)", operand, label))
         # DuckDB would refuse to compare a BIGNUM with a DECIMAL.
-        for operand in operands if node["type"].startswith("COMPARE_") else ():
+        for operand in operands if id(node) in comparison_ids else ():
             replace_node(operand, parser.parse_expression("$1 IS NULL", operand))
     add_markers(parser, labeled_tree, marks_times=False)
     types = _read_label_types(parser.bind_query(parser.format_query(labeled_tree)))

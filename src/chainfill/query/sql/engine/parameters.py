@@ -24,6 +24,7 @@ def bind_parameters(parser: Parser, tree: Node, parameters: bytes | None) -> boo
         values = {str(number): value for number, value in enumerate(values, 1)}
     if len(values_by_name := {name.lower(): value for name, value in values.items()}) < len(values):
         raise InvalidRequestError("parameters has two names that differ only in letter case.")
+    _number_anonymous_parameters(tree)
     uses = [(node, node["identifier"].lower()) for node in find_nodes(tree, "PARAMETER")]
     used_names = {name for _, name in uses}
     if missing_names := used_names - values_by_name.keys():
@@ -32,13 +33,22 @@ def bind_parameters(parser: Parser, tree: Node, parameters: bytes | None) -> boo
         raise InvalidRequestError(f"parameters has a value for ${min(unused_names)}, which the query lacks.")
     if not uses:
         return False
-    lengths = {name: len(json.dumps(value)) for name, value in values_by_name.items()}
+    lengths = {name: len(json.dumps(value, ensure_ascii=False)) for name, value in values_by_name.items()}
     if sum(lengths[name] for _, name in uses) > MAX_INSERTED_LENGTH:
         raise InvalidRequestError(f"The parameters insert more than {MAX_INSERTED_LENGTH:,} characters.")
     _check_no_keys(tree)
     for node, name in uses:
         replace_node(node, _create_constant(parser, name, values_by_name[name]))
     return True
+
+
+def _number_anonymous_parameters(tree: Node) -> None:
+    """Give each `?` its number in the order of the text. DuckDB's parser visits WINDOW and others earlier."""
+    nodes = [node for node in find_nodes(tree, "PARAMETER") if node["query_location_length"] == len("?")]
+    locations = sorted({node["query_location"] for node in nodes})
+    identifiers = dict(zip(locations, sorted({node["identifier"] for node in nodes}, key=int), strict=True))
+    for node in nodes:
+        node["identifier"] = identifiers[node["query_location"]]
 
 
 def _check_no_keys(tree: Node) -> None:

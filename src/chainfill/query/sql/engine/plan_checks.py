@@ -66,7 +66,7 @@ def check_plan(plan: Node, lineage: PlanLineage) -> PlanFindings:
         elif operands := list_operands(node):
             _check_operation(node, operands, findings)
     if findings.time_constants:
-        findings.text_constants += _list_constants(_list_text_references(plan, lineage), lineage)
+        findings.text_constants += list_constants(_list_text_references(plan, lineage), lineage)
     return findings
 
 
@@ -75,7 +75,7 @@ def _list_text_references(plan: Node, lineage: PlanLineage) -> list[Node]:
     operands = list(lineage.results)
     for items in lineage.operand_lists:
         # DuckDB joins a correlated subquery on copies of the outer columns.
-        if len({frozenset(map(id, _list_constants([item], lineage))) for item in items}) > 1:
+        if len({frozenset(map(id, list_constants([item], lineage))) for item in items}) > 1:
             operands += items
     for node in walk_nodes(plan):
         is_time_cast = _is_cast(node) and _has_timestamp(node)
@@ -88,17 +88,17 @@ def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> Non
     for source, target in _pair_types(get_type(cast["children"][0]), get_type(cast)):
         if source in _PARSED_TYPES and target in _TIMESTAMP_TYPES:
             if source == "VARCHAR" and _has_only_time_constants(cast, lineage):
-                findings.time_constants += _list_constants(cast["children"], lineage)
+                findings.time_constants += list_constants(cast["children"], lineage)
             else:
                 findings.has_computed_time = True
         if (source, target) == ("VARCHAR", "BIGNUM"):
-            texts = list_texts(_list_constants(cast["children"], lineage))
+            texts = list_texts(list_constants(cast["children"], lineage))
             findings.errors += (
                 f"The cast of {text[:80]!r} would round it to a BIGNUM. Write an integer, or a::DOUBLE."
                 for text in filter(_FRACTION.search, texts)
             )
         if source in _FRACTION_TYPES and target in (*_WIDE_INTEGER_TYPES, "BIGNUM"):
-            findings.integer_constants += _list_constants(cast["children"])
+            findings.integer_constants += list_constants(cast["children"])
         if (source, target) == ("DOUBLE", "BIGNUM"):
             findings.errors.append(
                 "The value is computed as a DOUBLE, which would round it before it becomes a BIGNUM. "
@@ -126,7 +126,7 @@ def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -
         for source, target in _pair_types(get_type(cast["children"][0]), get_type(cast))
         if target == "DOUBLE"
     }
-    constants = [item for item in _list_constants(operands) if get_type(item)["id"] == "DOUBLE"]
+    constants = [item for item in list_constants(operands) if get_type(item)["id"] == "DOUBLE"]
     # A DOUBLE has 53 bits, so 64-bit and 128-bit integers round too.
     if str(node.get("type")).startswith("COMPARE_") and rounded_types & _WIDE_INTEGER_TYPES:
         findings.integer_constants += constants
@@ -145,7 +145,7 @@ def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -
 def _pair_types(source: Node, target: Node) -> Iterator[tuple[str, str]]:
     """Yield the ids of each value's type before and after a cast, within lists and structs too."""
     if not (children := pair_child_types(source, target)):
-        yield from ((old, new) for old in _list_leaf_types(source) for new in _list_leaf_types(target))
+        yield from ((old, new) for old in list_leaf_types(source) for new in list_leaf_types(target))
     for _, source_child, target_child in children:
         yield from _pair_types(source_child, target_child)
 
@@ -166,9 +166,9 @@ def get_child_types(type_: Node) -> dict[str | int, Node]:
     return {entry["first"].lower() or index: entry["second"] for index, entry in fields}
 
 
-def _list_leaf_types(type_: Node) -> list[str]:
+def list_leaf_types(type_: Node) -> list[str]:
     children = get_child_types(type_).values()
-    return [leaf for child in children for leaf in _list_leaf_types(child)] or [type_["id"]]
+    return [leaf for child in children for leaf in list_leaf_types(child)] or [type_["id"]]
 
 
 def list_operands(node: Node) -> list[Node]:
@@ -188,7 +188,7 @@ def _list_arguments(call: Node) -> list[Node]:
     return [child for child in call["children"] if "expression_class" in child]
 
 
-def _list_constants(operands: list[Node], lineage: PlanLineage | None = None) -> list[Node]:
+def list_constants(operands: list[Node], lineage: PlanLineage | None = None) -> list[Node]:
     """Return the constants whose values reach the consumer of `operands` unchanged, or negated.
 
     With `lineage`, also those that reach it through a column.
@@ -196,9 +196,14 @@ def _list_constants(operands: list[Node], lineage: PlanLineage | None = None) ->
     return [leaf for leaf in _list_sources(operands, lineage) if leaf["type"] == "VALUE_CONSTANT"]
 
 
+def list_final_sources(operands: list[Node], lineage: PlanLineage) -> list[Node]:
+    """Return the expressions that compute the values which reach `operands` unchanged, or negated."""
+    return [leaf for leaf in _list_sources(operands, lineage) if not lineage.get_origins(leaf)]
+
+
 def list_constant_texts(operands: list[Node], lineage: PlanLineage) -> list[str]:
     """Return all strings that `operands` can have, or none unless only constants reach them."""
-    sources = [leaf for leaf in _list_sources(operands, lineage) if not lineage.get_origins(leaf)]
+    sources = list_final_sources(operands, lineage)
     return list_texts(sources) if all(leaf["type"] == "VALUE_CONSTANT" for leaf in sources) else []
 
 
@@ -216,11 +221,11 @@ def _has_only_time_constants(cast: Node, lineage: PlanLineage) -> bool:
     source, target = get_type(cast["children"][0]), get_type(cast)
     if _get_depth(source) != _get_depth(target) or (source["type_info"] or {}).get("alias") == "JSON":
         return False
-    leaves = [leaf for leaf in _list_sources(cast["children"], lineage) if not lineage.get_origins(leaf)]
-    return all(leaf["type"] == "VALUE_CONSTANT" or _has_no_value(leaf) for leaf in leaves)
+    leaves = list_final_sources(cast["children"], lineage)
+    return all(leaf["type"] == "VALUE_CONSTANT" or has_no_value(leaf) for leaf in leaves)
 
 
-def _has_no_value(node: Node) -> bool:
+def has_no_value(node: Node) -> bool:
     """A scalar subquery calls `error` if it has several rows."""
     is_null = _is_cast(node) and get_type(node["children"][0])["id"] == "NULL"
     return is_null or get_function_name(node) == "error"
@@ -295,15 +300,15 @@ def _is_cast(node: Node) -> bool:
 
 
 def _has_bignum(expression: Node) -> bool:
-    return "BIGNUM" in _list_leaf_types(get_type(expression))
+    return "BIGNUM" in list_leaf_types(get_type(expression))
 
 
 def _has_timestamp(expression: Node) -> bool:
-    return not _TIMESTAMP_TYPES.isdisjoint(_list_leaf_types(get_type(expression)))
+    return not _TIMESTAMP_TYPES.isdisjoint(list_leaf_types(get_type(expression)))
 
 
 def has_text(expression: Node) -> bool:
-    return "return_type" in expression and "VARCHAR" in _list_leaf_types(expression["return_type"])
+    return "return_type" in expression and "VARCHAR" in list_leaf_types(expression["return_type"])
 
 
 def _is_fraction(operand: Node) -> bool:
@@ -320,4 +325,6 @@ def get_function_name(node: Node) -> str:
 
 
 def get_type(expression: Node) -> Node:
+    if expression["type"].startswith("CONJUNCTION_"):
+        return {"id": "BOOLEAN", "type_info": None}
     return expression.get("return_type") or dict(expression["value"]["type"])

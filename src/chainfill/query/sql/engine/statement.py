@@ -4,13 +4,22 @@ import duckdb
 
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.catalog import Catalog
-from chainfill.query.sql.engine.syntax import Node, Parser, find_common_table, find_nodes, walk_scopes
+from chainfill.query.sql.engine.syntax import (
+    Node,
+    Parser,
+    create_subquery,
+    find_common_table,
+    find_nodes,
+    walk_scopes,
+)
 from chainfill.query.sql.messages import References
 
 TABLE_FUNCTIONS = frozenset({"generate_series", "range", "unnest", "json_each", "json_tree"})
 """The others read files, change settings, or take memory addresses."""
 _SETTING_READERS = frozenset({"current_setting", "pg_settings", "json_serialize_plan"})
 """The functions and views that show a setting, and with it the server's paths. A plan has folded values."""
+_MODIFIER_RANKS = {"DISTINCT_MODIFIER": 0, "ORDER_MODIFIER": 1}
+"""Their order within one SELECT, before LIMIT."""
 
 
 def parse_statement(parser: Parser, query: str) -> Node:
@@ -26,7 +35,23 @@ def parse_statement(parser: Parser, query: str) -> Node:
                 f"The table function {name} is not available. "
                 f"The table functions are {', '.join(sorted(TABLE_FUNCTIONS))}."
             )
+    for node in find_nodes(tree, "SELECT_NODE", "SET_OPERATION_NODE"):
+        _nest_repeated_modifiers(parser, node)
     return tree
+
+
+def _nest_repeated_modifiers(parser: Parser, query: Node) -> None:
+    """DuckDB prints `(SELECT ... LIMIT 9) ORDER BY a` without its parentheses, and then cannot parse it."""
+    ranks = [_MODIFIER_RANKS.get(modifier["type"], len(_MODIFIER_RANKS)) for modifier in query["modifiers"]]
+    if index := next(
+        (index for index in range(len(ranks) - 1, 0, -1) if ranks[index] <= ranks[index - 1]), 0
+    ):
+        inner: Node = query | {"modifiers": query["modifiers"][:index], "cte_map": {"map": []}}
+        _nest_repeated_modifiers(parser, inner)
+        outer = {"from_table": create_subquery(inner, "", []), "modifiers": query["modifiers"][index:]}
+        outer["cte_map"] = query["cte_map"]
+        query.clear()
+        query.update(parser.parse_select("FROM t"), **outer)
 
 
 def check_no_settings(tree: Node, catalog: Catalog) -> None:

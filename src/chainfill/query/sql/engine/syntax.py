@@ -95,6 +95,8 @@ class Statement:
 
     def __init__(self, parser: Parser, text: str, tree: Node) -> None:
         self.tree = tree
+        self.plan: Node = {}
+        """The bound plan that has passed the checks of exactness, with their markers."""
         self._parser = parser
         self._text: str | None = text
         self._has_locations = True
@@ -190,6 +192,22 @@ def replace_node(node: Node, replacement: Node) -> None:
 
 def list_arguments(call: Node) -> list[Node]:
     return [argument["expression"] for argument in call.get("arguments", ())]
+
+
+def list_free_columns(tree: object, parameters: frozenset[str] = frozenset()) -> Iterator[Node]:
+    """Yield the column references, except those to the parameter of a lambda."""
+    if isinstance(tree, list):
+        for item in tree:
+            yield from list_free_columns(item, parameters)
+    elif isinstance(tree, dict):
+        if tree.get("class") == "COLUMN_REF":
+            if tree["column_names"][0].lower() not in parameters:
+                yield tree
+        elif tree.get("class") == "LAMBDA" and tree["syntax_type"] == "LAMBDA_KEYWORD":
+            names = {node["column_names"][0].lower() for node in find_nodes(tree["lhs"], "COLUMN_REF")}
+            yield from list_free_columns(tree["expr"], parameters | names)
+        else:
+            yield from list_free_columns(list(tree.values()), parameters)
 
 
 def get_location(node: Node) -> Location:

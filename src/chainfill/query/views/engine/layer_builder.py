@@ -7,12 +7,14 @@ sorted runs, which the client stores and returns by key range.
 from collections.abc import Callable, Iterator
 from functools import partial
 
+import duckdb
 import msgspec
 import pyarrow as pa
 
 from chainfill.query.readers.frames import Buffer
 from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, read_batches
 from chainfill.query.sql.engine.database import Database
+from chainfill.query.sql.engine.error_messages import format_error
 from chainfill.query.sql.identifiers import quote_identifier
 from chainfill.query.views.engine.planner import RESULTS_TABLE, plan_view
 from chainfill.query.views.messages import (
@@ -20,9 +22,11 @@ from chainfill.query.views.messages import (
     EngineCall,
     LayerRequest,
     LayerResult,
+    OutputError,
     PlanRequest,
     ReadResults,
     ReadRuns,
+    ReadStates,
     ViewPlan,
     WriteGroups,
     WriteRun,
@@ -46,14 +50,18 @@ def answer_request(
     if isinstance(request, PlanRequest):
         return plan_view(database, request)
     with database.open_session():
-        _LayerBuilder(database, request.plan, call).build_layer(request.direct_rows)
+        try:
+            _LayerBuilder(database, request, call).build_layer(request.direct_rows)
+        except OutputError as error:
+            return LayerResult(str(error))
     return LayerResult()
 
 
 class _LayerBuilder:
-    def __init__(self, database: Database, plan: ViewPlan, call: CallFunction) -> None:
+    def __init__(self, database: Database, request: LayerRequest, call: CallFunction) -> None:
         self._connection = database.connection
-        self._plan = plan
+        self._plan = plan = request.plan
+        self._has_previous_state = request.has_previous_state
         self._call = call
         self._schema = pa.ipc.read_schema(pa.py_buffer(plan.state_schema))
         self._max_input_bytes = (database.limits.memory_mib << 20) // MEMORY_FACTOR
@@ -92,18 +100,33 @@ class _LayerBuilder:
             cursor.register(RESULTS_TABLE, BatchDataset(self._schema, partial(filter_batches, states)))
             yield from cursor.sql(query).to_arrow_reader(BATCH_ROWS)
 
-    def _write_run(self, index: int, states: list[pa.RecordBatch]) -> None:
+    def _list_states(self, states: list[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        """Yield only keys and states. DuckDB skips the other columns, which may fail on a partial state."""
         columns = ", ".join(map(quote_identifier, [KEY_COLUMN, *self._schema.names]))
-        for batch in self._merge_states(
-            f"SELECT {columns} FROM ({self._plan.layer_query}) ORDER BY 1", states
-        ):
+        return self._merge_states(f"SELECT {columns} FROM ({self._plan.layer_query}) ORDER BY 1", states)
+
+    def _compute_rows(self, states: list[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        """`states` has the whole history of its groups."""
+        try:
+            yield from self._merge_states(self._plan.layer_query, states)
+        except duckdb.FatalException:
+            raise
+        except (duckdb.Error, pa.ArrowException, OSError) as error:
+            raise OutputError(format_error(error)) from None
+
+    def _write_run(self, index: int, states: list[pa.RecordBatch]) -> None:
+        for batch in self._list_states(states):
             self._call(WriteRun(index, batch.serialize().to_pybytes()))
 
     def _write_groups(self, states: list[pa.RecordBatch]) -> None:
         """`states` has all that the block range adds to its groups."""
-        query = self._plan.layer_query
-        for batch in self._merge_states(query, states):
-            if previous := self._call(WriteGroups(batch.serialize().to_pybytes(), is_merged=False)):
-                both = [batch.select(self._schema.names), *read_batches([previous], self._schema)]
-                merged = pa.concat_batches(list(self._merge_states(query, both)))
-                self._call(WriteGroups(merged.serialize().to_pybytes(), is_merged=True))
+        parts = (
+            map(self._add_previous_state, self._list_states(states)) if self._has_previous_state else [states]
+        )
+        for part in parts:
+            for batch in self._compute_rows(part):
+                self._call(WriteGroups(batch.serialize().to_pybytes()))
+
+    def _add_previous_state(self, batch: pa.RecordBatch) -> list[pa.RecordBatch]:
+        previous = self._call(ReadStates(batch[KEY_COLUMN].to_pylist()))
+        return [batch.select(self._schema.names), *read_batches([previous] if previous else [], self._schema)]

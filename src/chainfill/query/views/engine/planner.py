@@ -6,6 +6,7 @@ of any one of its events for the columns that the grouping expressions read.
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 
 import duckdb
 import msgspec
@@ -19,25 +20,27 @@ from chainfill.query.sql.engine.distribution.fragment_scans import ScanPlanner
 from chainfill.query.sql.engine.distribution.planner import open_fragment
 from chainfill.query.sql.engine.distribution.row_functions import load_row_functions
 from chainfill.query.sql.engine.distribution.sources import find_source
-from chainfill.query.sql.engine.distribution.splits import Split, Splitter
+from chainfill.query.sql.engine.distribution.splits import Splitter
+from chainfill.query.sql.engine.hex_literals import list_text_fields
+from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.predicates import format_conditions
 from chainfill.query.sql.engine.results import JSON_TYPES, PreparedQuery
 from chainfill.query.sql.engine.statement import parse_statement
 from chainfill.query.sql.engine.syntax import (
     Node,
     Parser,
-    build_expression_key,
     copy_tree,
     create_table,
     extend_scope,
     find_nodes,
     get_root,
-    replace_node,
 )
 from chainfill.query.sql.identifiers import quote_identifier, quote_string
 from chainfill.query.sql.messages import Conditions
 from chainfill.query.views.engine import rules
-from chainfill.query.views.engine.event_rows import ID_COLUMN, group_by_event
+from chainfill.query.views.engine.event_rows import ID_COLUMN, check_hidden_id, group_by_event
+from chainfill.query.views.engine.key_columns import find_key_indexes
+from chainfill.query.views.engine.merges import build_merge, guard_outputs, name_outputs
 from chainfill.query.views.keys import find_key_type
 from chainfill.query.views.messages import (
     INTERNAL_PREFIX,
@@ -56,7 +59,6 @@ _UNSPLITTABLE_MESSAGE = (
     "this SELECT cannot be computed from partial results. Name each column without its chain, "
     "and move conditions on grouping columns from HAVING to WHERE."
 )
-_PROBE_ADDRESS = "0x" + "A" * 40
 
 
 def plan_view(database: Database, request: PlanRequest) -> ViewPlan:
@@ -67,31 +69,14 @@ def plan_view(database: Database, request: PlanRequest) -> ViewPlan:
         sql, root = request.sql, get_root(parse_statement(database.parser, request.sql))
         rules.check_clauses(root)
         if not rules.has_groups(root):
-            prepared = bind_statement(database, sql, api)[2]
-            _check_columns(prepared, ())
-            sql = group_by_event(database.parser, root, prepared.names)
+            sql = group_by_event(database.parser, root, partial(_list_columns, database, api))
     with database.open_session():
-        plan = _plan_layers(database, sql, api, format_conditions(Conditions(request.key_values)))
-        if request.key_values:
-            return plan
-        query = database.parser.format_query(parse_statement(database.parser, request.sql))
-    columns = [
-        msgspec.structs.replace(column, keeps_case=_keeps_case(database, api, query, column))
-        for column in plan.columns
-    ]
-    return msgspec.structs.replace(plan, columns=tuple(columns))
+        return _plan_layers(database, sql, api, format_conditions(Conditions(request.key_values)))
 
 
-def _keeps_case(database: Database, api: ApiClient, query: str, column: ViewColumn) -> bool:
-    """Find out what a query does to a constant that it compares with the column."""
-    if column.type != "VARCHAR":
-        return False
-    probe = f"FROM ({query}) WHERE {quote_identifier(column.name)} = '{_PROBE_ADDRESS}'"
+def _list_columns(database: Database, api: ApiClient, query: Node) -> list[str]:
     with database.open_session():
-        try:
-            return _PROBE_ADDRESS.lower() not in bind_statement(database, probe, api)[0].text
-        except InvalidRequestError:
-            return True
+        return bind_statement(database, database.parser.format_select(query), api)[2].names
 
 
 def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -> ViewPlan:
@@ -105,14 +90,21 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
         raise InvalidRequestError("FROM must have only event tables, with filters and UNION ALL.")
     scans = ScanPlanner(database.cleanups.enter_context(connection.cursor()), source)
     source_names = scans.connection.sql(source.query).columns
-    key_indexes = rules.find_key_indexes(parser, original, set(map(str.lower, source_names)))
+    check_hidden_id(statement.plan)
+    key_indexes = find_key_indexes(parser, statement)
     _check_columns(prepared, key_indexes)
-    split = next((item for item in Splitter(parser, select, source.alias, source_names).list_splits()), None)
+    split = Splitter(parser, select, source.alias, source_names).split_groups()
     if split is None or split.merge is None:
         raise InvalidRequestError(_UNSPLITTABLE_MESSAGE)
-    merge, state_names = _build_merge(parser, replace(split, merge=copy_tree(split.merge)), key_indexes)
+    merge, state_names = build_merge(
+        parser, replace(split, merge=copy_tree(split.merge)), key_indexes, source.alias
+    )
+    if not state_names:
+        raise InvalidRequestError(
+            "a SELECT with groups needs a grouping column or an aggregate, not only constants."
+        )
     if (reader := open_fragment(parser, api, scans, split)) is None:
-        raise InvalidRequestError(_UNSPLITTABLE_MESSAGE)
+        raise InvalidRequestError(_describe_unstored_result(split.fragment))
     direct_query, direct_scans = reader.plan_whole_scans(state_names, condition)
     if any("finalized" in scan.columns for scan in direct_scans.values()):
         raise InvalidRequestError(
@@ -120,17 +112,23 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
         )
     state_schema = pa.schema(map(reader.schema.field, state_names))
     merge |= {"from_table": create_table(RESULTS_TABLE, source.alias), "cte_map": {"map": []}}
-    stored_names = _name_outputs(merge, len(prepared.names), state_names)
+    stored_names = name_outputs(merge, len(prepared.names), state_names, source.alias)
+    if split.remainder["having"]:
+        computed_indexes = {index for index, name in enumerate(stored_names) if name not in state_names}
+        merge = guard_outputs(parser, merge, sorted(computed_indexes.difference(key_indexes)))
     query = _format_layer_query(parser, merge, prepared, key_indexes, stored_names, state_names)
     scans.connection.register(RESULTS_TABLE, pa.Table.from_batches([], state_schema))
     layer_schema = scans.connection.sql(query).to_arrow_table().schema
     if list(map(layer_schema.field, state_names)) != list(state_schema):
         raise InvalidRequestError(_UNSPLITTABLE_MESSAGE)
-    columns = [
-        ViewColumn(name, str(type_), stored_names[index], index in key_indexes, keeps_case=False)
-        for index, (name, type_) in enumerate(zip(prepared.names, prepared.types, strict=True))
-        if name != ID_COLUMN
-    ]
+    lineage, columns = PlanLineage(statement.plan), []
+    for index, (name, type_) in enumerate(zip(prepared.names, map(str, prepared.types), strict=True)):
+        if name != ID_COLUMN:
+            fields = list_text_fields(name, lineage.results[index], lineage, catalog.text_fields)
+            keeps_case = any(item.keeps_case for item in fields)
+            columns.append(
+                ViewColumn(name, type_, stored_names[index], index in key_indexes, keeps_case, fields)
+            )
     return ViewPlan(
         tuple(columns),
         tuple(reader.plan_group_scans(state_names, condition)),
@@ -146,48 +144,33 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
     )
 
 
+def _describe_unstored_result(fragment: Node) -> str:
+    """`fragment` does not bind, or Arrow changes one of its types."""
+    names = {call["function_name"].lower() for call in find_nodes(fragment["select_list"], "FUNCTION")}
+    if any(len(node["column_names"]) > 2 for node in find_nodes(fragment, "COLUMN_REF")):
+        return _UNSPLITTABLE_MESSAGE
+    if names & {"avg", "mean"}:
+        return "avg can be maintained only for numbers. For a time, write avg(epoch(block_timestamp))."
+    if "row" in names:
+        return "a tuple cannot be stored as a partial result. Name its fields: max({'a': a, 'b': b})."
+    return _UNSPLITTABLE_MESSAGE
+
+
 def _check_columns(prepared: PreparedQuery, key_indexes: Sequence[int]) -> None:
     names = [name.lower() for name in prepared.names]
     for index, (name, type_) in enumerate(zip(prepared.names, map(str, prepared.types), strict=True)):
         if names.count(name.lower()) > 1:
             raise InvalidRequestError(f"two columns have the name {name}. Rename one with AS.")
+        if name.lower().startswith(INTERNAL_PREFIX) and (
+            name != ID_COLUMN or key_indexes != [len(names) - 1]
+        ):
+            raise InvalidRequestError(f"names that start with {INTERNAL_PREFIX} are reserved. Use AS.")
         if index in key_indexes and name in RESERVED_NAMES:
             raise InvalidRequestError(f"the grouping column {name} has the name of a parameter. Use AS.")
         if index in key_indexes and find_key_type(type_) is None:
             raise InvalidRequestError(f"the grouping column {name} has the type {type_}. Cast it to VARCHAR.")
         if type_.endswith(("]", ")")) and ("DOUBLE" in type_ or "FLOAT" in type_):
             raise InvalidRequestError(f"{name} has the type {type_}. Give each such number its own column.")
-
-
-def _build_merge(parser: Parser, split: Split, key_indexes: Sequence[int]) -> tuple[Node, list[str]]:
-    """Return a SELECT of the view's columns, its state and its HAVING condition, and the state's names."""
-    merge = split.merge
-    assert merge is not None
-    outputs = {item["alias"]: item for item in merge["select_list"][-len(split.outputs) :]}
-    items = merge["select_list"][: -len(split.outputs)]
-    # In HAVING an alias hides a column of the source, unless that is grouped.
-    condition = copy_tree(split.remainder["having"] or parser.parse_expression("true"))
-    grouped_names = {items[index].get("column_names", [""])[-1].lower() for index in key_indexes}
-    aliased = {item["alias"].lower(): item for item in items if item["alias"].lower() not in grouped_names}
-    for column in find_nodes(condition, "COLUMN_REF"):
-        if item := aliased.get(".".join(column["column_names"]).lower()):
-            replace_node(column, copy_tree(item))
-    used_names = rules.list_names([items, condition, merge["group_expressions"]])
-    state_names = [
-        name for name in split.outputs if name.lower() in used_names or name.startswith(INTERNAL_PREFIX)
-    ]
-    states = [outputs[split.outputs[name]] for name in state_names]
-    return merge | {"select_list": [*items, *states, condition], "having": None}, state_names
-
-
-def _name_outputs(merge: Node, column_count: int, state_names: Sequence[str]) -> list[str]:
-    """A column that is also part of the state is stored once."""
-    keys = list(map(build_expression_key, merge["select_list"]))
-    state_keys = keys[column_count:-1]
-    return [
-        state_names[state_keys.index(key)] if key in state_keys else f"{INTERNAL_PREFIX}column_{index}"
-        for index, key in enumerate(keys[:column_count])
-    ]
 
 
 def _format_layer_query(

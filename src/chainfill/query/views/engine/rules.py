@@ -1,17 +1,15 @@
 """Which SQL can be a view. Each check raises `InvalidRequestError` with the reason and the remedy."""
 
-from collections.abc import Collection, Iterator
-from functools import cache
+from collections.abc import Collection
 
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.engine.connections import open_connection
+from chainfill.query.sql.engine.builtin_names import is_aggregate
 from chainfill.query.sql.engine.distribution.aggregates import split_aggregate
 from chainfill.query.sql.engine.distribution.row_functions import is_row_node
 from chainfill.query.sql.engine.distribution.sources import has_grouping, is_row_query
 from chainfill.query.sql.engine.syntax import (
     Node,
     Parser,
-    build_expression_key,
     find_nodes,
     list_arguments,
     walk_nodes,
@@ -37,17 +35,6 @@ _TIE_BREAKERS = frozenset({"first", "last", "arg_min", "argmin", "min_by", "arg_
 _BLOCK_COLUMNS = frozenset({"block_number", "block_timestamp", "block_hash"})
 
 
-@cache
-def _list_aggregate_names() -> frozenset[str]:
-    with open_connection(thread_count=1) as connection:
-        query = "SELECT lower(function_name) FROM duckdb_functions() WHERE function_type = 'aggregate'"
-        return frozenset(name for (name,) in connection.execute(query).fetchall())
-
-
-def is_aggregate(node: Node) -> bool:
-    return node.get("class") == "FUNCTION" and node["function_name"].lower() in _list_aggregate_names()
-
-
 def list_names(tree: object) -> set[str]:
     """Return all that may name a column, in lower case."""
     return {name.lower() for column in find_nodes(tree, "COLUMN_REF") for name in column["column_names"]}
@@ -63,6 +50,8 @@ def check_clauses(root: Node) -> None:
                 raise InvalidRequestError(_REFUSED_NODES[kind])
         if node.get("class") == "SUBQUERY":
             raise InvalidRequestError(f"a subquery within an expression cannot be maintained. {_IN_READER}")
+        if node.get("function_name", "").lower() in ("unnest", "unlist"):
+            raise InvalidRequestError(f"unnest is not available in a view. {_IN_READER}")
         if node.get("sample"):
             raise InvalidRequestError("a sample is not deterministic.")
     for node in find_nodes(root, "SELECT_NODE", "SET_OPERATION_NODE"):
@@ -133,38 +122,3 @@ def _check_aggregate(parser: Parser, call: Node) -> None:
             f"{name} is not deterministic if its order leaves the events of one block tied. "
             "Write first(x ORDER BY block_number, log_index), or last."
         )
-
-
-def find_key_indexes(parser: Parser, root: Node, source_names: Collection[str]) -> list[int]:
-    """Return the indexes of the grouping columns. `source_names` are those of FROM, in lower case."""
-    items = root["select_list"]
-    if root["aggregate_handling"] == "FORCE_AGGREGATES" or root["modifiers"]:
-        return list(_list_plain_indexes(items, source_names))
-    expression_keys = list(map(build_expression_key, items))
-    aliases = {item["alias"].lower(): index for index, item in enumerate(items)}
-    indexes = set()
-    for expression in root["group_expressions"]:
-        name = ".".join(expression.get("column_names", ())).lower()
-        if (literal := expression.get("literal", {})).get("kind") == "INTEGER":
-            indexes.add(int(literal["text"]) - 1)
-        elif name and name not in source_names and name in aliases:
-            indexes.add(aliases[name])
-        elif (expression_key := build_expression_key(expression)) in expression_keys:
-            indexes.add(expression_keys.index(expression_key))
-        else:
-            raise InvalidRequestError(
-                f"{parser.format_expression(expression)} is in GROUP BY, so it must also be a column of the "
-                "view, whose rows are identified by those."
-            )
-    return sorted(indexes)
-
-
-def _list_plain_indexes(items: list[Node], source_names: Collection[str]) -> Iterator[int]:
-    """Yield the items that are neither constant nor aggregates, also not through an alias."""
-    aggregate_aliases: set[str] = set()
-    for index, item in enumerate(items):
-        names = list_names(item)
-        if any(map(is_aggregate, walk_nodes(item))) or names & aggregate_aliases:
-            aggregate_aliases |= {item["alias"].lower()}.difference(source_names)
-        elif names or find_nodes(item, "POSITIONAL_REFERENCE"):
-            yield index

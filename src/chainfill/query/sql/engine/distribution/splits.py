@@ -77,7 +77,7 @@ class Splitter:
         """Yield the candidates, best first. One may still fail to bind."""
         if self._select["sample"] or not is_row_expression(self._select["where_clause"], self._columns):
             return
-        for create_split in (self._split_extreme, self._split_groups, self._split_limit, self._split_filter):
+        for create_split in (self._split_extreme, self.split_groups, self._split_limit, self._split_filter):
             if split := create_split():
                 yield split
 
@@ -104,7 +104,7 @@ class Splitter:
         split = Splitter(self._parser, first_row, self._alias, list(self._columns.values()))._split_limit()
         return split and replace(split, remainder=select | {"where_clause": None})
 
-    def _split_groups(self) -> Split | None:
+    def split_groups(self) -> Split | None:
         select, parser = self._select, self._parser
         clauses = {name: select[name] for name in ("select_list", "having", "qualify", "modifiers")}
         keys = select["group_expressions"]
