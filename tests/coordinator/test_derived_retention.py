@@ -155,6 +155,15 @@ async def test_only_the_rows_of_changed_blocks_are_fetched_again(filled_leader):
     await filled_leader.check_rows()
 
 
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_renumbered_transactions_keep_their_fields(leader, is_lost):
+    await leader.index_history(build_definition(), BLOCK_COUNT)
+    for logs in leader.provider.blocks[:51]:
+        logs[:] = [replace(log, transaction_index=log.transaction_index + 1) for log in logs]
+    await leader.repair_records(20, is_lost)
+    await leader.check_rows()
+
+
 async def test_discarded_sources_get_their_rows_back(filled_leader):
     await invalidate_sources(filled_leader, 0)
     await filled_leader.prune()

@@ -6,16 +6,26 @@ from chainfill.testbed.timeline import strip_finalized_label
 from tests.end_to_end.test_operator_commands import start_command
 
 FIRST_BLOCK, LAST_BLOCK = 9_000, 9_010
+NO_EVIDENCE = pytest.mark.xfail(
+    reason="repair believes a provider whose responses all agree", raises=AssertionError, strict=True
+)
 
 
-@pytest.mark.parametrize("action", ["omit", "alter"])
-def test_repair_keeps_the_events_that_only_the_log_queries_have_lost(testbed, action):
+@pytest.mark.parametrize(
+    ("action", "routes"),
+    [
+        ("omit", ["logs"]),
+        ("alter", ["logs"]),
+        pytest.param("omit", ["logs", "receipts", "header"], marks=NO_EVIDENCE),
+    ],
+)
+def test_repair_keeps_the_events_that_the_provider_has_lost(testbed, action, routes):
     simulator = testbed.start_simulator("small", {"chain.block_time": 0})
     chain, blocks = simulator.chain, {"from_block": FIRST_BLOCK, "to_block": LAST_BLOCK}
     indexer = testbed.start_indexer(simulator.config_path)
     indexer.wait_for_paused_head(chain)
     expected = chain.list_events(**blocks)
-    fault = {"action": action, "routes": ["logs"], "first_block": FIRST_BLOCK, "last_block": LAST_BLOCK}
+    fault = {"action": action, "routes": routes, "first_block": FIRST_BLOCK, "last_block": LAST_BLOCK}
     chain.post("provider", log_faults=[fault | {"sources": ["V2Pair"]}])
 
     repair = start_command(

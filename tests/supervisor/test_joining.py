@@ -142,6 +142,12 @@ async def test_prune_refuses_a_store_whose_config_is_not_migrated(tmp_path):
             await _prune_events(store, is_confirmed=True, waits=False, deletes_inherited=False)
 
 
+async def test_prune_refuses_a_restored_store_whose_config_is_not_migrated(store):
+    await restore_backup(store, read_backup("started"))
+    with pytest.raises(ChainfillError, match="Restart it with this version"):
+        await _prune_events(store, is_confirmed=True, waits=False, deletes_inherited=False)
+
+
 @pytest.mark.parametrize("steps", ["start: A", "start: A; restore; start: A", "start: A; upgrade"])
 async def test_wrong_secret_changes_nothing(config_steps, store, steps):
     await config_steps.run_steps(f"{steps}; apply: A B a/applied")

@@ -161,8 +161,8 @@ def decode_config(key: bytes | None, content: bytes | None) -> StoredConfig | No
 
 
 async def read_definitions(store: MetadataStore) -> dict[str, ChainDefinition]:
-    # The migration writes both keys at once, so the format version is read first.
-    is_first_format = await store.get(FORMAT_VERSION_KEY) == b"1"
+    # The migration writes all of these keys at once, so the config is read last. A restore raises the format.
+    is_first_format = await store.get(FORMAT_VERSION_KEY) == b"1" or await store.get(RESTORED_CONFIG_KEY)
     stored = decode_config(None, await store.get(CONFIG_KEY))
     if stored is None and is_first_format:
         raise ChainfillError(

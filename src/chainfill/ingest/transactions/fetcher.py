@@ -28,6 +28,7 @@ class TransactionFetcher:
         self, client: ChainClient, identity: TimelineIdentity, reader: DerivedReader, download: Downloader
     ) -> None:
         self._client = client
+        self._identity = identity
         self._fields = identity.transaction_fields
         self._reader = reader
         self._download = download
@@ -88,6 +89,10 @@ class TransactionFetcher:
         indexes = find_rows(rows, logs)
         is_divided = np.append(rows["log_index"].to_numpy(), 0) > 0
         is_unique = is_unique & ~is_divided[indexes] & ~is_divided[indexes + 1]
+        if origin.timeline.identity == self._identity:
+            # A repair may have renumbered them. A checksum is too short to identify those of new sources.
+            moved_indexes = _find_checksums(rows, logs, checksums)
+            indexes = np.where(moved_indexes >= 0, moved_indexes, indexes)
         rows = rows.take(indexes.clip(0))
         known = np.flatnonzero((indexes >= 0) & origin.match_rows(rows, logs, checksums, is_unique))
         for name in set(self._fields) & set(rows.column_names):
@@ -103,6 +108,16 @@ class TransactionFetcher:
                 for transaction in items:
                     if (receipt := receipts.take_result(chain_name, transaction.hash)) is not None:
                         read_receipt(receipt, transaction)
+
+
+def _find_checksums(rows: pa.Table, logs: LogBatch, checksums: NDArray[np.uint32]) -> NDArray[np.int64]:
+    """Return for each log the index of the only row of its block that has its checksum, or -1."""
+    indexes: dict[tuple[int, int | None], int] = {}
+    stored_keys = zip(rows["block_number"].to_pylist(), rows[CHECKSUM_FIELD.name].to_pylist(), strict=True)
+    for index, key in enumerate(stored_keys):
+        indexes[key] = -1 if key in indexes else index
+    keys = zip(logs.block_number.tolist(), checksums.tolist(), strict=True)
+    return np.array([indexes.get(key, -1) for key in keys], np.int64)
 
 
 def _select_first_logs(logs: LogBatch) -> tuple[LogBatch, NDArray[np.bool_]]:

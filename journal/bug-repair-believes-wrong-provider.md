@@ -1,0 +1,18 @@
+# `repair` replaced right events with those of a wrong provider
+
+**Found by** a review of the limits that the manual admits. If `eth_getLogs` omitted or altered logs in the same way twice, `repair` removed the saved events, even proven ones, and exited with 0.
+
+**Fix.** The comparison names a removed log for up to 16 blocks of a segment. The worker reads those blocks' receipts from every endpoint. If a `receiptsRoot` proves such a log, the task fails,
+the stored segment stays, and `stall_reason` says why. It costs a header and receipts for each of those blocks and endpoints, and nothing if no log is removed.
+
+**Rejected.** Refusing to remove any event of a `proven` block. 0.2.0 has labeled wrong blocks as proven, and a stored branch may have been abandoned. `repair` is the remedy for both, so only fresh evidence may overrule it.
+
+**What remains.**
+
+| | Why |
+|---|---|
+| No endpoint serves the block's receipts, or all forge its header too | Their answers equal those of an honest provider that corrects false stored logs, which is the command's purpose. A strict xfail shows it |
+| `repair` deletes removed sources' events from its range on | Marking them as unchecked would keep them. But the automatic check at their return may remove no row, so a false one would stall that config until another `repair`. Their derived rows are now kept until `prune` |
+| `prune --inherited` beside an original that is only switched off | Nothing in the bucket tells it from one that is gone. The option is the operator's statement of that |
+
+**Test.** `tests/end_to_end/test_proven_removal.py`.
