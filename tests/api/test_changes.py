@@ -384,3 +384,10 @@ async def test_restore_reports_the_blocks_whose_branch_is_unknown(server, leader
     await leader.commit(MarkRestored(1000), SetObjectNamespace("scripted", 0.0))
     lost_cursor = msgspec.structs.replace(cursor, position=cursor.position._replace(epoch=500))
     assert (await server.get("changes", cursor=encode_cursor(lost_cursor)))["reorg_block"] == 101
+
+
+async def test_routes_without_argument_filters_refuse_them(server):
+    for path in "changes", "calls/other":
+        message = (await server.get_error(path, 400, **{"args.a": 1}))["message"]
+        assert "Unknown parameter 'args.a'" in message and "args.NAME" not in message
+    assert "Unknown calls table" in (await server.get_error("calls/other", 404))["message"]

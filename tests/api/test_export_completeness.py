@@ -1,5 +1,6 @@
 """An export that ends without an error has every row of its range."""
 
+import asyncio
 import contextlib
 import json
 import socket
@@ -8,6 +9,7 @@ from threading import Thread
 import aiohttp
 import pytest
 
+from chainfill.api import export, responses
 from chainfill.api_requests import ApiRequestError
 from chainfill.cli.verify_steps import StoredChain
 from chainfill.metastore import manifest as records
@@ -60,3 +62,26 @@ def test_sink_and_verify_reject_an_arrow_stream_without_its_end_marker(length):
             list(FeedClient(url, None, "test", False).stream_rows(update, [], 0, 9))
         with pytest.raises(ApiRequestError, match="ended its response early"):
             StoredChain(url, None, definition).read_logs(0, 9)
+
+
+@pytest.mark.parametrize("output_format", ["ndjson", "csv"])
+async def test_text_body_for_a_proxy_ends_within_a_line_unless_it_is_complete(
+    server, monkeypatch, output_format
+):
+    async def close_without_reset(request):
+        """As the second of two proxies sees an abort."""
+        responses._set_reset_on_close(request, False)
+        request.transport.close()
+
+    async def read_body():
+        reader, writer = await asyncio.open_connection("127.0.0.1", int(server.url.rpartition(":")[2]))
+        target = f"/v1/chains/test/events?format={output_format}&to_block=100&timeout=60"
+        writer.write(f"GET {target} HTTP/1.0\r\nHost: localhost\r\n\r\n".encode())
+        with contextlib.closing(writer):
+            return (await reader.read()).partition(b"\r\n\r\n")[2]
+
+    async with server.request("events", format=output_format, to_block=100, timeout=60) as response:
+        expected = await response.read()
+    assert await read_body() == expected
+    monkeypatch.setattr(export, "end_body", close_without_reset)
+    assert await read_body() == expected[: expected.rindex(b"\n", 0, -1) + 2]

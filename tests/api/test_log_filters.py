@@ -14,7 +14,7 @@ import pytest
 from chainfill.api import responses
 from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth import keys
-from chainfill.api.jsonrpc import filters, log_watch, websocket
+from chainfill.api.jsonrpc import filters, log_watch, routes, websocket
 from chainfill.api.jsonrpc_state import filter_store, sent_logs
 from chainfill.metastore import replica
 from chainfill.metastore.manifest import (
@@ -26,6 +26,8 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RemoveRecords,
     SetFinalized,
+    SetSuspectRanges,
+    SuspectRange,
 )
 from chainfill.metastore.stored_config import apply_config
 from chainfill.model.config import parse_config
@@ -602,3 +604,95 @@ def test_history_is_shared_equally_once_its_budget_is_spent(monkeypatch):
         assert budget.get_history_limit("b") == 4 * len(logs[0])
         history.drop_oldest(budget.get_history_limit("a"))
     assert (history.dropped_block, history.pop_logs(23)) == (23, logs[-2:])
+
+
+def find_filter_path(deployment, client):
+    [path] = deployment.directory.glob(f"cache/**/{client.id[8:]}")
+    return path
+
+
+async def test_flipped_bit_in_any_part_of_a_filter_gives_exact_logs_or_ends_it(deployment, server, leader):
+    async def create_client():
+        client = await FilterClient.create([server], SWAPS | {"fromBlock": hex(109)})
+        await client.wait_for_logs(list_logs(leader, 109))
+        return client
+
+    size = find_filter_path(deployment, await create_client()).stat().st_size
+    offsets = [*range(0, 140, 2), *range(filter_store.HEADER_BYTES, size, 61), size - 4, size - 1]
+    clients, ended_count = [await create_client() for _ in offsets], 0
+    await leader.reorganize(108, 20)
+    await server.get("events", to_block=128, limit=1, timeout=60)
+    for client, offset in zip(clients, offsets, strict=True):
+        data = bytearray((path := find_filter_path(deployment, client)).read_bytes())
+        data[offset] ^= 8
+        path.write_bytes(data)
+        try:
+            await client.receive_logs()
+            await client.wait_for_logs(list_logs(leader, 109))
+        except CallError as error:
+            assert error.message == "filter not found" and not path.exists(), offset
+            ended_count += 1
+    assert ended_count > len(offsets) / 2
+
+
+async def test_processes_share_new_filters_after_the_cache_is_deleted(deployment, server, leader):
+    (deployment.directory / "cache/api/node0").rename(deployment.directory / "deleted")  # It keeps its inode.
+    client = await FilterClient.create(
+        [server, await deployment.start_server()], SWAPS | {"fromBlock": "0x6c"}
+    )
+    filter_store.FilterStore(deployment.directory / "cache/api/node0/filters")._sweep_files()
+    for _ in client.servers:
+        await client.receive_logs()
+    await client.wait_for_logs(list_logs(leader, 108))
+
+
+@pytest.mark.parametrize("transport", ["http", "websocket"])
+async def test_filter_continues_after_its_client_has_read_a_poll_and_closed(
+    server, leader, monkeypatch, transport
+):
+    async def drain_until_cancelled(request):
+        """A busy process resumes a handler only after it has seen the client's FIN."""
+        await asyncio.Event().wait()
+
+    client = await FilterClient.create([server], SWAPS | {"fromBlock": hex(108)})
+    await server.get("events", to_block=110, limit=1, timeout=60)
+    with monkeypatch.context() as patch:
+        patch.setattr(routes, "drain_connection", drain_until_cancelled)
+        patch.setattr(websocket._Connection, "_drain_buffer", drain_until_cancelled)
+        if transport == "http":
+            async with aiohttp.ClientSession() as session:
+                body = build_call("eth_getFilterChanges", client.id)
+                async with session.post(f"{server.chain_url}/rpc", json=body) as response:
+                    client.apply_logs((await response.json())["result"])
+        else:
+            connection = await SocketClient.connect(server)
+            client.apply_logs(await connection.call("eth_getFilterChanges", client.id))
+            await connection.socket.close()
+    assert client.logs
+    await leader.mine_blocks(1)
+    await client.wait_for_logs(list_logs(leader, 108))
+
+
+@with_both_clients
+async def test_repair_that_lowers_the_watermark_resends_no_unchanged_log(servers, leader, client_type):
+    client = await client_type.create(servers, SWAPS | {"fromBlock": hex(40)})
+    await client.wait_for_logs(list_logs(leader, 40))
+    await leader.commit(SetSuspectRanges(frozenset([SuspectRange(60, 60, True)]), 60))
+    await repair_blocks(leader, None)
+    for server in servers:
+        await server.wait_for_status(watermark=59, branch_epoch=leader.state.feed.epoch)
+        await client.receive_logs()
+    await leader.commit(SetSuspectRanges())
+    await leader.mine_blocks(1)
+    await client.wait_for_logs(list_logs(leader, 40))
+    assert client.removed == []
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="JSON-RPC has no message for logs that are no longer confirmed")
+async def test_subscription_learns_that_its_logs_are_not_confirmed(server, leader):
+    client = await SocketClient.create([server], SWAPS | {"fromBlock": hex(108)})
+    await client.wait_for_logs(list_logs(leader, 108))
+    leader.is_reporting = False
+    await asyncio.wait([client.closure], timeout=6)
+    assert client.closure.done() or client.removed

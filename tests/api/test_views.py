@@ -130,3 +130,34 @@ async def test_view_equals_its_events_in_every_interface(deployment, leader):
     await check_sql(server, leader)
     await check_get_routes(server, await server.get("/openapi.json"), lambda path: "/views" in path)
     await check_new_blocks_and_reorg(server, leader)
+
+
+async def start_view_server(deployment, leader, sql):
+    config = place_views(build_config(format_views(trades=sql)))
+    await leader.propose_config(config)
+    await leader.commit(records.ActivateDefinition())
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server(config)
+    await server.wait_for_status(watermark=100)
+    return server
+
+
+@pytest.mark.slow
+async def test_pages_continue_at_keys_that_exceed_a_url(deployment, leader):
+    sql = "SELECT repeat('x', 70000) || sender AS name, count(*) AS n FROM Pool_Swap GROUP BY ALL"
+    server = await start_view_server(deployment, leader, sql)
+    names = [f"{'x' * 70000}0x{wallet.hex()}" for wallet in WALLETS]
+    for order, step in ("asc", 1), ("desc", -1):
+        assert [row["name"] for row in await list_rows(server, limit=1, order=order)] == names[::step]
+
+
+@pytest.mark.slow
+async def test_copy_of_a_view_goes_back_below_blocks_that_are_known_to_be_wrong(deployment, leader):
+    server = await start_view_server(deployment, leader, TRADES)
+    cursor = (await fetch_changes(server, 100))["poll_cursor"]
+    await leader.commit(records.SetSuspectRanges(frozenset([records.SuspectRange(30, 30, True)]), 30))
+    await server.wait_for_status(watermark=29)
+
+    error = (await fetch_changes(server, 100, 409, cursor=cursor, timeout=0))["error"]
+    assert (error["ancestor_block"], error["reason"]) == (29, "repair")
+    assert (await fetch_changes(server, 29, cursor=error["resume_cursor"]))["groups"] == []

@@ -1,10 +1,12 @@
 """A body that the end of the server cuts is an error, also without chunked encoding."""
 
 import contextlib
+import http.client
 import json
 import signal
 import socket
 import subprocess
+import urllib.request
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from threading import Thread
 
@@ -110,3 +112,15 @@ def test_export_command_gets_a_late_error_through_a_proxy(indexer, tmp_path):
 
     assert result.returncode == 1 and "late failure" in result.stderr
     assert not path.exists()
+
+
+@pytest.mark.xdist_group("cut_responses")
+@pytest.mark.xfail(strict=True, reason="A line format has no end that the server could leave out")
+def test_client_without_an_end_marker_detects_a_cut_that_a_proxy_hides(indexer):
+    indexer.wait_for_head()
+    with (
+        serve_proxy(indexer.port, 100_000) as url,
+        urllib.request.urlopen(f"{url}/v1/chains/sim/events?format=csv&to_block=5000") as response,
+        pytest.raises((OSError, http.client.HTTPException)),
+    ):
+        response.read()

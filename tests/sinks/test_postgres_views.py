@@ -120,3 +120,23 @@ def test_view_follows_every_change(testbed, copy):
     wait_until(
         lambda: copy.run_query("SELECT 1 WHERE to_regclass('main.totals') IS NULL"), "the drop", timeout=120
     )
+
+
+def test_view_with_reserved_names_and_extreme_times_is_copied(testbed, copy):
+    chain = testbed.start_scripted_chain(head_block=20)
+    for days in -800_000, -100_000_000:
+        chain.add_log(5, build_log(CONTRACT, "Due(int32)", types=["int32"], values=[days]))
+    sql = """SELECT DATE '1970-01-01' + days::INT AS xmin, max(days) AS xmin_argument,
+        max(TIMESTAMP '1970-01-01' + to_days(days::INT)) AS due_time FROM Token_Due GROUP BY ALL"""
+    source = f'[sources.Token]\nevents = ["Due(int32 days)"]\nchains.main.addresses = ["{CONTRACT}"]\n'
+    config = chain.format_config("main") + source + format_views(dates=sql)
+    copy.start_sink(testbed.start_indexer(testbed.write_config(config)).api.url)
+
+    def read_rows():
+        query = "SELECT xmin_argument_::text, due_time::date::text FROM main.dates ORDER BY xmin_argument"
+        return copy.run_query("SELECT 1 WHERE to_regclass('main.dates') IS NOT NULL") and copy.run_query(
+            query
+        )
+
+    rows = wait_until(read_rows, "the view in the copy", timeout=120)
+    assert [list(row.values()) for row in rows] == [["-infinity"] * 2, ["0222-09-04 BC"] * 2]

@@ -180,7 +180,8 @@ async def handle_request(request: web.Request, handler: Handler) -> web.StreamRe
     except asyncio.CancelledError:
         context.metrics.record_response(route, "disconnected", None)
         raise
-    seconds = time.monotonic() - start_time if isinstance(response, web.Response) else None
+    is_streamed = not isinstance(response, web.Response) and response.content_length is None
+    seconds = None if is_streamed else time.monotonic() - start_time
     context.metrics.record_response(route, outcome, seconds)
     if context.admission.should_close_connection() and not response.prepared:
         response.force_close()

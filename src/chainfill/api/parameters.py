@@ -135,13 +135,15 @@ class Query:
         self._path = request.path
         self._allowed_names = allowed_names
         self._values: dict[str, list[str]] = {}
+        takes_arguments = "source" in allowed_names
         for name, value in request.query.items():
             values = self._values.setdefault(name, [])
             values.append(value)
-            if name.startswith(ARGUMENT_PREFIX) or (takes_any_filter and name not in allowed_names):
+            is_argument = takes_arguments and name.startswith(ARGUMENT_PREFIX)
+            if is_argument or (takes_any_filter and name not in allowed_names):
                 continue
             if name not in allowed_names:
-                known_names = ", ".join([*allowed_names, "args.NAME"])
+                known_names = ", ".join([*allowed_names, *["args.NAME"] * takes_arguments])
                 raise InvalidRequestError(f"Unknown parameter {name!r}. The parameters are {known_names}.")
             if len(values) > 1 and not PARAMETERS[name].is_repeatable:
                 raise InvalidRequestError(f"{name} is given more than once.")

@@ -12,8 +12,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-import xxhash
-
+from chainfill.api.file_checksums import CHECKSUM_BYTES, append_checksum, strip_checksum
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.query.errors import UnavailableError
@@ -25,7 +24,7 @@ POLL_SECONDS = 0.05
 
 _CONTENT = struct.Struct("<Qqq16s")
 """The id of the last entry's writer, which differs between logs, and then the fields of `_Report`."""
-_SLOT_SIZE = _CONTENT.size + 8
+_SLOT_SIZE = _CONTENT.size + CHECKSUM_BYTES
 _EMPTY_SLOT = bytes(_SLOT_SIZE)
 
 
@@ -39,8 +38,7 @@ class _Report(NamedTuple):
 
 
 def _decode_slot(slot: bytes) -> _Report:
-    content, checksum = slot[: _CONTENT.size], slot[_CONTENT.size :]
-    if xxhash.xxh3_64_digest(content) != checksum:
+    if (content := strip_checksum(slot)) is None:
         return _Report(MAX_BLOCK, MAX_BLOCK, None, read_boot_clock())
     _, sequence, watermark, config_version = _CONTENT.unpack(content)
     return _Report(sequence, watermark, config_version.rstrip(b"\0"), read_boot_clock())
@@ -72,7 +70,7 @@ class ReportedSequences:
                 self._path.parent.mkdir(parents=True, exist_ok=True)
                 descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
             with open(descriptor, "wb", buffering=0):
-                os.pwrite(descriptor, content + xxhash.xxh3_64_digest(content), self._slot * _SLOT_SIZE)
+                os.pwrite(descriptor, append_checksum(content), self._slot * _SLOT_SIZE)
 
     def list_unreached_reports(self) -> list[_Report]:
         return list(filter(self._is_unreached, self._load_reports()))

@@ -10,6 +10,8 @@ from urllib.parse import quote
 import msgspec
 from msgspec import Struct
 
+from chainfill.api.file_checksums import append_checksum, strip_checksum
+
 LATENCY_BOUNDS_SECONDS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0)
 PUBLISH_INTERVAL_SECONDS = 1.0
 MAX_AGE_SECONDS = 60.0
@@ -44,7 +46,8 @@ class RequestMetrics:
     def _write_counters(self, data: bytes) -> None:
         temporary_path = self._path.with_suffix(".tmp")
         with contextlib.suppress(OSError):
-            temporary_path.write_bytes(data)
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            temporary_path.write_bytes(append_checksum(data))
             temporary_path.replace(self._path)
 
     async def publish(self, stream_count: int, waiting_count: int) -> None:
@@ -61,5 +64,6 @@ class RequestMetrics:
         others = []
         for path in sorted(set(self._path.parent.glob("*.counters")) - {self._path}):
             with contextlib.suppress(OSError, msgspec.DecodeError):
-                others.append(msgspec.msgpack.decode(path.read_bytes(), type=ProcessCounters))
+                content = strip_checksum(path.read_bytes()) or b""
+                others.append(msgspec.msgpack.decode(content, type=ProcessCounters))
         return [self.counters, *(item for item in others if time.time() - item.unix_time < MAX_AGE_SECONDS)]

@@ -25,6 +25,9 @@ LARGE_RESPONSE_BYTES = 128 << 10
 TCP_ESTABLISHED = 1
 COMMON_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 """A cached answer could outlive its branch."""
+LINE_CONTENT_TYPES = ("application/x-ndjson", "text/csv")
+MAX_TAIL_BYTES = 4096
+UNSENT_TAIL = web.RequestKey("unsent_tail", bytes)
 
 
 class UnauthorizedError(QueryError):
@@ -99,9 +102,20 @@ def write_chunk(request: web.Request, data: bytes | memoryview) -> None:
     transport = request.transport
     if transport is None or transport.is_closing():
         raise ConnectionResetError("the client has disconnected")
-    is_chunked = data and request.version >= HttpVersion11
-    transport.writelines((b"%x\r\n" % len(data), data, b"\r\n") if is_chunked else (data,))
+    if data and UNSENT_TAIL in request:
+        transport.writelines(_hold_back_last_line(request, memoryview(data)))
+    else:
+        is_chunked = data and request.version >= HttpVersion11
+        transport.writelines((b"%x\r\n" % len(data), data, b"\r\n") if is_chunked else (data,))
     charge_bytes(len(data))
+
+
+def _hold_back_last_line(request: web.Request, data: memoryview) -> tuple[bytes, memoryview]:
+    """Return the bytes to send now. They end within a line, so a body that is cut there is malformed."""
+    tail = bytes(data[-MAX_TAIL_BYTES:])
+    tail = tail[min(tail.rfind(b"\n", 0, -1) + 2, len(tail) - 1) :] if tail.endswith(b"\n") else b""
+    previous_tail, request[UNSENT_TAIL] = request[UNSENT_TAIL], tail
+    return previous_tail, data[: len(data) - len(tail)]
 
 
 async def drain_connection(request: web.Request) -> None:
@@ -133,17 +147,22 @@ async def begin_body(request: web.Request, response: web.StreamResponse) -> None
     """Send the headers of a response of unknown length, which is complete only after `end_body`.
 
     HTTP/1.0, which proxies use, has no final chunk, so only a TCP reset shows that a body is incomplete.
-    The kernel sends it however the connection ends, even if this process is killed.
+    The kernel sends it however the connection ends, even if this process is killed. A second proxy hides the
+    reset, so a text body also stays within a line until its end.
     """
     if request.version < HttpVersion11:
         _set_reset_on_close(request, True)
         response.force_close()
+        if response.content_type in LINE_CONTENT_TYPES and not _get_end_marker(request):
+            request[UNSENT_TAIL] = b""
     if marker := _get_end_marker(request):
         response.headers[END_MARKER_HEADER] = marker
     await response.prepare(request)
 
 
 async def end_body(request: web.Request) -> None:
+    if (tail := request.pop(UNSENT_TAIL, None)) and request.transport is not None:
+        request.transport.write(tail)
     if marker := _get_end_marker(request):
         write_chunk(request, marker.encode())
     if request.version < HttpVersion11 and request.transport is not None:

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple, TypeVar
 
+import msgspec
 from msgspec import Struct
 
 from chainfill.api.context import Chain
@@ -30,6 +31,7 @@ from chainfill.query.views.keys import KeyFilter, build_key_filter, normalize_va
 from chainfill.query.views.layers import DamagedLayerError
 from chainfill.query.views.maintained_view import MaintainedView, Stack
 from chainfill.query.views.messages import ViewPlan
+from chainfill.query.views.stack_reads import ShortBound, expand_bound, shorten_bound
 from chainfill.query.views.stacks import get_stack_end
 
 ResultT = TypeVar("ResultT")
@@ -46,10 +48,13 @@ class ViewCursor(Struct, frozen=True, array_like=True):
     position: Cursor
     """With a `last_block`, all pages are read at that block. Without, it stands for a whole copy."""
     view_digest: str
-    bound: bytes | None = None
+    bound: ShortBound | None = None
     """See `RowPage`."""
     after_block: int = -1
     """The pages have only the groups that later blocks have touched."""
+
+    def find_bound(self, stack: Stack) -> bytes | None:
+        return None if self.bound is None else expand_bound(stack, self.bound)
 
 
 class PinnedView(NamedTuple):
@@ -62,7 +67,9 @@ class PinnedView(NamedTuple):
             return None
         descending = replace(self.pinned, scan_range=self.pinned.scan_range._replace(descending=True))
         position = descending.create_cursor(query_digest, get_block_start(0))  # It covers every block.
-        return encode_cursor(ViewCursor(position, self.maintained.view.digest, bound, after_block))
+        return encode_cursor(
+            ViewCursor(position, self.maintained.view.digest, shorten_bound(bound), after_block)
+        )
 
     def encode_copy_cursor(self, query_digest: int) -> str:
         ascending = replace(self.pinned, scan_range=self.pinned.scan_range._replace(descending=False))
@@ -137,6 +144,16 @@ class ViewReader:
                 return await self._chain.reader.read(request, self.selection, read_range)
             request = replace(request, start_time=time.monotonic())
         raise StaleHeadError(f"The branch changed during each of {MAX_READ_ATTEMPTS} attempts to read it.")
+
+    def check_copied_blocks(self) -> None:
+        """Roll back a copy that has blocks which are known to be wrong. No change is published for those."""
+        ancestor_block = self._chain.reader.replica.state.get_first_incomplete_block() - 1
+        if self._cursor is not None and (position := self._cursor.position).covered_block > ancestor_block:
+            resumed = msgspec.structs.replace(
+                position, covered_block=ancestor_block, after=get_block_end(ancestor_block)
+            )
+            resume_cursor = encode_cursor(resumed) if position.last_block is None else None
+            raise ReorgError(Change(ChangeReason.REPAIR, ancestor_block), resume_cursor)
 
     def check_filters(self, plan: ViewPlan) -> tuple[dict[str, list[str]], KeyFilter]:
         """Return their values as the rows have them, and the filter of the keys."""

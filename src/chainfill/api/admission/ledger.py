@@ -1,7 +1,8 @@
-"""Each client's load and usage, over all API processes of a node."""
+"""Each client's load over all API processes of a node, and its usage in this process."""
 
 import math
 import time
+from collections import defaultdict
 from pathlib import Path
 
 from chainfill.api.auth.access import CLIENT_SLOT_COUNT, Client
@@ -14,35 +15,33 @@ REQUESTS, REJECTIONS, CPU_SECONDS, BYTES = range(COUNTER_COUNT)
 
 
 class Ledger:
-    """In files that all processes map. Updates take no lock, and a lost one is that of a single step."""
+    """All processes map the loads. Updates take no lock, and a lost one is that of a single step."""
 
     def __init__(self, directory: Path) -> None:
         values = map_shared_file(directory / "loads", 16 * CLIENT_SLOT_COUNT).cast("d")
         self._loads, self._update_times = values[0::2], values[1::2]
-        size = COUNTER_COUNT * CLIENT_SLOT_COUNT
-        values = map_shared_file(directory / "usage", 16 * size).cast("d")
-        self.counters = values[:size]
-        self.saved_counters = values[size:]
-        """The part of `counters` that is in the metadata store."""
+        self.counters: defaultdict[int, list[float]] = defaultdict(lambda: [0] * COUNTER_COUNT)
+        """By slot, the usage that neither the node's file nor the metadata store has yet."""
 
     def get_load(self, slot: int, now: float) -> float:
         # The update time is in the future after the clock was set back.
-        return self._loads[slot] * math.exp(-abs(now - self._update_times[slot]) / LOAD_WINDOW_SECONDS)
+        load = self._loads[slot] * math.exp(-abs(now - self._update_times[slot]) / LOAD_WINDOW_SECONDS)
+        return load if 0 <= load < math.inf else 0.0  # Such a value of a damaged file would never decay.
 
     def add_cost(self, slot: int, cpu_seconds: float, byte_count: int, now: float) -> float:
         """Return the new load."""
         load = self.get_load(slot, now) + compute_cost(cpu_seconds, byte_count) / LOAD_WINDOW_SECONDS
         self._loads[slot], self._update_times[slot] = load, now
-        self.counters[COUNTER_COUNT * slot + CPU_SECONDS] += cpu_seconds
-        if byte_count:
-            self.counters[COUNTER_COUNT * slot + BYTES] += byte_count
+        counters = self.counters[slot]
+        counters[CPU_SECONDS] += cpu_seconds
+        counters[BYTES] += byte_count
         return load
 
     def count_request(self, slot: int) -> None:
-        self.counters[COUNTER_COUNT * slot + REQUESTS] += 1
+        self.counters[slot][REQUESTS] += 1
 
     def count_rejection(self, slot: int) -> None:
-        self.counters[COUNTER_COUNT * slot + REJECTIONS] += 1
+        self.counters[slot][REJECTIONS] += 1
 
 
 class LedgerAccount(Account):

@@ -189,7 +189,7 @@ class FilterCalls:
         return errors
 
     def confirm_delivery(self, transport: asyncio.Transport) -> None:
-        """Call this once the kernel has the whole response."""
+        """Call this right after the response is written to `transport`, with no await in between."""
         if filter_ids := [filter_id for filter_id, item in self._filters.items() if item.has_logs]:
             delivery = Delivery(transport)
             self._context.filters.release_filters(

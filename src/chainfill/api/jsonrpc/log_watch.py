@@ -260,9 +260,15 @@ class LogWatch:
         return covered_block
 
     async def _find_last_unchanged_block(self, snapshot: Snapshot, ancestor_block: int) -> int | None:
-        """Compare the sent logs with the stored ones, since a change names a superset of its rows."""
-        cursor = self._follower.cursor
-        last_block = min(cursor.covered_block, snapshot.watermark or 0)
+        """Compare the sent logs with the stored ones, since a change names a superset of its rows.
+
+        Stored logs above a watermark that has fallen count too. If they change again, so does the feed.
+        """
+        cursor, state = self._follower.cursor, self._chain.reader.replica.state
+        saved_block = state.get_saved_block(snapshot.definition)
+        if snapshot is not state.get_snapshot(snapshot.definition):
+            saved_block = snapshot.watermark
+        last_block = min(cursor.covered_block, saved_block or 0)
         scan_range = ScanRange(ancestor_block + 1, last_block)
         if last_block <= ancestor_block:
             return ancestor_block

@@ -169,10 +169,10 @@ class _Connection:
                 raise
             if body is not None:
                 self._write_bytes(_encode_frame_header(len(body)), body)
+                batch.filters.confirm_delivery(self._transport)
                 subscriber.sent.set()
                 del body
                 await self._drain_buffer()
-                batch.filters.confirm_delivery(self._transport)
 
     async def _handle_message(self, data: bytes, deadline: float) -> None:
         """Each has the quotas of an HTTP request. It waits under overload: no client retries a subscribe."""

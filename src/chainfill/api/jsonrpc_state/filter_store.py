@@ -8,6 +8,7 @@ Rules:
   pending. Nobody can tell what the client of such a file has received, so its filter is deleted.
 - The lock is kept until the client's machine has acknowledged that response. If it never does, the filter is
   deleted too. If the process is killed meanwhile, the kernel goes on sending.
+- The header, the criteria and each chunk of sent logs have a checksum. A damaged filter is deleted.
 - Files are not synced. They are valid only until the machine restarts, and a copy of them is never valid.
 """
 
@@ -26,6 +27,7 @@ from pathlib import Path
 import msgspec
 
 from chainfill.api.auth.access import KEY_SLOT_COUNT, Client
+from chainfill.api.file_checksums import append_checksum, strip_checksum
 from chainfill.api.jsonrpc_state.delivery import Delivery
 from chainfill.api.jsonrpc_state.errors import FilterNotFoundError
 from chainfill.api.jsonrpc_state.sent_logs import LogChunk, SentLogs, compute_history_limit
@@ -67,13 +69,21 @@ def _get_key_digest(client: Client) -> bytes | None:
 
 
 def _encode_header(mark: bytes, header: _Header) -> bytes:
-    data = msgspec.msgpack.encode(header)
+    data = append_checksum(msgspec.msgpack.encode(header))
     return mark + _SIZE.pack(len(data)) + data
 
 
 def _encode_chunk(chunk: LogChunk) -> bytes:
-    data = b"\n".join(chunk.logs)
+    data = append_checksum(b"\n".join(chunk.logs))
     return data + _SIZE.pack(len(data))
+
+
+def _check_content(path: Path, data: bytes) -> bytes:
+    """Return `data` without its checksum, or delete the filter and raise `FilterNotFoundError`."""
+    if (content := strip_checksum(data)) is None:
+        path.unlink(missing_ok=True)
+        raise FilterNotFoundError("The filter's file is damaged, or is from an earlier release.")
+    return content
 
 
 @contextlib.contextmanager
@@ -90,7 +100,7 @@ class FilterFile(SentLogs):
     def __init__(self, path: Path, descriptor: int, header: _Header, history_limit: int) -> None:
         super().__init__(header.dropped_block)
         self.state = header.state
-        self.criteria = os.pread(descriptor, header.criteria_size, HEADER_BYTES)
+        self.criteria = _check_content(path, os.pread(descriptor, header.criteria_size, HEADER_BYTES))
         self._path = path
         self._descriptor = descriptor
         self._header = header
@@ -103,8 +113,9 @@ class FilterFile(SentLogs):
             return False
         size_offset = self._history_offset + self._unloaded_size - _SIZE.size
         with _convert_disk_errors():
-            (size,) = _SIZE.unpack(os.pread(self._descriptor, _SIZE.size, size_offset))
-            self._prepend_chunk(LogChunk(os.pread(self._descriptor, size, size_offset - size).split(b"\n")))
+            size = int.from_bytes(os.pread(self._descriptor, _SIZE.size, size_offset), "little")
+            data = os.pread(self._descriptor, size, size_offset - size) if size < self._unloaded_size else b""
+            self._prepend_chunk(LogChunk(_check_content(self._path, data).split(b"\n")))
         self._unloaded_size -= size + _SIZE.size
         return True
 
@@ -145,6 +156,11 @@ class FilterFile(SentLogs):
         os.close(self._descriptor)
 
 
+def _set_pending(files: list[FilterFile], is_pending: bool) -> None:
+    for file in files:
+        file.set_pending(is_pending)
+
+
 def _delete_idle_files(directory: Path, max_idle_seconds: float) -> list[int]:
     """Return the sizes of the other files."""
     sizes = []
@@ -159,16 +175,23 @@ def _delete_idle_files(directory: Path, max_idle_seconds: float) -> list[int]:
 
 class FilterStore:
     def __init__(self, directory: Path) -> None:
-        self._directory = directory / f"{BOOT_ID_PATH.read_text().strip()}-{directory.parent.stat().st_ino}"
+        self._root, self._boot_id = directory, BOOT_ID_PATH.read_text().strip()
         self._filter_counts: dict[str, int] = {}
         """By the name of the client's directory, as of the last sweep."""
         self._filter_count = self._byte_count = 0
         self._releases: set[asyncio.Task[None]] = set()
 
+    def _find_directory(self) -> Path:
+        """Its name differs in a copy of the cache. It is not kept, since the cache may be deleted."""
+        if not self._root.is_dir():
+            self._root.mkdir(parents=True, exist_ok=True)
+        return self._root / f"{self._boot_id}-{self._root.parent.stat().st_ino}"
+
     def _sweep_files(self) -> None:
-        for path in set(self._directory.parent.iterdir()) - {self._directory}:
+        directory = self._find_directory()
+        for path in set(self._root.iterdir()) - {directory}:
             shutil.rmtree(path, ignore_errors=True)
-        sizes = {path.name: _delete_idle_files(path, EXPIRY_SECONDS) for path in self._directory.glob("*")}
+        sizes = {path.name: _delete_idle_files(path, EXPIRY_SECONDS) for path in directory.glob("*")}
         self._filter_counts = {name: len(values) for name, values in sizes.items() if values}
         self._filter_count = sum(self._filter_counts.values())
         self._byte_count = sum(map(sum, sizes.values()))
@@ -180,19 +203,20 @@ class FilterStore:
             await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
 
     async def _close_after_delivery(self, files: list[FilterFile], delivery: Delivery) -> None:
-        is_lost = False
         try:
-            is_lost = not await delivery.wait_for_acknowledgment()
+            with contextlib.closing(delivery):
+                if await delivery.wait_for_kernel():
+                    _set_pending(files, False)
+                    if not await delivery.wait_for_acknowledgment():
+                        _set_pending(files, True)
         finally:
             for file in files:
-                if is_lost:
-                    file.set_pending(True)
                 file.close()
 
     def release_filters(self, files: list[FilterFile], delivery: Delivery) -> None:
-        """Take over pending files whose response the kernel has."""
-        for file in files:
-            file.set_pending(False)
+        """Take over pending files whose response has been written to its transport."""
+        if delivery.is_in_kernel():
+            _set_pending(files, False)
         self._releases.add(task := asyncio.create_task(self._close_after_delivery(files, delivery)))
         task.add_done_callback(self._releases.discard)
 
@@ -210,11 +234,12 @@ class FilterStore:
             raise UnavailableError("The node has its maximum number or size of filters.")
         quota = MAX_FILTERS_PER_ADDRESS if client.key is None else client.key.max_streams
         history = _encode_chunk(sent_logs) if sent_logs.logs else b""
+        criteria = append_checksum(criteria)
         header = _Header(
             chain_key, _get_key_digest(client), len(criteria), len(history), dropped_block, state
         )
-        path = self._directory / f"{_SLOT_OFFSET + client.slot:x}" / secrets.token_hex(13)
         with _convert_disk_errors():
+            path = self._find_directory() / f"{_SLOT_OFFSET + client.slot:x}" / secrets.token_hex(13)
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             is_full = len(os.listdir(path.parent)) >= quota
             if is_full and len(_delete_idle_files(path.parent, REPLACEABLE_SECONDS)) >= quota:
@@ -229,12 +254,12 @@ class FilterStore:
         if match := _FILTER_ID.fullmatch(filter_id):
             slot = int(match[1], 16) - _SLOT_OFFSET
             if slot == client.slot or (client.key is None and slot >= KEY_SLOT_COUNT):
-                return self._directory / match[1] / match[2]
+                return self._find_directory() / match[1] / match[2]
         raise FilterNotFoundError
 
     async def open_filter(self, client: Client, chain_key: str, filter_id: str) -> FilterFile:
-        path = self._find_path(client, filter_id)
         with _convert_disk_errors(), contextlib.ExitStack() as stack:
+            path = self._find_path(client, filter_id)
             try:
                 descriptor = os.open(path, os.O_RDWR)
             except FileNotFoundError:
@@ -248,7 +273,8 @@ class FilterStore:
                 path.unlink(missing_ok=True)
                 raise FilterNotFoundError("The response to an earlier poll may not have been delivered.")
             start = 1 + _SIZE.size
-            header = msgspec.msgpack.decode(data[start : start + _SIZE.unpack_from(data, 1)[0]], type=_Header)
+            content = _check_content(path, data[start : start + int.from_bytes(data[1:start], "little")])
+            header = msgspec.msgpack.decode(content, type=_Header)
             if (header.chain_key, header.key_digest) != (chain_key, _get_key_digest(client)):
                 raise FilterNotFoundError
             os.utime(descriptor)

@@ -35,17 +35,27 @@ logger = logging.getLogger(__name__)
 routes = web.RouteTableDef()
 
 
+class UnknownCallTableError(QueryError):
+    """The chain has no `[calls]` table of that name."""
+
+    code = "not_found"
+    http_status = 404
+
+
 def _select_table(chain: Chain, name: str) -> Selection[CallTable]:
     def find_table(definition: ChainDefinition) -> CallTable:
         tables = {table.name: table for table in list_call_tables(definition)}
         if name not in tables:
-            raise InvalidFilterError(
-                f"Unknown calls table {name!r}. There are: {', '.join(tables) or 'none'}."
-            )
+            raise InvalidFilterError(f"The config no longer has the calls table {name}.")
         return tables[name]
 
     definitions = (*chain.reader.replica.state.query_definitions, chain.reader.configured_definition)
-    calls = (call for definition in definitions for call in definition.calls or ())
+    calls = [call for definition in definitions for call in definition.calls or ()]
+    if all(call.name != name for call in calls):
+        names = ", ".join(call.name for call in definitions[-1].calls or ()) or "none"
+        raise UnknownCallTableError(
+            f"Unknown calls table {name!r}. Those of chain {chain.name} are: {names}."
+        )
     return Selection(find_table, {call.source_name for call in calls if call.name == name})
 
 

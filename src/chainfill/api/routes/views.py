@@ -17,10 +17,11 @@ from chainfill.query.errors import InvalidRequestError, ReorgError
 from chainfill.query.snapshots import RangeRequest
 from chainfill.query.sql.identifiers import qualify_table_name
 from chainfill.query.views.changes import read_changed_groups, read_groups
+from chainfill.query.views.maintained_view import Stack
 from chainfill.query.views.messages import ViewPlan
-from chainfill.query.views.stack_reads import read_page
+from chainfill.query.views.stack_reads import RowPage, read_page
 from chainfill.runtime.fairness.accounts import run_in_thread
-from chainfill.view_feed import ViewColumn, ViewUpdate, ViewUpdateRequest
+from chainfill.view_feed import ViewColumn, ViewGroup, ViewUpdate, ViewUpdateRequest
 
 MAX_INLINE_PREFIXES = 16
 
@@ -64,14 +65,18 @@ async def get_rows(request: web.Request) -> web.Response:
 
     async def read_rows(view: PinnedView) -> web.Response:
         _, key_filter = reader.check_filters(view.maintained.plan)
-        arguments = view.stack, key_filter, limit, query.descending, cursor.bound if cursor else None
+
+        def read_next_page() -> RowPage:
+            bound = cursor.find_bound(view.stack) if cursor else None
+            return read_page(view.stack, key_filter, limit, query.descending, bound)
+
         is_small = limit <= MAX_SMALL_PAGE_ROWS and len(key_filter.prefixes) <= MAX_INLINE_PREFIXES
-        if is_small and key_filter.pattern is None:
-            page = read_page(*arguments)
+        if is_small and key_filter.pattern is None and not (cursor and isinstance(cursor.bound, tuple)):
+            page = read_next_page()
         else:
             async with context.admission.admit_lookup() as slot:
                 await slot.acquire()
-                page = await run_in_thread(read_page, *arguments)
+                page = await run_in_thread(read_next_page)
         rows, snapshot = b"[%b]" % b",".join(page.rows), view.pinned.snapshot
         request[OPEN_REQUEST].hold_response(len(rows))
         body = msgspec.json.encode(
@@ -115,12 +120,15 @@ async def get_changes(request: web.Request) -> web.Response:
     if body.to_block < after_block:
         raise InvalidRequestError(f"to_block must be at least {after_block}, the block of cursor.")
 
+    def read_next_groups(stack: Stack) -> tuple[list[ViewGroup], bytes | None]:
+        start_key = cursor.find_bound(stack) if cursor else None
+        return read_changed_groups(stack, after_block, start_key or b"")
+
     async def read_groups_of_page(view: PinnedView) -> web.Response:
         async with context.admission.admit_lookup() as slot:
             await slot.acquire()
             if body.keys is None:
-                start_key = (cursor and cursor.bound) or b""
-                groups, bound = await run_in_thread(read_changed_groups, view.stack, after_block, start_key)
+                groups, bound = await run_in_thread(read_next_groups, view.stack)
             else:
                 groups, bound = await run_in_thread(read_groups, view.stack, body.keys), None
         update = ViewUpdate(
@@ -136,6 +144,7 @@ async def get_changes(request: web.Request) -> web.Response:
         return response
 
     try:
+        reader.check_copied_blocks()
         return await reader.read_view(range_request, read_groups_of_page)
     except ReorgError as error:
         if cursor is not None and isinstance(text := error.details["resume_cursor"], str):

@@ -24,6 +24,9 @@ MAX_PREFIXES = 1000
 MAX_INTEGER_DIGITS = 4000
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_CYCLE_YEARS, _CYCLE_DAYS = 400, 146_097
+"""The calendar repeats after that."""
+_INFINITY_SIGNS = {"infinity": 1, "-infinity": -1}
 _HEX_VALUE = re.compile("0[xX]([0-9a-fA-F]{40}|[0-9a-fA-F]{64})")
 _INTEGER_SIZES = {"TINYINT": 1, "SMALLINT": 2, "INTEGER": 4, "BIGINT": 8, "HUGEINT": 16}
 
@@ -61,11 +64,30 @@ def _create_integer_type(
     return KeyType(partial(_encode_integer, size, is_signed, parse), f".{{{size}}}")
 
 
+def _split_year(text: str) -> tuple[str, int]:
+    """Return `text` with a year that `datetime` has, and the days to add. A row can have any year."""
+    if (match := re.fullmatch(r"([0-9]{4,7})(-[0-9]{2}-[0-9]{2})( \(BC\))?(.*)", text)) is None:
+        return text, 0
+    cycle_count, year = divmod((1 - int(match[1]) if match[3] else int(match[1])) - 2000, _CYCLE_YEARS)
+    return f"{2000 + year}{match[2]}{match[4]}", cycle_count * _CYCLE_DAYS
+
+
+def _parse_date(text: str) -> int:
+    if sign := _INFINITY_SIGNS.get(text):
+        return sign * (2**31 - 1)
+    text, day_count = _split_year(text)
+    return (date.fromisoformat(text) - _EPOCH.date()).days + day_count
+
+
 def _parse_timestamp(text: str) -> int:
     if text.isdigit():  # It could be Unix seconds as well as a date.
         raise ValueError(text)
+    if sign := _INFINITY_SIGNS.get(text):
+        return sign * (2**63 - 1)
+    text, day_count = _split_year(text)
     value = datetime.fromisoformat(text)
-    return (value.replace(tzinfo=value.tzinfo or UTC) - _EPOCH) // timedelta(microseconds=1)
+    offset = value.replace(tzinfo=value.tzinfo or UTC) - _EPOCH + timedelta(days=day_count)
+    return offset // timedelta(microseconds=1)
 
 
 def _parse_decimal(scale: int, text: str) -> int:
@@ -109,7 +131,7 @@ def find_key_type(sql_type: str) -> KeyType | None:
     timestamp = _create_integer_type(8, parse=_parse_timestamp)
     return {
         "BOOLEAN": _create_integer_type(1, is_signed=False, parse=("false", "true").index),
-        "DATE": _create_integer_type(4, parse=lambda text: (date.fromisoformat(text) - _EPOCH.date()).days),
+        "DATE": _create_integer_type(4, parse=_parse_date),
         "TIMESTAMP": timestamp,
         "TIMESTAMP WITH TIME ZONE": timestamp,
         "DOUBLE": KeyType(_encode_double, ".{8}"),

@@ -3,6 +3,7 @@
 The functions raise `DamagedLayerError`.
 """
 
+import hashlib
 import heapq
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
@@ -13,15 +14,21 @@ from typing import NamedTuple
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.views.keys import END_KEY, KeyFilter
 from chainfill.query.views.layers import Layer, Page
-from chainfill.query.views.messages import KEY_COLUMN
+from chainfill.query.views.messages import BLOCK_COLUMN, KEY_COLUMN
 
 MAX_SCANNED_PAGES = 2048
 """Of one layer, for a page of a filter that needs a scan."""
 MAX_SKIPPED_ROWS = 50_000
 """For one page: rows that newer ones replace, and groups that HAVING excludes."""
 MAX_PAGE_BYTES = 16 << 20
+MAX_BOUND_BYTES = 1024
+"""A cursor has to fit into a URL, and a key may have a `string` argument of any length."""
+
+ShortBound = bytes | tuple[bytes, bytes]
+"""A bound, or the first bytes and the digest of a long one."""
 
 
 class RowPage(NamedTuple):
@@ -29,6 +36,29 @@ class RowPage(NamedTuple):
     """JSON objects."""
     bound: bytes | None
     """The next page has the keys from it on, or in descending order those below it. None at the end."""
+
+
+def shorten_bound(bound: bytes) -> ShortBound:
+    return bound if len(bound) <= MAX_BOUND_BYTES else (bound[:MAX_BOUND_BYTES], _compute_digest(bound))
+
+
+def expand_bound(stack: Sequence[Layer], bound: ShortBound) -> bytes:
+    """A long bound is a key of the stack, or the value right above one."""
+    if isinstance(bound, bytes):
+        return bound
+    prefix, digest = bound
+    for batch in scan_rows(stack, prefix, names=[BLOCK_COLUMN]):
+        keys = [key for key in batch[KEY_COLUMN].to_pylist() if key.startswith(prefix)]
+        for candidate in (key + suffix for key in keys for suffix in (b"", b"\0")):
+            if _compute_digest(candidate) == digest:
+                return bytes(candidate)
+        if len(keys) < len(batch):
+            break
+    raise InvalidRequestError("cursor names a group that the view does not have. Start again without it.")
+
+
+def _compute_digest(bound: bytes) -> bytes:
+    return hashlib.sha256(bound).digest()[:16]
 
 
 def read_page(
@@ -69,7 +99,10 @@ def _limit_scan(stack: Sequence[Layer], start_key: bytes, stop_key: bytes, desce
         for layer in stack
         if len(pages := layer.find_pages(start_key, stop_key)) > MAX_SCANNED_PAGES
     ]
-    return (max if descending else min)(bounds, default=None)
+    if (bound := (max if descending else min)(bounds, default=None)) is None:
+        return None
+    # The next page's stack may have only the keys that match its filter, and then can't expand this one.
+    return bound[:MAX_BOUND_BYTES] if bound[:MAX_BOUND_BYTES] > start_key else bound
 
 
 def _merge_rows(

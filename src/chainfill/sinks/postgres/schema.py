@@ -7,7 +7,7 @@ an older snapshot, and a new table would lose the user's indexes, views and gran
 import contextlib
 import copy
 import hashlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from typing import Any, NamedTuple, Self, cast
 
@@ -98,15 +98,20 @@ def convert_name(name: str) -> str:
     return f"{lower_name}_argument" if lower_name in SYSTEM_COLUMNS else lower_name
 
 
-def _convert_columns(columns: list[TableColumn]) -> list[TableColumn]:
+def convert_column_names(names: Sequence[str], reserved_name: str = "") -> list[str]:
     """Apply `convert_name`. A name that thus becomes another column's gets trailing underscores."""
-    names, converted = {column.name.lower() for column in columns}, []
-    for column in columns:
-        name = convert_name(column.name)
-        while column.name.lower() in SYSTEM_COLUMNS and name in names:
-            name += "_"
-        converted.append(TableColumn(name, column.type))
+    used_names, converted = {reserved_name, *map(str.lower, names)}, []
+    for name in names:
+        converted_name = convert_name(name)
+        while name.lower() in {*SYSTEM_COLUMNS, reserved_name} and converted_name in used_names:
+            converted_name += "_"
+        converted.append(converted_name)
     return converted
+
+
+def _convert_columns(columns: list[TableColumn]) -> list[TableColumn]:
+    names = convert_column_names([column.name for column in columns])
+    return [TableColumn(name, column.type) for name, column in zip(names, columns, strict=True)]
 
 
 @contextlib.contextmanager

@@ -24,7 +24,7 @@ from chainfill.sinks.feed_client import FeedClient
 from chainfill.sinks.postgres.connection import detect_lost_connection, open_connection
 from chainfill.sinks.postgres.errors import AbandonedRowsError, ConcurrentWriteError, describe_error
 from chainfill.sinks.postgres.schema import Connection, list_stored_views
-from chainfill.sinks.postgres.view_tables import StoredView, ViewTable, create_view_catalog
+from chainfill.sinks.postgres.view_tables import EMPTY_VIEW, StoredView, ViewTable, create_view_catalog
 from chainfill.table_feed import ChainUpdate
 from chainfill.view_feed import MAX_REQUESTED_KEYS, ViewUpdate, ViewUpdateRequest
 
@@ -40,7 +40,6 @@ ROLLBACK_TIMEOUT_SECONDS = 3.0
 ROLLBACK_RETRY_SECONDS = 0.25
 """Also the timeout of each request after `ROLLBACK_TIMEOUT_SECONDS`."""
 RETAINED_EPOCHS = 16
-_EMPTY_VIEW = StoredView(None, -1, None)
 
 
 class _OtherBranchError(Exception):
@@ -89,7 +88,7 @@ class _ViewCopy:
         except _ReloadError:
             if not may_reload:
                 raise
-            update, stored, void_keys = self._fetch_update(None, to_block), _EMPTY_VIEW, []
+            update, stored, void_keys = self._fetch_update(None, to_block), EMPTY_VIEW, []
             self._table.delete_all_groups()
             self._table.define_columns(update.columns)
         finalized_block = max(stored.finalized_block, min(self._finalized_block, update.to_block))
@@ -203,8 +202,8 @@ class ViewFollower:
                     time.sleep(RETRY_SECONDS)
 
     @contextmanager
-    def _use_connection(self) -> Iterator[Connection]:
-        """The views share one, so no thread waits for the server to compute its view meanwhile."""
+    def _open_table(self, name: str) -> Iterator[tuple[ViewTable, StoredView]]:
+        """Open a transaction on the connection that the views share."""
         with self._connection_lock:
             is_new = False
             if self._connection is None or self._connection.closed:
@@ -213,19 +212,24 @@ class ViewFollower:
                 with detect_lost_connection(self._connection):
                     if is_new:
                         create_view_catalog(self._connection)
-                    yield self._connection
+                    table = ViewTable(self._connection, self._client.chain, name)
+                    with table.open_transaction() as stored:
+                        yield table, stored
             except psycopg.Error:
                 self._connection.close()  # The server may have become a standby.
                 raise
 
     def _apply_update(self, name: str, update: ChainUpdate) -> None:
         if name not in update.views:
-            with self._use_connection() as connection:
-                table = ViewTable(connection, self._client.chain, name)
-                with table.open_transaction():
-                    table.drop_table()
+            with self._open_table(name) as (table, _):
+                table.drop_table()
             return
         if (to_block := update.to_block) is None:
+            try:
+                self._copy_view(name, -1, -1, may_reload=False)
+            except _ReloadError:  # Its rows are void, and the server has no block to replace them from.
+                with self._open_table(name) as (table, _):
+                    table.clear_view()
             return
         finalized_block = min(to_block, -1 if update.finalized_block is None else update.finalized_block)
         if finalized_block >= 0:
@@ -258,14 +262,12 @@ class ViewFollower:
 
         while True:
             try:
-                with self._use_connection() as connection:
-                    table = ViewTable(connection, self._client.chain, name)
-                    with table.open_transaction() as stored:
-                        if not may_reload and finalized_block > (stored.watermark or 0) + MAX_APPENDED_BLOCKS:
-                            raise _ReloadError
-                        copy = _ViewCopy(self._client, table, stored, finalized_block, fetch_page)
-                        self._lock_branch(table, copy.copy_changes(to_block, may_reload))
-                        return
+                with self._open_table(name) as (table, stored):
+                    if not may_reload and finalized_block > (stored.watermark or 0) + MAX_APPENDED_BLOCKS:
+                        raise _ReloadError
+                    copy = _ViewCopy(self._client, table, stored, finalized_block, fetch_page)
+                    self._lock_branch(table, copy.copy_changes(to_block, may_reload))
+                    return
             except _MissingPageError as missing:
                 request = missing.request
             try:
@@ -315,8 +317,7 @@ class ViewFollower:
             pass
         except ApiRequestError as error:
             self._log_failure(f"view {table.name} is empty until it is loaded again", describe_error(error))
-        table.delete_all_groups()
-        table.save_position(_EMPTY_VIEW)
+        table.clear_view()
 
     def _log_failure(self, subject: str, cause: str) -> None:
         if time.monotonic() >= self._log_times.get(subject, -math.inf) + LOG_INTERVAL_SECONDS:

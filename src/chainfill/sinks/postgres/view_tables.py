@@ -13,7 +13,13 @@ import psycopg
 from psycopg.sql import SQL, Identifier
 from psycopg.types.json import Jsonb
 
-from chainfill.sinks.postgres.schema import SETUP_LOCK_ID, Connection, begin_transaction, convert_name
+from chainfill.sinks.postgres.schema import (
+    SETUP_LOCK_ID,
+    Connection,
+    begin_transaction,
+    convert_column_names,
+    convert_name,
+)
 from chainfill.view_feed import ViewColumn, ViewGroup
 
 _SETUP_STATEMENTS = """
@@ -49,6 +55,7 @@ _TYPES = {
     ".*": "text",
 }
 ID_COLUMN = "_chainfill_group_id"
+MAX_BC_YEAR, MAX_YEAR = 4713, 5_874_897
 
 
 class StoredView(NamedTuple):
@@ -58,12 +65,25 @@ class StoredView(NamedTuple):
     cursor: str | None
 
 
+EMPTY_VIEW = StoredView(None, -1, None)
+
+
 def _convert_type(sql_type: str) -> str:
     return next(name for pattern, name in _TYPES.items() if re.fullmatch(pattern, sql_type, re.DOTALL))
 
 
-def _convert_value(value: Any) -> Any:
+def _convert_time(text: str) -> str:
+    """DuckDB has more years than PostgreSQL, and writes those before year 1 in another form."""
+    year = int(text.partition("-")[0]) if text[0].isdigit() else 0
+    if " (BC)" in text:
+        return f"{text.replace(' (BC)', '')} BC" if year <= MAX_BC_YEAR else "-infinity"
+    return text if year <= MAX_YEAR else "infinity"
+
+
+def _convert_value(value: Any, column_type: str) -> Any:
     """PostgreSQL can't store U+0000."""
+    if value is not None and column_type in ("date", "timestamptz"):
+        return _convert_time(value)
     if isinstance(value, list | dict):
         return re.sub(r"(\\\\)|\\u0000", lambda match: match[1] or "\ufffd", json.dumps(value))
     return value.replace("\0", "\ufffd") if isinstance(value, str) else value
@@ -108,7 +128,7 @@ class ViewTable:
                 name=self.name,
             )
             self._columns = list(map(tuple, columns)) if table else []
-            yield StoredView(*fields) if self._columns else StoredView(None, -1, None)
+            yield StoredView(*fields) if self._columns else EMPTY_VIEW
 
     def read_chain_cursor(self, lock_clause: str = "") -> str | None:
         """Return the cursor of the event tables."""
@@ -138,7 +158,8 @@ class ViewTable:
 
     def define_columns(self, view_columns: Sequence[ViewColumn]) -> None:
         """Columns are altered in place, which keeps the user's indexes and grants."""
-        columns = [(convert_name(column.name), _convert_type(column.type)) for column in view_columns]
+        names = convert_column_names([column.name for column in view_columns], ID_COLUMN)
+        columns = list(zip(names, (_convert_type(column.type) for column in view_columns), strict=True))
         if not self._columns:
             statement = SQL("CREATE TABLE {} ({} uuid PRIMARY KEY)")
             self._connection.execute(statement.format(self._identifier, Identifier(ID_COLUMN)))
@@ -157,7 +178,7 @@ class ViewTable:
     def write_groups(self, groups: Sequence[ViewGroup], finalized_block: int) -> None:
         if not groups:
             return
-        ids = [_get_group_id(group.key) for group in groups]
+        ids, types = [_get_group_id(group.key) for group in groups], [item[1] for item in self._columns]
         self._delete_groups(ids)
         names = SQL(", ").join(map(Identifier, [ID_COLUMN, *(name for name, _ in self._columns)]))
         with self._connection.cursor().copy(
@@ -165,7 +186,7 @@ class ViewTable:
         ) as copy:
             for group_id, group in zip(ids, groups, strict=True):
                 if (row := msgspec.json.decode(group.row)) is not None:
-                    copy.write_row([group_id, *map(_convert_value, row.values())])
+                    copy.write_row([group_id, *map(_convert_value, row.values(), types)])
         if indexes := [index for index, group in enumerate(groups) if group.block_number > finalized_block]:
             self._execute(
                 "INSERT INTO chainfill.unfinalized_groups SELECT %(chain)s, %(table_name)s, *"
@@ -191,6 +212,10 @@ class ViewTable:
         self._execute("DELETE FROM chainfill.unfinalized_groups WHERE {is_this_view}")
         if self._columns:
             self._connection.execute(SQL("DELETE FROM {}").format(self._identifier))
+
+    def clear_view(self) -> None:
+        self.delete_all_groups()
+        self.save_position(EMPTY_VIEW)
 
     def drop_table(self) -> None:
         self._execute("DELETE FROM chainfill.views WHERE {is_this_view}")
