@@ -96,7 +96,8 @@ class Node:
         if call.method in (RECEIPT, TRANSACTION):
             block, index = self._positions.get(call.params[0], (-1, 0))
             is_known = block >= self.pruned_before * is_receipt
-            return CallResult(self.describe(block, index, is_receipt) if is_known else None)
+            value = self.describe(block, index, is_receipt) if is_known else None
+            return CallResult(msgspec.Raw(msgspec.json.encode(value)) if value and call.is_raw else value)
         if is_receipt and int(call.params[0], 16) < self.pruned_before:
             return CallResult(failure=Failure(Outcome.PRUNED, "history is pruned"))
         items = [
@@ -313,7 +314,7 @@ async def test_receipts_of_the_head_are_used_only_for_their_block_hash():
     node, logs = Node(), build_logs([3, 3, 1])
     fetcher = Fetcher(GAS_FIELDS, node)
     calls = Call(BLOCK_RECEIPTS, ["0x0"]), Call(BLOCK_RECEIPTS, ["0x1"])
-    calls += (Call(RECEIPT, [f"0x{compute_hash(2, 0).hex()}"]),)
+    calls += (Call(RECEIPT, [f"0x{compute_hash(2, 0).hex()}"], is_raw=True),)
     for call, reader in zip(calls, [Node(), Node(branch=["fork"]), Node()], strict=True):
         fetcher.receipts.add_result("test", call, reader.answer_call(call))
     await fetcher.check_values(logs)

@@ -9,6 +9,7 @@ from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.observations import ObservedProfile
+from chainfill.rpc.transport.http import INDIVISIBLE_SIZE_FACTOR
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable
 from tests.harness.anvil import Anvil
 from tests.scenarios.chain import ZERO_HASH, Chain, format_block_hash
@@ -81,8 +82,9 @@ async def test_batch_that_is_refused_with_any_text_is_read_in_single_calls(monke
 
 async def test_response_over_the_size_limit_is_read_by_transaction():
     async with open_network(replace(CHAIN, own=[*CHAIN.own, *[12] * 40])) as network:
-        network.client.transport._max_response_bytes = 20_000
+        network.client.transport._max_response_bytes = 20_000 // INDIVISIBLE_SIZE_FACTOR
         check_proven(network, await read_blocks(network))
+        assert network.count_calls("eth_getTransactionReceipt")
 
 
 async def test_endpoint_without_receipts_is_not_asked_for_each_block():

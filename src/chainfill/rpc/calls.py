@@ -9,10 +9,22 @@ from chainfill.rpc.failures import Failure
 from chainfill.rpc.parser.irregular import InvalidLog
 from chainfill.rpc.parser.receipts import Receipts
 
+_BLOCK_METHODS = ("eth_getBlockReceipts", "eth_getBlockByNumber", "eth_getBlockByHash")
+
 
 class Call(NamedTuple):
     method: str
     params: Sequence[Any]
+    is_raw: bool = False
+    """A result that is an object stays JSON text, as `msgspec.Raw`. All calls of a request must agree."""
+
+    @property
+    def is_indivisible(self) -> bool:
+        """Whether it asks for one block or one raw receipt, so that no narrower call has the same data."""
+        if self.method != "eth_getLogs":
+            return self.is_raw or self.method in _BLOCK_METHODS
+        query = self.params[0]
+        return "blockHash" in query or query.get("fromBlock") == query.get("toBlock")
 
 
 @dataclass(frozen=True, slots=True)

@@ -177,7 +177,10 @@ class RequestContext:
         ]
         body = msgspec.json.encode(messages if len(messages) > 1 else messages[0])
         try:
-            response = await self._transport.post(self.endpoint, body, timeout)
+            is_indivisible = len(calls) == 1 and calls[0].is_indivisible
+            response = await self._transport.post(
+                self.endpoint, body, timeout, is_indivisible, calls[0].is_raw
+            )
         except TransportError as error:
             return [CallResult(failure=error.failure)] * len(calls)
         results = match_replies(response, calls, self._sources)

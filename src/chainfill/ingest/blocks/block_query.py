@@ -9,9 +9,15 @@ import contextlib
 from collections.abc import Sequence
 from dataclasses import replace
 
-import msgspec
+import numpy as np
 
 from chainfill.ingest.blocks.stray_logs import list_unconfirmed_blocks
+from chainfill.ingest.blocks.transaction_receipts import (
+    ReceiptCollector,
+    build_receipt_call,
+    has_receipt,
+    is_oversized,
+)
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.findings import ReferenceLog
@@ -22,7 +28,7 @@ from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
-from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
+from chainfill.rpc.parser.receipts import BLOCK_HASH, BLOCK_NUMBER, Receipts
 from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import (
     drop_unrequested_logs,
@@ -36,6 +42,7 @@ ANSWERS_WITHOUT_RECEIPTS = 5
 RENUMBERING_ANSWERS = 3
 ATTEMPTS_PER_ANSWER = 4
 CONCURRENT_TOPIC_CHECKS = 32
+RECEIPT_CALLS_PER_STEP = 1_000
 
 _UNKNOWN_HASH = bytes(range(32))
 _PARAMETER_REJECTIONS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcome.RANGE_TOO_WIDE)
@@ -300,30 +307,29 @@ async def fetch_transaction_logs(
     if has_hash(block.value, "hash", header):
         hashes = block.value.get("transactions")
         hashes = hashes[min(first_index, len(hashes) - 1) :] if isinstance(hashes, list) else []
-        results = await _call_until_found(
-            client, [Call("eth_getTransactionReceipt", (value,)) for value in hashes]
-        )
-        client.has_served_receipts |= any(result.value for result in results)
-        has_receipt_logs = any(isinstance(item.value, dict) and item.value.get("logs") for item in results)
+        collector = ReceiptCollector()
+        for start in range(0, len(hashes), RECEIPT_CALLS_PER_STEP):
+            calls = list(map(build_receipt_call, hashes[start : start + RECEIPT_CALLS_PER_STEP]))
+            await collector.add_results(
+                range(start, start + len(calls)), await _call_until_found(client, calls)
+            )
+        receipts, failures = await collector.take_receipts(), collector.failures.values()
+        client.has_served_receipts |= bool(collector.served_indexes)
+        has_receipt_logs = bool(receipts.logs or receipts.invalid_logs)
         if not client.has_served_receipts and client.known_transaction_hash is not None:
-            call = Call("eth_getTransactionReceipt", (f"0x{client.known_transaction_hash.hex()}",))
+            call = build_receipt_call(f"0x{client.known_transaction_hash.hex()}")
             [receipt] = await _call_until_found(client, [call])
-            client.has_served_receipts |= bool(receipt.value)
+            client.has_served_receipts |= has_receipt(receipt)
             client.known_transaction_hash = None
         # A gateway may answer null for a method that it lacks. Only a bloom shows that logs are missing.
         may_lack_method = not client.has_served_receipts and header.logs_bloom is None
-        if may_lack_method or all(_has_outcome(result, *_PARAMETER_REJECTIONS) for result in results):
+        is_refused = sum(_has_outcome(result, *_PARAMETER_REJECTIONS) for result in failures) == len(hashes)
+        if may_lack_method or is_refused or any(map(is_oversized, failures)):
             return None
-        if all(_is_receipt_of(result.value, header) for result in results):
-            with contextlib.suppress(MalformedResponseError):
-                [reply] = parse_response(
-                    msgspec.json.encode({"result": [result.value for result in results]})
-                )
-                if failure := check_invalid_logs(
-                    reply.invalid_logs, client.sources, Call("eth_getTransactionReceipt", ())
-                ):
-                    raise client.build_error(failure.message)
-                return reply.logs and validate_receipt_logs(client, reply.logs, header)
+        if not failures and _are_receipts_of(receipts, header):
+            if failure := check_invalid_logs(receipts.invalid_logs, client.sources, build_receipt_call("")):
+                raise client.build_error(failure.message)
+            return receipts.logs and validate_receipt_logs(client, receipts.logs, header)
     raise MissingLogsError(
         f"{client.endpoint.label}: neither logs nor receipts show that block {header.number} has no events",
         # Some chains list transactions that have no receipt. Only a bloom shows that the block has logs.
@@ -401,10 +407,12 @@ def has_hash(value: object, key: str, header: BlockHeader) -> bool:
     return isinstance(value, dict) and str(value.get(key)).lower() == f"0x{header.hash.hex()}"
 
 
-def _is_receipt_of(value: object, header: BlockHeader) -> bool:
-    if isinstance(value, dict) and value.get("blockHash") is None:
-        return value.get("blockNumber") == hex(header.number)
-    return has_hash(value, "blockHash", header)
+def _are_receipts_of(receipts: Receipts, header: BlockHeader) -> bool:
+    hashes = receipts.table[:, BLOCK_HASH : BLOCK_HASH + 4]
+    has_own_hash = (hashes == np.frombuffer(header.hash, np.int64)).all(axis=1)
+    return bool(
+        np.where(hashes.any(axis=1), has_own_hash, receipts.table[:, BLOCK_NUMBER] == header.number).all()
+    )
 
 
 def _has_outcome(result: CallResult, *outcomes: Outcome) -> bool:

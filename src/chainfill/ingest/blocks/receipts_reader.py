@@ -7,11 +7,18 @@ import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from typing import Any, NamedTuple
+from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 from msgspec import structs
 
+from chainfill.ingest.blocks.transaction_receipts import (
+    TRANSACTION_METHOD,
+    TRANSACTIONS_PER_BATCH,
+    ReceiptCollector,
+    build_receipt_call,
+    is_oversized,
+)
 from chainfill.model.chain_profile import ChainProfile, merge_profiles
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
@@ -42,7 +49,6 @@ RECEIPTS_PER_BATCH = 1_000
 BLOCK_ATTEMPTS = 3
 """For a block without any receipts. A backend may lag, and the next method takes a call for each one."""
 MAX_CONCURRENT_BATCHES = 16
-TRANSACTIONS_PER_BATCH = 100
 TRANSACTION_ATTEMPTS = 3
 FLAKY_TRANSACTION_ATTEMPTS = 12
 """Both count consecutive rounds that add no receipt. The second applies once a retry has added one."""
@@ -58,7 +64,7 @@ MISMATCH_INTERVAL = 20.0
 """The costly reactions to defective receipts are repeated only after this many seconds."""
 MAX_REMEMBERED_BLOCKS = 1_024
 
-_BLOCK_METHOD, _TRANSACTION_METHOD = "eth_getBlockReceipts", "eth_getTransactionReceipt"
+_BLOCK_METHOD = "eth_getBlockReceipts"
 _OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED)
 _NO_RECEIPTS = convert_receipts([])
 _UNREAD = Unavailable("no receipts are served")
@@ -161,7 +167,7 @@ class _Reader:
     def __init__(self, client: EndpointClient) -> None:
         if client not in _states:
             _states[client] = _EndpointState()
-            client.unanswered_methods |= {_BLOCK_METHOD, _TRANSACTION_METHOD}
+            client.unanswered_methods |= {_BLOCK_METHOD, TRANSACTION_METHOD}
         self._client = client
         self._state = _states[client]
 
@@ -321,34 +327,38 @@ class _Reader:
             read_times[header.hash] = time.monotonic()
         if not header.has_transactions or not (hashes := await self._fetch_transaction_hashes(header)):
             return
-        results: dict[int, CallResult] = {}
+        collector = await self._fetch_transaction_receipts(hashes)
+        failures = list(collector.failures.values())
+        if not (collector.served_indexes or any(map(is_oversized, failures))):
+            self._record_failure(read, TRANSACTION_METHOD, failures[0])
+            return
+        receipts = await collector.take_receipts()
+        call = build_receipt_call(hashes[0])
+        if failure := check_invalid_logs(receipts.invalid_logs, self._client.sources, call):
+            self._record_failure(read, TRANSACTION_METHOD, CallResult(failure=failure))
+        else:
+            await self._record_receipts(read, receipts, _Method.BY_TRANSACTION, False, failures)
+
+    async def _fetch_transaction_receipts(self, hashes: Sequence[str]) -> ReceiptCollector:
+        collector = ReceiptCollector()
+        failures, served = collector.failures, collector.served_indexes
         # If neither the first nor the last transaction has a receipt, the others are not worth their calls.
-        indexes = sorted({0, len(hashes) - 1})
-        served: dict[int, Any] = {}
-        failed: set[int] = set()
+        indexes, unrequested = sorted({0, len(hashes) - 1}), range(1, len(hashes) - 1)
         idle_count, max_idle_count = 0, TRANSACTION_ATTEMPTS
         while indexes and idle_count < max_idle_count:
+            served_count, failed = len(served), set(failures)
             for start in range(0, len(indexes), TRANSACTIONS_PER_BATCH):
                 batch = indexes[start : start + TRANSACTIONS_PER_BATCH]
-                calls = [Call(_TRANSACTION_METHOD, (hashes[index],)) for index in batch]
-                results.update(zip(batch, await self._call_method(calls), strict=True))
-            added = {
-                index: results[index].value for index in indexes if isinstance(results[index].value, dict)
-            }
-            if not (served := served | added):
-                self._record_failure(read, _TRANSACTION_METHOD, results[0])
-                return
-            if failed & added.keys():
+                calls = [build_receipt_call(hashes[index]) for index in batch]
+                await collector.add_results(batch, await self._call_method(calls))
+            retried = [index for index, result in failures.items() if not is_oversized(result)]
+            if not served and len(retried) == len(failures):
+                break
+            if failed - failures.keys():
                 max_idle_count = FLAKY_TRANSACTION_ATTEMPTS
-            idle_count, failed = 0 if added else idle_count + 1, set(indexes) - added.keys()
-            indexes = [index for index in range(len(hashes)) if index not in served]
-        receipts = convert_receipts([served[index] for index in sorted(served)])
-        if failure := check_invalid_logs(receipts.invalid_logs, self._client.sources, calls[0]):
-            self._record_failure(read, _TRANSACTION_METHOD, CallResult(failure=failure))
-        else:
-            await self._record_receipts(
-                read, receipts, _Method.BY_TRANSACTION, False, lacks_receipts=bool(indexes)
-            )
+            idle_count = 0 if len(served) > served_count else idle_count + 1
+            indexes, unrequested = sorted([*retried, *unrequested]), range(0)
+        return collector
 
     async def _fetch_transaction_hashes(self, header: BlockHeader) -> list[str]:
         for block in header.number, header.hash:
@@ -380,9 +390,12 @@ class _Reader:
         receipts: Receipts,
         method: _Method,
         is_exact_answer: bool,
-        lacks_receipts: bool = False,
+        failures: Sequence[CallResult] = (),
     ) -> None:
-        """Without `is_exact_answer`, the request did not name the block's hash."""
+        """Without `is_exact_answer`, the request did not name the block's hash.
+
+        `failures` are the results of the transactions without a receipt.
+        """
         header, profile = read.block.header, self.profile
         byte_count = 2 * (receipts.table.nbytes + receipts.logs.nbytes)
         block, receipts, extended = await run_kernels(
@@ -395,8 +408,13 @@ class _Reader:
         if isinstance(verdict := block.verdict, Mismatch):
             if not is_exact_answer and find_defects(header, receipts) & OTHER_BLOCK:
                 block = VerifiedBlock(header, Unavailable(verdict.reason), LogBatch.empty())
-            elif lacks_receipts:
+            elif failures:
                 block = VerifiedBlock(header, Unavailable("a transaction has no receipt", True), block.logs)
+        # Null may mean that the node is still indexing. A refusal says nothing about the block.
+        if failures and not block.is_complete and all(result.failure for result in failures):
+            reason = f"{TRANSACTION_METHOD}: {failures[0].failure and failures[0].failure.message}"
+            verdict = Unavailable(reason, has_receipts=all(map(is_oversized, failures)))
+            block = VerifiedBlock(header, verdict, block.logs)
         if _rank_evidence(block) > _rank_evidence(read.block) or read.block.verdict is _UNREAD:
             read.block, read.receipts = block, receipts
 
@@ -419,10 +437,11 @@ def _list_contents(reads: Sequence[_BlockRead]) -> list[tuple[BlockHeader, Recei
     return [(read.block.header, read.receipts) for read in reads]
 
 
-def _rank_evidence(block: VerifiedBlock) -> tuple[bool, bool, bool, int]:
+def _rank_evidence(block: VerifiedBlock) -> tuple[bool, bool, bool, int, bool]:
     verdict = block.verdict
     is_partial = isinstance(verdict, Unavailable) and verdict.is_partial
-    return block.is_complete, isinstance(verdict, Mismatch), is_partial, len(block.logs)
+    has_receipts = isinstance(verdict, Unavailable) and verdict.has_receipts
+    return block.is_complete, isinstance(verdict, Mismatch), is_partial, len(block.logs), has_receipts
 
 
 def _is_final(result: CallResult) -> bool:

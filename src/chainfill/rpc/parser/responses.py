@@ -34,6 +34,7 @@ MAX_ENVELOPE_VALUE_COUNT = 2_000_000
 """Bounds the Python objects built for all that is not a log, such as the transaction hashes of headers."""
 MAX_IRREGULAR_COUNT = 100_000
 MAX_RECEIPT_COUNT = 200_000
+"""A larger response may have as many as fit its size at `_MIN_RECEIPT_SIZE`."""
 
 RECEIVE_BYTES = 512 << 10
 MAX_PREFIX_BYTES = 128 << 10
@@ -45,6 +46,7 @@ _MIN_LOG_SIZE = 180
 """Less than the text of a log with only the required keys."""
 _TYPICAL_LOG_SIZE = 560
 _TYPICAL_DATA_SIZE = 128
+_MIN_RECEIPT_SIZE = 400
 _SMALL_RECEIPT_SIZE = 900
 _RECEIPT_GROWTH = 4
 RESCAN_GROWTH = 4
@@ -78,6 +80,17 @@ class Reply:
     receipts_text: memoryview | None = field(default=None, compare=False)
 
 
+class _RawEnvelope(msgspec.Struct):
+    """An absent member is empty."""
+
+    id: msgspec.Raw = msgspec.Raw()
+    result: msgspec.Raw = msgspec.Raw()
+    error: msgspec.Raw = msgspec.Raw()
+
+
+_RAW_DECODER = msgspec.json.Decoder(list[_RawEnvelope] | _RawEnvelope)
+
+
 class ReceiveBuffer:
     """Where sockets are read to. All responses of a thread share it, so it stays in the CPU's cache."""
 
@@ -90,16 +103,18 @@ class ResponseParser:
     """Parses one reply or a batch as it arrives, while each chunk is still in the CPU's cache.
 
     It keeps the text of everything but the first reply's logs. The columns are sized for a body of
-    `expected_size` bytes, and grow if that estimate is too low.
+    `expected_size` bytes, and grow if that estimate is too low. With `is_raw`, a result that is an object
+    is not decoded.
     """
 
-    def __init__(self, expected_size: int = 0) -> None:
+    def __init__(self, expected_size: int = 0, is_raw: bool = False) -> None:
         self.size = 0
         """Of all chunks so far."""
         self._expected_size = expected_size
         self._parts: list[bytes] = []
         self._cut_size = 0
-        self._scan_size = MIN_SCAN_BYTES
+        self._is_raw = is_raw
+        self._scan_size = sys.maxsize if is_raw else MIN_SCAN_BYTES
         self._expected_bytes = expected_size * (ROW_BYTES + _TYPICAL_DATA_SIZE) // _TYPICAL_LOG_SIZE
         """Of the columns, until they are allocated for the whole body."""
         self._columns = _NO_COLUMNS
@@ -181,7 +196,7 @@ class ResponseParser:
         replies = []
         first_row = first_element = first_receipt = 0
         for envelope, (start, end, end_row, irregular_count, end_receipt) in zip(
-            _decode_envelopes(text, results), results, strict=True
+            _decode_envelopes(text, results, self._is_raw), results, strict=True
         ):
             elements = self._irregular[first_element : cut_count + irregular_count]
             logs = all_logs.slice(first_row, end_row) if end else None
@@ -204,12 +219,13 @@ class ResponseParser:
         return replies
 
     def _grow_receipts(self, text_size: int) -> None:
-        if (count := len(self._receipts)) >= MAX_RECEIPT_COUNT:
-            raise MalformedResponseError(f"response has more than {MAX_RECEIPT_COUNT} receipts")
+        max_count = max(MAX_RECEIPT_COUNT, text_size // _MIN_RECEIPT_SIZE)
+        if (count := len(self._receipts)) >= max_count:
+            raise MalformedResponseError(f"response has more than {max_count} receipts")
         if not count:
             self._grow_columns(text_size // _TYPICAL_LOG_SIZE, text_size // 2)
         count = max(_RECEIPT_GROWTH * count, text_size // _SMALL_RECEIPT_SIZE + 1)
-        self._receipts = np.empty((min(count, MAX_RECEIPT_COUNT), ROW_LENGTH), np.int64)
+        self._receipts = np.empty((min(count, max_count), ROW_LENGTH), np.int64)
 
     def _collect_irregular(self, text: bytes | memoryview, count: int) -> None:
         for start, end, row in self._irregular_bounds[:count].tolist():
@@ -301,18 +317,32 @@ def _build_irregular_reply(
     return Reply(envelope, logs, tuple(invalid_logs), receipt_count=len(receipts.table), receipts=receipts)
 
 
-def _decode_envelopes(body: bytes, results: list[list[int]]) -> list[dict[str, Any]]:
+def _decode_envelopes(body: bytes, results: list[list[int]], is_raw: bool) -> list[dict[str, Any]]:
     """Decode `body` with null in place of each array that the scanner has turned into columns."""
     starts = [0, *(end for _, end, *_ in results if end)]
     stops = [*(start for start, end, *_ in results if end), len(body)]
-    text = b"null".join(memoryview(body)[start:stop] for start, stop in zip(starts, stops, strict=True))
+    parts = [memoryview(body)[start:stop] for start, stop in zip(starts, stops, strict=True)]
+    text = b"null".join(parts) if len(parts) > 1 else body
+    try:
+        decoded: Any = _RAW_DECODER.decode(text) if is_raw else _decode_value(text)
+        envelopes = decoded if isinstance(decoded, list) else [decoded]
+        return list(map(_convert_raw_envelope, envelopes)) if is_raw else envelopes
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise MalformedResponseError(f"response is not valid JSON: {error}") from None
+
+
+def _convert_raw_envelope(envelope: _RawEnvelope) -> dict[str, Any]:
+    return {
+        key: text if key == "result" and bytes(memoryview(text)[:1]) == b"{" else _decode_value(bytes(text))
+        for key, text in msgspec.structs.asdict(envelope).items()
+        if text
+    }
+
+
+def _decode_value(text: bytes) -> Any:
     if len(text) > MAX_ENVELOPE_VALUE_COUNT and sum(map(text.count, b",[{")) > MAX_ENVELOPE_VALUE_COUNT:
         raise MalformedResponseError(f"response has more than {MAX_ENVELOPE_VALUE_COUNT} values outside logs")
-    try:
-        decoded = msgspec.json.decode(text.decode(errors="replace"))
-    except msgspec.DecodeError as error:
-        raise MalformedResponseError(f"response is not valid JSON: {error}") from None
-    return decoded if isinstance(decoded, list) else [decoded]
+    return msgspec.json.decode(text.decode(errors="replace"))
 
 
 def _describe_failure(position: int, body_size: int) -> str:

@@ -11,7 +11,7 @@ from collections.abc import Coroutine, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 from isal.igzip_lib import DECOMP_GZIP, IgzipDecompressor, IsalError
 
@@ -37,6 +37,8 @@ from chainfill.runtime.offloading import run_kernels
 from chainfill.runtime.thread_clock import read_idle_seconds
 
 MAX_RESPONSE_BYTES = 64 << 20
+INDIVISIBLE_SIZE_FACTOR = 16
+"""The response to a request that cannot be divided may be this much larger: 1 GiB, or over 1 billion gas."""
 RECEIVE_BUDGET_BYTES = 48 << 20
 CHUNK_RESERVE_BYTES = 1 << 20
 """Covers the additional rows that the parser needs for one chunk."""
@@ -57,6 +59,11 @@ class Response:
     status: int
     retry_after: float
     replies: list[Reply]
+
+
+class _BodyOptions(NamedTuple):
+    max_size: int
+    is_raw: bool
 
 
 @dataclass
@@ -107,16 +114,18 @@ class _Reservation:
 class _Body:
     """Inflates and parses the chunks of one response. Its methods raise `TransportError`."""
 
-    def __init__(self, status: int, headers: dict[str, str], link: _Link, max_size: int) -> None:
+    def __init__(self, status: int, headers: dict[str, str], link: _Link, options: _BodyOptions) -> None:
         self._status = status
         self._headers = headers
         self._link = link
-        self._max_size = max_size
+        self._max_size = options.max_size
         content_length = int(headers.get("content-length", 0))
         self._check_size(content_length)
         is_gzip = headers.get("content-encoding", "").lower() == "gzip"
         self.is_plain_result = status == 200 and not is_gzip
-        self.parser = ResponseParser(link.body_size if is_gzip else content_length or link.body_size)
+        self.parser = ResponseParser(
+            link.body_size if is_gzip else content_length or link.body_size, options.is_raw
+        )
         self._inflater = IgzipDecompressor(DECOMP_GZIP) if is_gzip else None
         is_sampled = not (is_gzip or 0 < content_length < MIN_SAMPLE_BYTES) and link.encodings.is_sample_due()
         self._sample_start = read_idle_seconds() if is_sampled else None
@@ -146,7 +155,7 @@ class _Body:
         if self._inflater is not None and not self._inflater.eof:
             raise TransportError(Failure(Outcome.UNAVAILABLE, "the gzip body is cut short"))
         self._finish_sample()
-        self._link.body_size = max(self.parser.size, self._link.body_size * 15 // 16)
+        self._link.body_size = max(min(self.parser.size, MAX_RESPONSE_BYTES), self._link.body_size * 15 // 16)
         status = self._status
         retry_after = _parse_retry_after(self._headers.get("retry-after", ""), self._headers.get("date", ""))
         try:
@@ -173,18 +182,20 @@ class _Body:
 
     def _check_size(self, byte_count: int) -> None:
         if byte_count > self._max_size:
-            message = f"the response exceeds the limit of {self._max_size} bytes"
+            message = f"the response exceeds chainfill's limit of {self._max_size} bytes"
             raise TransportError(Failure(Outcome.TOO_MANY_RESULTS, message))
 
 
 class _Receiver:
     """Consumes one response. Beyond the budget, one body per URL goes on and TCP holds back the others."""
 
-    def __init__(self, connection: Connection, link: _Link, reservation: _Reservation, max_size: int) -> None:
+    def __init__(
+        self, connection: Connection, link: _Link, reservation: _Reservation, options: _BodyOptions
+    ) -> None:
         self._connection = connection
         self._link = link
         self._reservation = reservation
-        self._max_size = max_size
+        self._options = options
         self._body: _Body | None = None
         self._error: Exception | None = None
         self._is_finished = self._is_paused = False
@@ -216,7 +227,7 @@ class _Receiver:
         return self._body
 
     def start_body(self, status: int, headers: dict[str, str]) -> bool:
-        self._body = _Body(status, headers, self._link, self._max_size)
+        self._body = _Body(status, headers, self._link, self._options)
         self._deadline = time.monotonic() + BODY_IDLE_TIMEOUT
         return self._body.is_plain_result
 
@@ -296,24 +307,34 @@ class RpcTransport:
         task.add_done_callback(self._background_tasks.discard)
         return task
 
-    async def post(self, endpoint: Endpoint, body: bytes, timeout: float) -> Response:
-        """Raises `TransportError`."""
+    async def post(
+        self,
+        endpoint: Endpoint,
+        body: bytes,
+        timeout: float,
+        is_indivisible: bool = False,
+        is_raw: bool = False,
+    ) -> Response:
+        """See `Call` for the flags. Raises `TransportError`."""
+        max_size = self._max_response_bytes * (INDIVISIBLE_SIZE_FACTOR if is_indivisible else 1)
         if (link := self._links.get(endpoint)) is None:
             link = self._links[endpoint] = _Link(ConnectionPool(endpoint, self._buffer))
         # A body of receipts is parsed only at its end, so it keeps its share while it waits for a thread.
         with closing(_Reservation(self._receive_budget, link.overcommit_lock)) as reservation:
-            received = await self._receive_body(link, reservation, body, timeout)
+            received = await self._receive_body(
+                link, reservation, body, timeout, _BodyOptions(max_size, is_raw)
+            )
             self._heap.record_parsed_bytes(received.parser.size)
             return await received.finish()
 
     async def _receive_body(
-        self, link: _Link, reservation: _Reservation, body: bytes, timeout: float
+        self, link: _Link, reservation: _Reservation, body: bytes, timeout: float, options: _BodyOptions
     ) -> _Body:
         request = link.connections.format_request(body, link.encodings.choose_encoding())
         try:
             connection = await link.connections.acquire(timeout)
             try:
-                receiver = _Receiver(connection, link, reservation, self._max_response_bytes)
+                receiver = _Receiver(connection, link, reservation, options)
                 return await receiver.receive(request, timeout)
             finally:
                 link.connections.release(connection)
