@@ -64,7 +64,7 @@ class ReceiptCollector:
 
 def _parse_texts(texts: Sequence[msgspec.Raw]) -> Receipts:
     parser = ResponseParser(is_raw=True)
-    for index, text in enumerate(map(memoryview, texts)):
+    for index, text in enumerate(memoryview(item) for item in texts):
         parser.add_chunk(b"," if index else b'{"result":[')
         for start in range(0, len(text), RECEIVE_BYTES):
             parser.add_chunk(bytes(text[start : start + RECEIVE_BYTES]))
