@@ -7,12 +7,15 @@ import pytest
 from chainfill.cli.backup import back_up_metadata, restore_metadata
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.verification import digest_range
+from tests.harness.configs import disable_block_check, edit_config
 from tests.harness.ground_truth import assert_matches_ground_truth
 
 
 @pytest.fixture(scope="module")
 def simulator(module_testbed):
-    return module_testbed.start_simulator("small", scale=0.1)
+    simulator = module_testbed.start_simulator("small", scale=0.1)
+    edit_config(simulator.config_path, disable_block_check)
+    return simulator
 
 
 def test_backup_and_segments_suffice_on_a_new_machine(testbed, simulator):

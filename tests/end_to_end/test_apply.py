@@ -13,6 +13,7 @@ from chainfill.testbed.http import HttpError
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.timeline import strip_finalized_label
 from chainfill.testbed.waiting import wait_until
+from tests.harness.configs import disable_block_check, edit_config, set_fetched_level
 from tests.harness.ground_truth import assert_matches_ground_truth
 from tests.harness.scripted_chain import RpcError, build_address, build_log
 
@@ -35,7 +36,7 @@ def apply_config(testbed, indexer, config, *arguments):
 
 def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbed):
     simulator = testbed.start_simulator("small", {"chain.block_time": 0.5})
-    chain, full_config = simulator.chain, simulator.config_path.read_text()
+    chain, full_config = simulator.chain, set_fetched_level(simulator.config_path.read_text())
     path = testbed.directory / "first.toml"
     path.write_text(remove_tables(full_config, "sources.LendingProvider", "sources.LendingPool"))
     indexer = testbed.start_cluster(path)
@@ -103,7 +104,7 @@ def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbe
 
 def test_renaming_removing_and_restoring_sources_fetch_nothing(testbed):
     simulator = testbed.start_simulator("small", {"chain.block_time": 0})
-    chain, config = simulator.chain, simulator.config_path.read_text()
+    chain, config = simulator.chain, edit_config(simulator.config_path, disable_block_check).read_text()
     indexer = testbed.start_indexer(simulator.config_path)
     status = indexer.wait_for_paused_head(chain)
     chain.post("counters/reset")

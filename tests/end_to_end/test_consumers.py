@@ -13,6 +13,7 @@ from chainfill.testbed.http import HttpError, open_response
 from chainfill.testbed.timeline import strip_finalized_label
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_repair import run_repair
+from tests.harness.configs import FETCHED_LEVEL
 from tests.harness.scripted_chain import build_address, build_log
 
 HEAD_BLOCK = 600
@@ -133,8 +134,8 @@ def test_cursors_follow_children_through_config_changes_and_a_repair(testbed):
 
 
 def test_repair_after_apply_reaches_consumers_and_keeps_the_watermark(testbed):
-    chain, indexer = start_indexer(testbed, format_source())
-    sources = format_source() + format_source("Both", [FIRST, SECOND])
+    chain, indexer = start_indexer(testbed, FETCHED_LEVEL + format_source())
+    sources = FETCHED_LEVEL + format_source() + format_source("Both", [FIRST, SECOND])
     apply_config(testbed, indexer, chain.format_config("main") + sources, "--wait")
     consumers = [Consumer(indexer), Consumer(indexer, source="Token")]
     event_count = len(indexer.api.list_events())

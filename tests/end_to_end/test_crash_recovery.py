@@ -5,6 +5,7 @@ from bisect import bisect_left
 
 import pytest
 
+from tests.harness.configs import disable_block_check, edit_config, set_fetched_level
 from tests.harness.ground_truth import assert_matches_ground_truth
 
 # The rate limit spreads the backfill over many commits, however fast the machine is.
@@ -22,8 +23,12 @@ MAX_SAMPLED_COUNT = 30
 """Admission and the checks read a few older logs."""
 
 
-@pytest.mark.parametrize("mode", ["run", "cluster"])
-def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(testbed, mode):
+@pytest.mark.parametrize(
+    ("mode", "edit_text"),
+    [("run", set_fetched_level), ("cluster", set_fetched_level), ("cluster", disable_block_check)],
+    ids=["run", "cluster", "cluster-rechecked"],
+)
+def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(testbed, mode, edit_text):
     simulator = testbed.start_simulator("small", SETTINGS)
     chain = simulator.chain
     total_event_count = chain.get("truth")["event_count"]
@@ -36,7 +41,7 @@ def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(
     )
     stall = {"first_block": withheld_block, "last_block": head_block, "seconds": 600, "target": "events"}
     chain.post("provider", stalls=[stall])
-    indexer = testbed.start_indexer(simulator.config_path, mode, worker_count=2)
+    indexer = testbed.start_indexer(edit_config(simulator.config_path, edit_text), mode, worker_count=2)
 
     def is_under_way(status):
         watermark = status["watermark"]
@@ -65,4 +70,7 @@ def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(
     served = chain.get("served")
     fetched_event_count = served["events_served"] - served["events_served_again"]
     missing_event_count = total_event_count - saved["saved_event_count"]
+    if edit_text is disable_block_check:
+        # The recheck reads what lies above the watermark.
+        missing_event_count = total_event_count - saved["event_count"]
     assert 0 < fetched_event_count <= missing_event_count + saved["saved_event_count"] / 100

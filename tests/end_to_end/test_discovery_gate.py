@@ -5,6 +5,7 @@ import pytest
 from chainfill.testbed.timeline import strip_finalized_label
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks
 from chainfill.testbed.waiting import wait_until
+from tests.harness.configs import edit_config, set_fetched_level
 from tests.harness.ground_truth import assert_matches_ground_truth, require_equal
 
 CREATION_BLOCK = 31_200_000
@@ -42,6 +43,8 @@ def run_scenario(testbed, stall_target, provider_settings, planted_bug=None):
     ]
     assert expected_events[-1]["block_number"] > CREATION_BLOCK + 1_000_000
 
+    if planted_bug:  # The recheck would find the missed events.
+        edit_config(simulator.config_path, set_fetched_level)
     indexer = testbed.start_cluster(simulator.config_path, planted_bug)
     wait_for_idle_workers(chain)
     status = indexer.api.get_status()

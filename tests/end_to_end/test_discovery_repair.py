@@ -10,6 +10,7 @@ from chainfill.testbed.http import HttpError
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_repair import run_repair
+from tests.harness.configs import FETCHED_LEVEL
 from tests.harness.scripted_chain import RpcError, build_address, build_log
 
 HEAD_BLOCK = 600
@@ -95,7 +96,7 @@ def test_repair_corrects_a_child_with_its_events_and_descendants(
 
 def test_late_child_keeps_the_rows_of_other_sources(testbed):
     chain = start_chain(testbed)
-    config = chain.format_config("main") + ROOT_SOURCES
+    config = chain.format_config("main") + FETCHED_LEVEL + ROOT_SOURCES
     indexer = testbed.start_indexer(testbed.write_config(config[: config.index("[sources.Factory]")]))
     indexer.wait_for_watermark(HEAD_BLOCK)
     get_logs, served_blocks = chain._eth_getlogs, set()
@@ -122,7 +123,7 @@ def test_late_child_keeps_the_rows_of_other_sources(testbed):
 
 def test_repair_of_unfinalized_blocks_does_not_lower_the_watermark(testbed):
     chain = start_chain(testbed, finality_depth=300)
-    config = chain.format_config("main") + ROOT_SOURCES
+    config = chain.format_config("main") + FETCHED_LEVEL + ROOT_SOURCES
     indexer = testbed.start_indexer(testbed.write_config(config))
     indexer.wait_for_watermark(HEAD_BLOCK)
     watermarks, is_done = set(), threading.Event()

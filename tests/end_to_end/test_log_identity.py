@@ -15,6 +15,7 @@ from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_refetched_rows import TOKENS, build_ping, format_source
 from tests.end_to_end.test_store_fixture import FIXTURES_DIRECTORY, copy_fixture
+from tests.harness.configs import set_fetched_level
 from tests.harness.copies import PollingCopy
 
 HEAD_BLOCK = 100
@@ -162,7 +163,8 @@ def test_cursors_that_the_release_of_format_2_issued(testbed):
     assert tables and not any(table["changed_blocks"] for table in tables)
 
     indexer.stop()
-    testbed.write_config(config.replace("V2Pair", "Pair"))
+    # Without a provider, no config that requires the recheck can become active.
+    testbed.write_config(set_fetched_level(config.replace("V2Pair", "Pair")))
     indexer.start()
     wait_until(lambda: "Pair" in {event["source"] for event in api.list_events(**query)}, "the new name")
     with pytest.raises(HttpError, match="HTTP 409"):

@@ -6,6 +6,7 @@ import pytest
 
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_refetched_rows import TOKENS, build_ping, format_source
+from tests.harness.configs import FETCHED_LEVEL
 from tests.harness.copies import PollingCopy
 
 FIRST_SOURCE = format_source("First", TOKENS[:1])
@@ -90,14 +91,14 @@ def test_recheck_gives_one_numbering_to_a_block_that_the_sample_has_missed(testb
     for node, block_number in itertools.product((old_node, new_node), (10, 60, 70)):
         add_shared_transaction(node, block_number, False, 5)  # The sample prefers their higher indexes.
     sources = FIRST_SOURCE + format_source("Second", TOKENS[1:2])
-    indexer = testbed.start_indexer(testbed.write_config(old_node.format_config("main") + FIRST_SOURCE))
+    config = old_node.format_config("main") + FETCHED_LEVEL + FIRST_SOURCE
+    indexer = testbed.start_indexer(testbed.write_config(config))
     indexer.wait_for_head()
-    apply_config(testbed, indexer, new_node.format_config("main") + sources, "--wait")
+    apply_config(testbed, indexer, new_node.format_config("main") + FETCHED_LEVEL + sources, "--wait")
     expected = [list_node_positions(node, TOKENS[:2]) for node in (old_node, new_node)]
     assert list_positions(indexer.api.list_events(timeout=20)) not in expected
 
-    options = 'required_assurance = "rechecked"\n'
-    apply_config(testbed, indexer, new_node.format_config("main") + options + sources, "--wait")
+    apply_config(testbed, indexer, new_node.format_config("main") + sources, "--wait")
 
     assert list_positions(indexer.api.list_events(timeout=20)) in expected
 

@@ -17,6 +17,7 @@ from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_prune import ORACLE, TOKEN, format_source, measure_objects, run_prune
 from tests.end_to_end.test_storage_faults import HEAD_BLOCK, intercept_log_requests, start_chain, wait_for_log
+from tests.harness.configs import FETCHED_LEVEL
 from tests.harness.scripted_chain import build_log
 
 
@@ -62,7 +63,7 @@ def test_repair_of_a_removed_chain_fails_and_goes_on_when_the_chain_returns(test
 
 def test_repair_ends_although_no_leader_lasts_for_a_whole_fetch(testbed):
     chain = start_chain(testbed, TOKEN)
-    config = chain.format_config("main") + format_source("Token", TOKEN, "main")
+    config = chain.format_config("main") + FETCHED_LEVEL + format_source("Token", TOKEN, "main")
     indexer = testbed.start_indexer(testbed.write_config(config))
     indexer.wait_for_watermark(HEAD_BLOCK)
     chain.add_log(1_005, build_log(TOKEN, "Note(bytes)", types=["bytes"], values=[b"omitted"]))

@@ -3,6 +3,7 @@
 from chainfill.testbed.http import open_response
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_secrets import MARKER, assert_no_secret_is_served
+from tests.harness.configs import set_fetched_level
 from tests.harness.ground_truth import assert_matches_ground_truth
 
 KEY = "s3cretPortalKey"
@@ -21,7 +22,7 @@ def test_applied_portal_backfills_nested_factories_across_a_failover(testbed, mo
         "portal.portal_bytes_per_second": 1e6,
     }
     simulator = testbed.start_simulator("small,nested,portal", settings)
-    lines = simulator.config_path.read_text().splitlines()
+    lines = set_fetched_level(simulator.config_path.read_text()).splitlines()
     [portal_line] = [line for line in lines if line.startswith("portal_url")]
     indexer = testbed.start_indexer(
         testbed.write_config("\n".join(line for line in lines if line != portal_line))

@@ -8,6 +8,7 @@ import pytest
 from chainfill.testbed.http import HttpError, open_response, request_json
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_repair import run_repair
+from tests.harness.configs import FETCHED_LEVEL
 from tests.harness.copies import PollingCopy, TableCopy
 from tests.harness.scripted_chain import build_address, build_log
 
@@ -197,11 +198,11 @@ def test_pages_of_children_continue_within_a_log_after_sources_move(chain, apply
 
 
 def test_replaced_address_fetches_only_its_own_logs(chain, apply_sources):
-    api = apply_sources(format_source("Token", TOKENS[:2])).api
+    api = apply_sources(format_source("Token", TOKENS[:2]), FETCHED_LEVEL).api
     copy = PollingCopy(api, address=TOKENS[0])
     chain.add_log(51, build_ping(TOKENS[0]))  # Only a second fetch would find it.
 
-    apply_sources(format_source("Token", [TOKENS[0], TOKENS[2]]))
+    apply_sources(format_source("Token", [TOKENS[0], TOKENS[2]]), FETCHED_LEVEL)
 
     copy.assert_exact()
     assert copy.rollbacks == []

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.harness.balanced_chain import copy_chain, route_fork_reads
+from tests.harness.configs import FETCHED_LEVEL
 from tests.harness.irregular_chain import IrregularChain, list_event_keys, start_irregular_indexer
 from tests.harness.scripted_chain import compute_hash
 
@@ -37,6 +38,7 @@ def save_fork(testbed, chain, stopped):
 
     balancer = route_fork_reads(chain, stopped, lambda: False)
     stopped._eth_getlogs = get_logs_of_both
+    chain.chain_options = FETCHED_LEVEL
     indexer = start_irregular_indexer(testbed, {"main": chain})
     indexer.wait_for_watermark(FINALIZED_BLOCK, timeout=60)
     assert set(stopped.list_event_keys()) <= set(list_event_keys(indexer, "main", FINALIZED_BLOCK))
@@ -45,9 +47,8 @@ def save_fork(testbed, chain, stopped):
 
 
 def assert_recheck_repairs_fork(testbed, indexer, chain):
-    """The default recheck makes the same comparison as a required one, but starts 45 s later."""
     path = testbed.directory / "chainfill.toml"
-    path.write_text(path.read_text().replace("[sources", 'required_assurance = "rechecked"\n[sources'))
+    path.write_text(path.read_text().replace(FETCHED_LEVEL, ""))
     indexer.start()
     indexer.wait_for_status(lambda status: (status["rechecked_block"] or 0) >= FINALIZED_BLOCK, "recheck", 30)
     expected = [key for key in chain.list_event_keys() if key[0] <= FINALIZED_BLOCK]

@@ -14,6 +14,7 @@ from tests.end_to_end.test_discovery_repair import (
     is_witness_query,
     start_chain,
 )
+from tests.harness.configs import FETCHED_LEVEL
 from tests.harness.scripted_chain import build_log
 
 PROBE_BLOCK_COUNT = 3
@@ -28,7 +29,7 @@ def test_added_sources_never_repeat_the_query_of_a_saved_one(testbed, is_child_l
     chain = start_chain(testbed)
     if not is_child_late:
         add_creation(chain)
-    config = chain.format_config("main") + ROOT_SOURCES
+    config = chain.format_config("main") + FETCHED_LEVEL + ROOT_SOURCES
     indexer = testbed.start_indexer(testbed.write_config(config[: config.index("[sources.Factory]")]))
     indexer.wait_for_watermark(HEAD_BLOCK)
     get_logs, saved_source_ranges, added_source_filters = chain._eth_getlogs, [], []

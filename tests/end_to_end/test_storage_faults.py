@@ -12,6 +12,7 @@ from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_prune import ORACLE, TOKEN, format_source, run_prune
+from tests.harness.configs import disable_block_check
 from tests.harness.scripted_chain import RpcError, build_address, build_log
 
 HEAD_BLOCK = 3_000
@@ -86,7 +87,7 @@ def report_damage(indexer, **parameters):
 def test_deep_reorg_waits_for_the_segment_that_it_cuts(testbed):
     chain = start_chain(testbed, TOKEN)
     config = chain.format_config("main") + format_source("Token", TOKEN, "main")
-    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer = testbed.start_indexer(testbed.write_config(disable_block_check(config)))
     indexer.wait_for_watermark(HEAD_BLOCK)
     expected = indexer.api.list_events(to_block=2_000, timeout=10)
 

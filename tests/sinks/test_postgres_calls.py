@@ -23,7 +23,7 @@ class Ledger:
 
     def __init__(self, chain):
         self.chain, self.payments, self.call_count, self.pruned_blocks = chain, [], 0, ()
-        chain._eth_call = self._execute_call
+        chain._eth_call, chain._eth_getcode = self._execute_call, lambda address, block: "0x60"
 
     def format_config(self, timings=TIMINGS, events=("Paid(address indexed owner)",), output="balance"):
         tables = (
@@ -49,9 +49,10 @@ class Ledger:
         return sorted(rows.values())
 
     def _execute_call(self, call, block):
-        owner, block = f"0x{call['data'][-40:]}", block["blockHash"]
+        owner, block = f"0x{call['data'][-40:]}", block if isinstance(block, str) else block["blockHash"]
         if (number := self.chain._resolve_block(block)) is None:
             raise RpcError("header for hash not found")
+        block = self.chain.get_block_hash(number)
         if number in self.pruned_blocks:
             raise RpcError("missing trie node")
         self.call_count += 1

@@ -12,6 +12,7 @@ import pytest
 
 from chainfill.testbed.processes import CHAINFILL_COMMAND, is_running
 from chainfill.testbed.waiting import wait_until
+from tests.harness.configs import disable_block_check, edit_config
 from tests.harness.ground_truth import assert_matches_ground_truth
 
 pytestmark = pytest.mark.xdist_group("supervisor")
@@ -134,7 +135,7 @@ def test_data_directory_of_another_command_is_refused(testbed, simulator):
 @pytest.mark.parametrize("mode", ["run", "cluster"])
 def test_restored_metadata_needs_no_second_backfill(testbed, mode):
     simulator = testbed.start_simulator("small", scale=0.1)
-    indexer = testbed.start_indexer(simulator.config_path, mode)
+    indexer = testbed.start_indexer(edit_config(simulator.config_path, disable_block_check), mode)
     last_block = indexer.wait_for_head()["finalized_block"]
     arguments = (testbed.directory / "metadata.backup", "--data-dir", indexer.data_directory)
     assert run_command("backup", *arguments).returncode == 0

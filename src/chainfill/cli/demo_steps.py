@@ -39,6 +39,8 @@ console = Console(highlight=False, markup=False, soft_wrap=True)
 def run_steps(
     exit_when_done: bool, port: int | None, workers: int | None, seed: int | None, scale: float
 ) -> None:
+    runner = asyncio.Runner()
+    runner.get_loop()  # Now, since a loop whose construction is interrupted prints a traceback.
     # The simulator and the cluster are in sessions of their own, and are stopped by the `with` below.
     for signal_number in STOP_SIGNALS:
         signal.signal(signal_number, _interrupt_steps)
@@ -67,7 +69,8 @@ def run_steps(
         indexer = stack.enter_context(
             Indexer(simulator.config_path, directory, "cluster", workers, port=port)
         )
-        _show_backfill(indexer, chain)
+        with runner:
+            _show_backfill(runner, indexer, chain)
 
         _print_heading("3. Comparison with the ground truth")
         head_block = indexer.wait_for_paused_head(chain)["watermark"]
@@ -120,7 +123,7 @@ def _print_heading(text: str) -> None:
     console.print(f"\n{text}", style="bold")
 
 
-def _show_backfill(indexer: Indexer, chain: SimulatorClient) -> None:
+def _show_backfill(runner: asyncio.Runner, indexer: Indexer, chain: SimulatorClient) -> None:
     timeline = ChainTimeline(indexer.get_clients(), chain)
     start_time = time.time()
     indexer.start()
@@ -138,7 +141,7 @@ def _show_backfill(indexer: Indexer, chain: SimulatorClient) -> None:
         finally:
             progress.cancel()  # Also keeps asyncio from logging a `KeyboardInterrupt` that ended the task.
 
-    asyncio.run(follow_progress())
+    runner.run(follow_progress())
     seconds = time.time() - start_time
     console.print(
         f"At the head after {seconds:.1f} s: {timeline.event_count:,} events, "
