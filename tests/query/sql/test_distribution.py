@@ -257,6 +257,11 @@ def test_predicate_on_a_group_key_reaches_the_index(run_both_plans):
     [
         "SELECT t::VARCHAR, count(*) FROM (SELECT tick FROM Pool_Swap) AS t GROUP BY 1",
         "SELECT *, count(*) FROM (SELECT tick FROM Pool_Swap) GROUP BY ALL",
+        "SELECT max(a.n) AS n, a.n // 2 FROM (SELECT {'n': tick} AS a FROM Pool_Swap) GROUP BY ALL",
+        "SELECT count(*) AS n, sender FROM (SELECT sender, {'n': tick} AS a FROM Pool_Swap) GROUP BY ALL"
+        " HAVING a.n > 0",
+        "SELECT count(*) AS x, list_transform([tick], lambda x: x + 1)[1] FROM Pool_Swap GROUP BY ALL",
+        "SELECT max({'n': tick}) AS t, t.sender FROM Pool_Swap AS t GROUP BY ALL",
         "SELECT max(COLUMNS('tick|amount')) FROM Pool_Swap",
         "SELECT concat(*COLUMNS(*)), count(*) FROM (SELECT tick FROM Pool_Swap) GROUP BY tick",
         'SELECT "count_star()" FROM (SELECT count(*) FROM Pool_Swap)',

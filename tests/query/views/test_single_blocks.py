@@ -32,6 +32,7 @@ NESTED = "(SELECT tick, {'tick': tick // 2} AS a, {'tick': tick % 2} AS b, [tick
 VIEWS = [
     "SELECT count(*) AS swaps, swaps.address AS pool FROM Pool_Swap AS swaps GROUP BY ALL",
     f"SELECT max(a.tick) AS a, count(*) AS b, b.tick + 1 AS k FROM {NESTED} GROUP BY ALL",
+    "SELECT max(a.n) AS n, a.n // 2 AS k FROM (SELECT {'n': tick} AS a FROM Pool_Swap) GROUP BY ALL",
     f"SELECT count(*) AS x, list_transform(ticks, lambda x: x + 1)[1] AS k FROM {NESTED} GROUP BY ALL",
     f"SELECT a.tick AS x, b.tick AS y, count(*) AS n FROM {NESTED} GROUP BY a.tick, b.tick",
     "SELECT 2 AS two, tick * two AS k, k + 1 AS j, count(*) AS n, n * two AS m FROM Pool_Swap GROUP BY ALL",
@@ -48,7 +49,7 @@ VIEWS = [
     " GROUP BY ALL HAVING t > 1 AND 99 // s > 0 AND pool <> ''",
     "SELECT tick, 10::BIGNUM // tick AS x FROM Pool_Swap GROUP BY tick HAVING min(abs(tick)) > 0",
     "SELECT address, count(*) AS x FROM Pool_Swap GROUP BY ALL"
-    " HAVING len(list_filter([1, 2], lambda x: x < 2)) < x",
+    " HAVING len(list_filter([1, 2], lambda x: x < 2 AND len([y FOR y IN [x]]) = 1)) < x",
     "SELECT count_if(tick > 0 AND tick < 3) AS n, bool_or(tick BETWEEN 2 AND 3) AS b FROM Pool_Swap",
     f"SELECT to_json(swap) AS payload FROM {TICKS} AS swap",
     f"WITH s AS {TICKS}, t AS (SELECT s FROM s WHERE length(s::VARCHAR) < 40) SELECT t.s FROM t",
@@ -83,6 +84,9 @@ async def check_single_blocks(path, sql, swaps):
                 await node.read_rows(await node.get_view(), block)
         else:
             await node.check_view(block)
+    if block not in failed_blocks:  # A layer of one event cannot show two groups that were merged.
+        node.path, node.processes = path / "new cache", [None]
+        await node.check_view(block)
     return chain, node, failed_blocks
 
 

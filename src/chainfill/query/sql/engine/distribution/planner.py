@@ -90,7 +90,9 @@ def open_fragment(parser: Parser, api: ApiClient, scans: ScanPlanner, split: Spl
     except duckdb.Error:
         return None
     if split.merge is not None:
-        reader.narrow_query = parser.format_select(split.remove_unused_aggregates() | clauses)
+        reader.narrow_query = parser.format_select(
+            split.remove_unused_aggregates(scans.source.alias) | clauses
+        )
     types = dict(zip(split.outputs.values(), map(str, reader.types), strict=True))
     sums = [item for item in split.fragment["select_list"] if item.get("function_name") == "sum"]
     # The division repeats the argument, which costs more than it saves if that has a product.

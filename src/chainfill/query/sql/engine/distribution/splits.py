@@ -10,7 +10,7 @@ resolve aliases, ordinals and GROUP BY ALL as the original does, and DuckDB prun
 | Another with WHERE | Those that satisfy it |
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from chainfill.query.sql.engine.distribution.aggregates import (
@@ -29,6 +29,7 @@ from chainfill.query.sql.engine.syntax import (
     create_column,
     find_nodes,
     list_arguments,
+    list_free_columns,
     replace_node,
     walk_nodes,
 )
@@ -51,13 +52,17 @@ class Split:
     merge: Node | None = None
     """Like `fragment`, but its source has the results of several runs of `fragment`."""
 
-    def remove_unused_aggregates(self) -> Node:
-        """Return `fragment` with a mere count in place of each aggregate of the original SELECT."""
+    def remove_unused_aggregates(self, alias: str) -> Node:
+        """Return `fragment` with a mere count in place of each aggregate of the original SELECT.
+
+        `alias` is that of the source.
+        """
         fragment, column_names = copy_tree(self.fragment), set(map(str.lower, self.outputs))
         removed_names: set[str] = set()
         for item in fragment["select_list"] if self.merge else ():
             if item["alias"] not in self.outputs.values() and (
-                not is_row_expression(item, column_names) or removed_names & _list_column_names(item)
+                not is_row_expression(item, column_names)
+                or removed_names & _list_column_names(item, alias, column_names)
             ):
                 removed_names |= {item["alias"].lower()} - column_names
                 replace_node(item, fragment["having"]["left"])
@@ -117,11 +122,9 @@ class Splitter:
         if select["aggregate_handling"] == "FORCE_AGGREGATES":
             # DuckDB adds the columns in HAVING to GROUP BY ALL, and does not group mere constants.
             aliases = {item["alias"].lower() for item in select["select_list"]}
-            key_names = _list_column_names(clauses["having"]) - (aliases - self._columns.keys())
+            key_names = self._list_names(clauses["having"]) - (aliases - self._columns.keys())
             key_names -= set(map(get_partial_name, range(len(partials))))
-            if key_names or not (
-                partials or self._columns.keys() & _list_column_names(select["select_list"])
-            ):
+            if key_names or not (partials or self._columns.keys() & self._list_names(select["select_list"])):
                 return None
         fragment: Node = select | {"modifiers": [], "qualify": None}
         if not (partials or distinct_keys or has_grouping(select)):
@@ -224,12 +227,15 @@ class Splitter:
             items = [items[ordinal - 1] if ordinal else key for ordinal, key in ordinals]
         return list(map(self._find_column, items))
 
+    def _list_names(self, tree: object) -> set[str]:
+        return _list_column_names(tree, self._alias, self._columns)
+
     def _list_source_columns(self) -> list[Node]:
         return [create_column(self._alias, name) for name in self._columns.values()]
 
     def _reads_whole_rows(self, tree: object) -> bool:
         """Such an expression would see the partial aggregates as further columns."""
-        names = _list_column_names(tree)
+        names = self._list_names(tree)
         orders = [
             order["expression"]
             for modifier in find_nodes(tree, "ORDER_MODIFIER")
@@ -275,8 +281,13 @@ def _add_outputs(select: Node, names: Sequence[str], expressions: Sequence[Node]
     return aliases
 
 
-def _list_column_names(tree: object) -> set[str]:
-    return {column["column_names"][-1].lower() for column in find_nodes(tree, "COLUMN_REF")}
+def _list_column_names(tree: object, alias: str, source_names: Collection[str]) -> set[str]:
+    """Return the columns and aliases that `tree` reads, without the source's `alias` and without fields."""
+    names = set()
+    for column in list_free_columns(tree):
+        first, second, *_ = *map(str.lower, column["column_names"]), ""
+        names.add(second if first == alias.lower() and second in source_names else first)
+    return names
 
 
 def _get_output_name(item: Node) -> str:
