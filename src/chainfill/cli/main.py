@@ -25,6 +25,7 @@ from chainfill.cli import (
     verify,
 )
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.printable import escape_unprintable
 from chainfill.simulator.command import simulate
 
 # Typer's own tracebacks can print local variables, which hold RPC URLs with API keys.
@@ -77,4 +78,5 @@ def main() -> None:
     try:
         app(prog_name="chainfill")
     except ChainfillError as error:
-        sys.exit(f"Error: {error}")
+        # DuckDB's message may quote a string of an event.
+        sys.exit(escape_unprintable(f"Error: {error}", kept="\n"))

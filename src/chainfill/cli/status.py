@@ -8,6 +8,7 @@ import typer
 
 from chainfill.api_requests import ApiRequestError, request_json
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
+from chainfill.runtime.printable import escape_unprintable
 
 REQUEST_TIMEOUT_SECONDS = 10
 
@@ -67,25 +68,30 @@ def show_status(
     }
     optional_fields = {"tx fields": "transaction_frontier", "calls": "call_frontier"}
     for status in statuses:
-        print(f"{status['chain']}: {format_state(status)}")
+        _print_line(f"{status['chain']}: {format_state(status)}")
         if status.get("derived_stall_reason"):
-            print(f"  stalled: {status['derived_stall_reason']}")
+            _print_line(f"  stalled: {status['derived_stall_reason']}")
         if status["last_error"]:
-            print(f"  last error: {status['last_error']}")
+            _print_line(f"  last error: {status['last_error']}")
         warnings = [
             status.get(f"{name}_warning") for name in ("finality", "assurance", "verification", "portal")
         ]
         for warning in filter(None, [*warnings, *status.get("source_warnings", ())]):
-            print(f"  warning: {warning}")
+            _print_line(f"  warning: {warning}")
         for label, field in fields.items():
-            print(f"  {label:<10}{format_count(status.get(field)):>16}")
+            _print_line(f"  {label:<10}{format_count(status.get(field)):>16}")
         for label, field in optional_fields.items():
             if status.get(field) is not None:
-                print(f"  {label:<10}{format_count(status[field]):>16}")
+                _print_line(f"  {label:<10}{format_count(status[field]):>16}")
         for view in status.get("views", ()):
             progress = (
                 "not built" if view["built_block"] is None else f"through block {view['built_block']:,}"
             )
-            print(f"  view {view['name']}: {'; '.join(filter(None, [progress, view['error']]))}")
+            _print_line(f"  view {view['name']}: {'; '.join(filter(None, [progress, view['error']]))}")
     if statuses and statuses[0].get("config_warning"):
-        print(f"warning: {statuses[0]['config_warning']}")
+        _print_line(f"warning: {statuses[0]['config_warning']}")
+
+
+def _print_line(text: str) -> None:
+    """A reason or an error may quote a provider or an event."""
+    print(escape_unprintable(text))

@@ -77,10 +77,13 @@ async def _open_subscription(
 ) -> AsyncIterator[tuple[aiohttp.ClientWebSocketResponse, Any]]:
     # Closing the session aborts the socket, which does not wait for a dead peer's close frame.
     async with aiohttp.ClientSession(
-        headers={"User-Agent": "chainfill", **headers}, middlewares=[_refuse_redirect]
+        headers={"User-Agent": "chainfill"}, middlewares=[_refuse_redirect]
     ) as session:
         async with asyncio.timeout(CONNECT_TIMEOUT):
-            socket = await session.ws_connect(url, proxy=get_proxy_url(url), heartbeat=PING_INTERVAL)
+            # The headers of a session would also go to the proxy, outside of TLS.
+            socket = await session.ws_connect(
+                url, headers=headers, proxy=get_proxy_url(url), heartbeat=PING_INTERVAL
+            )
             if (served_id := parse_quantity(await _call_method(socket, "eth_chainId"))) != chain_id:
                 raise InvalidResponseError(f"it serves chain id {served_id}, but chain_id is {chain_id}")
             subscription = await _call_method(socket, "eth_subscribe", "newHeads")

@@ -31,9 +31,12 @@ from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.limit_probe import NO_RESPONSE, FailedRequest, measure_shape
 from chainfill.rpc.parser.responses import Reply
 from chainfill.rpc.transport.http import Response, RpcTransport, TransportError
+from chainfill.runtime.printable import shorten_text
+from chainfill.runtime.redaction import mask_secrets
 
 __all__ = ["Call", "CallResult", "RequestContext", "wait_before_retry"]
 
+MAX_REDACTED_LENGTH = 10_000
 MAX_BACKOFF = 2.0
 MAX_OWN_RETRY_AFTER = 1.0
 """The pool enforces longer delays, per endpoint, so that the retry can go to another one."""
@@ -294,8 +297,7 @@ def redact_endpoints(endpoints: Sequence[Endpoint], text: str) -> str:
 
 def redact_secrets(text: str, endpoint: Endpoint) -> str:
     """Remove what may be an API key from a provider's message, and make it safe to print."""
-    for secret in list_secrets(endpoint):
-        text = text.replace(secret, "***")
+    text = mask_secrets(shorten_text(text, MAX_REDACTED_LENGTH), frozenset(list_secrets(endpoint)))
     return "".join(character if character.isprintable() else " " for character in text)
 
 

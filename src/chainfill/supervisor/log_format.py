@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from chainfill.runtime.printable import escape_unprintable
 from chainfill.runtime.redaction import redact_text, register_secrets
 
 
@@ -26,10 +27,11 @@ class _StderrHandler(logging.Handler):
             self.handleError(record)
 
     def _format_line(self, record: logging.LogRecord) -> str:
-        message = redact_text(self.format(record))
+        message = escape_unprintable(redact_text(self.format(record)), kept="\n")
         time = datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds")
         time = time.replace("+00:00", "Z")
         if not self._is_json:
+            message = message.replace("\n", "\n  ")  # Only a record starts in the first column.
             return f"{time} {record.levelname:<7} {self._process_name}: {message}"
         fields = {
             "time": time,

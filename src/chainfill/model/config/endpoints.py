@@ -1,9 +1,11 @@
 """Validates RPC URLs and their headers, and tells their secrets from what is safe to log."""
 
+import base64
 import os
 import re
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from urllib.parse import parse_qsl, unquote, urlsplit
 
 from msgspec import UNSET, UnsetType
@@ -13,6 +15,7 @@ from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.method_weights import build_weight_setting
 from chainfill.model.config.model import Config, Endpoint
 from chainfill.model.config.schema import EndpointTable, PortalTable, convert_table
+from chainfill.runtime.redaction import MASK
 
 MIN_SECRET_LENGTH = 6
 
@@ -26,6 +29,8 @@ _TRANSPORT_HEADERS = {
     "transfer-encoding",
     "upgrade",
 }
+_KEY_LIKE = re.compile(r"(?=.*[0-9]).{16}")
+"""Another part of a path may be a word that the log needs, such as the name of a chain."""
 _VARIABLE = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
 
 
@@ -78,10 +83,12 @@ def build_portal(entry: object, key: str) -> Endpoint:
 
 
 def build_log_redactions(config: Config) -> dict[str, str]:
-    """Map each URL and header value to its replacement in the log."""
+    """Map each URL, header value, login and key to its replacement in the log."""
     endpoints = [endpoint for chain in config.chains.values() for endpoint in chain.endpoints]
     endpoints += [chain.portal for chain in config.chains.values() if chain.portal]
-    redactions = {secret: "***" for endpoint in endpoints for secret in list_header_secrets(endpoint)}
+    secrets = [secret for endpoint in endpoints for secret in list_header_secrets(endpoint)]
+    secrets += (part for endpoint in endpoints for part in list_secrets(endpoint) if _KEY_LIKE.match(part))
+    redactions = dict.fromkeys(secrets, MASK)
     return redactions | {url: endpoint.label for endpoint in endpoints for url in endpoint.list_urls()}
 
 
@@ -95,8 +102,24 @@ def list_secrets(endpoint: Endpoint) -> list[str]:
 
 
 def list_header_secrets(endpoint: Endpoint) -> list[str]:
-    """A provider may quote a value without its scheme, such as `Bearer`, or one cookie of several."""
+    """A provider may quote a value without its scheme, such as `Bearer`, or one cookie of several.
+
+    The login of a URL is sent as a header too, and a provider may quote any login encoded or decoded.
+    """
     values = [value for _, value in endpoint.headers or ()]
+    logins = [
+        f"{unquote(url.username)}:{unquote(url.password or '')}"
+        for url in map(urlsplit, endpoint.list_urls())
+        if url.username is not None
+    ]
+    for value in values:
+        if value.lower().startswith("basic "):
+            with suppress(ValueError):
+                logins.append(base64.b64decode(value.split()[1]).decode())
+    for login in logins:
+        # HTTP clients differ in the character set of a login.
+        contents = login.encode(), login.encode("latin-1", "ignore")
+        values += [login.partition(":")[2], *(base64.b64encode(content).decode() for content in contents)]
     words = [word for value in values for word in re.split(r'[ ,;="]', value)[1:]]
     return [part for part in values + words if len(part) >= MIN_SECRET_LENGTH]
 

@@ -114,11 +114,7 @@ class PortalClient:
 
     async def __aenter__(self) -> Self:
         self._session = aiohttp.ClientSession(
-            headers={
-                "User-Agent": "chainfill",
-                "Accept-Encoding": "gzip",
-                **dict(self._portal.headers or ()),
-            },
+            headers={"User-Agent": "chainfill", "Accept-Encoding": "gzip"},
             proxy=get_proxy_url(self._portal.url),
             timeout=aiohttp.ClientTimeout(connect=IDLE_TIMEOUT_SECONDS, sock_read=IDLE_TIMEOUT_SECONDS),
             auto_decompress=False,
@@ -189,13 +185,17 @@ class PortalClient:
     @contextlib.asynccontextmanager
     async def _send_request(self, resource: str, body: bytes | None) -> AsyncIterator[aiohttp.ClientResponse]:
         url = URL(self._portal.url)
+        # The headers of a session would also go to the proxy, outside of TLS.
+        headers = dict(self._portal.headers or ())
+        if body is not None and "content-type" not in map(str.lower, headers):
+            headers["Content-Type"] = "application/json"
         self._counts.request_count += 1
         try:
             async with self._session.request(
                 "GET" if body is None else "POST",
                 url.with_path(f"{url.raw_path.rstrip('/')}/{resource}", encoded=True, keep_query=True),
                 data=body,
-                headers={} if body is None else {"Content-Type": "application/json"},
+                headers=headers,
                 allow_redirects=False,
             ) as response:
                 if response.status != HTTPStatus.OK:
