@@ -3,6 +3,7 @@
 import asyncio
 import csv
 import json
+import os
 import socket
 from datetime import date
 from threading import Thread
@@ -55,6 +56,19 @@ async def test_every_format_holds_the_exact_events(server, leader, tmp_path, mon
 
     await run_command(server.url, "export", tmp_path / "none.parquet", "--event", "Swap", "--to-block", 1)
     assert pyarrow.parquet.read_table(tmp_path / "none.parquet")["amount"].to_pylist() == []
+
+
+@pytest.mark.parametrize("options", [[], ["--overwrite"]])
+async def test_file_is_on_the_disk_before_it_gets_its_name(server, tmp_path, monkeypatch, options):
+    def record_sync(descriptor):
+        status = os.fstat(descriptor)
+        synced.append((status.st_ino, status.st_size, path.exists()))
+
+    path, synced = tmp_path / "events.ndjson", []
+    monkeypatch.setattr(os, "fsync", record_sync)
+    await run_command(server.url, "export", path, *options)
+    assert (path.stat().st_ino, path.stat().st_size, False) in synced
+    assert any(inode == tmp_path.stat().st_ino and has_name for inode, _, has_name in synced)
 
 
 async def test_refused_export_leaves_the_existing_file(server, tmp_path):

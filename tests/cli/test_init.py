@@ -136,6 +136,17 @@ def test_contracts_are_added_to_an_existing_config(run_init, tmp_path, deploymen
     assert path.read_text() == text
 
 
+@pytest.mark.parametrize("key", ["chain_id = ", "start_block = "], ids=["chain", "source"])
+def test_inherited_end_block_is_refused_or_named(run_init, tmp_path, key):
+    run_init(abi="Pool.json")
+    path, separator = tmp_path / "chainfill.toml", "\n" if key == "chain_id = " else ", "
+    path.write_text(text := path.read_text().replace(key, f"end_block = 199{separator}{key}"))
+    with pytest.raises(ChainfillError, match="end_block 199, below --start-block 500"):
+        run_init("--address", OTHER_ADDRESS, "--start-block", "500", abi="Pool.json")
+    assert path.read_text() == text
+    assert "has end_block 199" in run_init("--address", OTHER_ADDRESS, abi="Pool.json")
+
+
 def test_path_that_a_terminal_quoted_is_accepted(run_init):
     assert "2 events of Pool_Factory" in run_init(abi="'Pool Factory.json' ")
 

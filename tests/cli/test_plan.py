@@ -13,6 +13,7 @@ from chainfill.testbed.simulator import Simulator
 pytestmark = pytest.mark.slow
 
 CHAIN = {"chain.block_count": 400_000, "chain.event_count": 150_000, "chain.block_time": 0}
+FETCHED = 'required_assurance = "fetched"\nchain_id'
 
 
 @pytest.fixture(scope="module")
@@ -54,7 +55,7 @@ def run_plan(simulator, tmp_path, rate=None, has_portal=False, **replacements):
 )
 def test_estimates_cover_the_truth(simulator, tmp_path, provider):
     simulator.chain.post("provider", **provider)
-    forecast = run_plan(simulator, tmp_path, rate=10)
+    forecast = run_plan(simulator, tmp_path, rate=10, chain_id=FETCHED)
     assert forecast.sample_call_count == simulator.chain.get("counters")["calls"]
     event_count, floor = (
         simulator.chain.get(name, to_block=forecast.last_block) for name in ("truth", "floor")
@@ -77,7 +78,7 @@ def test_short_history_is_counted_exactly(simulator, tmp_path):
 
 def test_portal_replaces_most_calls(simulator, tmp_path):
     simulator.chain.post("provider", max_block_range=10)
-    forecast = run_plan(simulator, tmp_path, rate=10, has_portal=True)
+    forecast = run_plan(simulator, tmp_path, rate=10, has_portal=True, chain_id=FETCHED)
     assert (forecast.portal.first_block, forecast.portal.last_block) == (0, forecast.last_block)
     assert forecast.portal.calls.low < 1_000 < 40_000 < forecast.backfill_calls["eth_getLogs"].expected
     assert 50 < forecast.portal.download_bytes.expected / forecast.event_count.expected < 300
@@ -89,11 +90,27 @@ def test_portal_replaces_most_calls(simulator, tmp_path):
     assert "The portal would not be used: HTTP 404" in format_forecast(forecast)
 
 
+def test_default_backfill_includes_the_recheck_also_with_a_portal(simulator, tmp_path):
+    simulator.chain.post("provider", max_block_range=10)
+    forecast = run_plan(simulator, tmp_path, rate=10, has_portal=True)
+    floor = simulator.chain.get("floor", to_block=forecast.last_block)["calls"]
+    assert not forecast.recheck_calls
+    assert 1.5 * floor < forecast.backfill_calls["eth_getLogs"].expected < 4 * floor
+    assert 0.6 * floor < forecast.portal.calls.expected < 2 * floor
+    assert "include the recheck" in format_forecast(forecast)
+
+
 def test_hidden_cap_lowers_no_estimate(simulator, tmp_path):
     simulator.chain.post("provider", hidden_result_cap=100)
     forecast = run_plan(simulator, tmp_path)
     assert forecast.max_results == 100
     assert forecast.event_count.expected > simulator.chain.get("truth")["event_count"] / 2
+
+
+def test_proofs_add_a_query_for_each_block_of_an_unknown_chain(simulator, tmp_path):
+    forecast = run_plan(simulator, tmp_path, chain_id='required_assurance = "proven"\nchain_id')
+    queries = forecast.backfill_calls["eth_getLogs"]
+    assert forecast.last_block < queries.low < queries.high < 1.5 * forecast.last_block
 
 
 def test_missing_timestamps_and_proofs_add_headers(simulator, tmp_path):

@@ -25,6 +25,7 @@ from chainfill.api_requests import (
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
 from chainfill.cli.sql import ParametersOption, ToBlockOption, create_query_body, print_finality_warnings
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.files import sync_path
 
 COPY_BYTES = 1 << 20
 MAX_REORG_RETRIES = 3
@@ -110,7 +111,7 @@ def _create_exists_error(output: Path) -> ChainfillError:
 
 @contextmanager
 def _create_atomically(output: Path, overwrite: bool) -> Iterator[BinaryIO]:
-    """The file gets its name only when it is complete."""
+    """The file gets its name only when it is complete and on the disk."""
     from tempfile import TemporaryDirectory
 
     if threading.current_thread() is threading.main_thread():
@@ -119,15 +120,21 @@ def _create_atomically(output: Path, overwrite: bool) -> Iterator[BinaryIO]:
         with TemporaryDirectory(prefix=".chainfill-export-", dir=output.parent) as directory:
             with (path := Path(directory) / "partial").open("w+b") as file:
                 yield file
-            if not overwrite:
-                with suppress(OSError):  # Some file systems have no hard links, so only the test below.
-                    output.hardlink_to(path)
-                    return
-                if output.exists():
-                    raise _create_exists_error(output)
-            path.replace(output)
+            sync_path(path)
+            _move_file(path, output, overwrite)
+        sync_path(output.parent)
     except OSError as error:
         raise ChainfillError(f"Cannot write {output}: {error.strerror or error}") from None
+
+
+def _move_file(path: Path, output: Path, overwrite: bool) -> None:
+    if not overwrite:
+        with suppress(OSError):  # Some file systems have no hard links, so only the test below.
+            output.hardlink_to(path)
+            return
+        if output.exists():
+            raise _create_exists_error(output)
+    path.replace(output)
 
 
 def _copy_body(response: HTTPResponse, file: BinaryIO, end_marker: str) -> None:

@@ -13,7 +13,8 @@ from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
     from chainfill.model.config import Endpoint
-    from chainfill.model.config.template import CreationCandidate
+    from chainfill.model.config.model import ChainDefinition
+    from chainfill.model.config.template import ConfigTemplate, CreationCandidate
 
 RPC_TIMEOUT_SECONDS = 15
 RPC_ATTEMPTS = 3
@@ -50,7 +51,7 @@ def write_config(
     from chainfill.model.config.endpoints import build_endpoints
     from chainfill.model.config.loader import check_name
     from chainfill.model.config.template import ConfigTemplate, find_creation_candidates
-    from chainfill.runtime.files import write_file
+    from chainfill.runtime.files import sync_path, write_file
 
     is_extension = output.exists()
     chains = load_config(output, reads_endpoints=False).chains if is_extension else {}
@@ -103,14 +104,18 @@ def write_config(
         lacks_finalized_tag=lacks_finalized_tag,
     )
     try:
+        new_directories = [directory for directory in output.absolute().parents if not directory.exists()]
         output.parent.mkdir(parents=True, exist_ok=True)
         text, mode = template.format_toml(), 0o600  # The URL usually holds an API key.
         if is_extension:
             text = add_contract(output.read_text("utf-8-sig"), template, output.parent)
             mode = output.stat().st_mode
-        parse_config(text, output.parent, reads_endpoints=False)
+        definition = parse_config(text, output.parent, reads_endpoints=False).chains[chain].definition
+        warnings = _check_end_blocks(definition, template)
         write_file(output.resolve(), text.encode())
         output.chmod(mode)
+        for path in (output, *(directory.parent for directory in new_directories)):
+            sync_path(path)
     except OSError as error:
         raise ChainfillError(f"Cannot write {output}: {error.strerror}") from None
 
@@ -120,6 +125,8 @@ def write_config(
         print(
             f"Wrote {output}: {len(events)} event{'s' * (len(events) != 1)} of {source} on chain {chain_id}."
         )
+    for warning in warnings:
+        print(f"Warning: {warning}")
     if lacks_finalized_tag and finality_depth is None:
         print(f"To have blocks finalized, uncomment finality_depth in {output}.")
     if not has_code:
@@ -134,6 +141,27 @@ def write_config(
     if "${" not in template.rpc_url and template.chain not in chain_ids:
         print("The file holds the RPC URL. Before you share it, replace the URL with ${NAME}, a variable.")
     print(f"Next: chainfill run {output}" + f", or while it runs: chainfill apply {output}" * is_extension)
+
+
+def _check_end_blocks(definition: "ChainDefinition", template: "ConfigTemplate") -> list[str]:
+    """Return a warning for each `end_block` that the contract inherits. Raises if one leaves it no block."""
+    from chainfill.model.config.model import MAX_BLOCK
+
+    names = [template.source, *[template.child_source] * (template.child_abi_path is not None)]
+    end_blocks = {f"chains.{definition.name}": definition.end_block} | {
+        f"sources.{source.name}": source.end_block for source in definition.sources if source.name in names
+    }
+    warnings = []
+    for key, end_block in end_blocks.items():
+        if end_block is not None and end_block < template.start_block:
+            remedy = ", or pass --name for a new source" * (key == f"sources.{template.source}")
+            raise ChainfillError(
+                f"{key} has end_block {end_block}, below --start-block {template.start_block}, so it would "
+                f"index no event of this contract. Change that end_block{remedy}."
+            )
+        if end_block not in (None, MAX_BLOCK):
+            warnings.append(f"{key} has end_block {end_block}, so it indexes no later event.")
+    return warnings
 
 
 def _choose_chain_name(name: str | None, chain_id: int, configured_ids: dict[str, int]) -> str:

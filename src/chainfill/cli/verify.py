@@ -6,6 +6,7 @@ import typer
 
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
 from chainfill.cli.path_options import ConfigArgument
+from chainfill.runtime.errors import ChainfillError
 
 
 def verify_events(
@@ -22,11 +23,14 @@ def verify_events(
     receipts: Annotated[
         bool, typer.Option("--receipts", help="Compare with block receipts, as is done without --rpc-url.")
     ] = False,
+    is_events_only: Annotated[
+        bool, typer.Option("--events-only", help="Leave out transaction fields and call results.")
+    ] = False,
     url: ApiUrlOption = None,
     api_key: ApiKeyOption = None,
     data_directory: LocalNodeOption = None,
 ) -> None:
-    """Compare stored events with a second endpoint or with receipts. Exits with 1 if they differ."""
+    """Compare stored data with a second endpoint or with receipts. Exits with 1 unless all of it is equal."""
     import asyncio
 
     from chainfill.cli import verify_steps as steps
@@ -39,9 +43,14 @@ def verify_events(
     ranges = [(first_block, last_block)]
     if sample is not None:
         ranges = draw_sample(first_block, last_block, sample, sample_blocks, seed)
-    report = asyncio.run(
-        steps.compare_ranges(configured, rpc_url, stored, ranges, receipts or rpc_url is None)
+    report, derived = asyncio.run(
+        steps.compare_ranges(configured, rpc_url, stored, ranges, receipts or rpc_url is None, is_events_only)
     )
-    steps.print_report(configured.definition.name, report)
-    if report.difference_count:
+    steps.print_report(configured.definition, report, derived, is_events_only)
+    if report.difference_count or derived.different_blocks:
         raise typer.Exit(1)
+    if derived.gaps:
+        raise ChainfillError(
+            "Not all rows could be compared. Pass an --rpc-url that serves them, a later --from-block, "
+            "or --events-only."
+        )

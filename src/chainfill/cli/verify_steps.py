@@ -15,8 +15,10 @@ from rich.console import Console
 from rich.progress import Progress
 
 from chainfill.api_requests import ExactReader, open_response, request_json
+from chainfill.cli.verify_derived import DerivedReport, DerivedVerifier, join_parts
 from chainfill.ingest.blocks.receipts_reader import get_profile
 from chainfill.ingest.verification import VerificationReport, Verifier, exclude_children
+from chainfill.metastore.derived import list_timeline_specs
 from chainfill.model.abi.renderer import restore_logs
 from chainfill.model.config.endpoints import build_endpoints
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Config
@@ -31,6 +33,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.preflight import check_endpoints
 from chainfill.runtime.errors import ChainfillError, get_first_error
+from chainfill.runtime.printable import escape_unprintable
 
 CHILDREN_PAGE_SIZE = 10_000
 POLL_INTERVAL_SECONDS = 0.5
@@ -97,14 +100,26 @@ class StoredChain:
         return child_sets
 
     def read_logs(self, first_block: int, last_block: int) -> LogBatch:
-        query = urlencode(
-            {"from_block": first_block, "to_block": last_block, "format": "arrow", "decode": "false"}
+        return LogBatch.concatenate(list(map(restore_logs, self.read_events(first_block, last_block))))
+
+    def read_events(self, first_block: int, last_block: int) -> list[pa.RecordBatch]:
+        return self._read_batches(
+            "events", from_block=first_block, to_block=last_block, format="arrow", decode="false"
         )
-        with open_response(*self._server, f"{self._path}/events?{query}") as response:
+
+    def read_call_rows(self, table_name: str, first_block: int, last_block: int) -> bytes:
+        """Return them as CSV."""
+        batches = self._read_batches(
+            f"calls/{quote(table_name)}", from_block=first_block, to_block=last_block
+        )
+        return b"".join(content for batch in batches for content in batch["rows"].to_pylist())
+
+    def _read_batches(self, route: str, **parameters: int | str) -> list[pa.RecordBatch]:
+        with open_response(*self._server, f"{self._path}/{route}?{urlencode(parameters)}") as response:
             batches = list(pa.ipc.open_stream(ExactReader(response)))
             version = response.headers["Chainfill-Config-Version"]  # A proxy may drop it.
         self._check_version(version or request_json(*self._server, self._path)["config_version"])
-        return LogBatch.concatenate([restore_logs(batch) for batch in batches if len(batch)])
+        return [batch for batch in batches if len(batch)]
 
 
 def load_chain(config_path: Path, chain_name: str | None) -> ChainConfig:
@@ -136,7 +151,8 @@ async def compare_ranges(
     stored: StoredChain,
     ranges: Sequence[BlockRange],
     uses_receipts: bool,
-) -> VerificationReport:
+    is_events_only: bool = False,
+) -> tuple[VerificationReport, DerivedReport]:
     chain = (
         configured
         if rpc_url is None
@@ -149,8 +165,12 @@ async def compare_ranges(
         chain.definition, {key: exclude_children(item, ranges) for key, item in children.items()}
     )
 
+    event_counts: dict[BlockRange, int] = {}
+
     async def read_stored_logs(first_block: int, last_block: int) -> LogBatch:
-        return await asyncio.to_thread(stored.read_logs, first_block, last_block)
+        logs = await asyncio.to_thread(stored.read_logs, first_block, last_block)
+        event_counts[first_block, last_block] = len(logs)
+        return logs
 
     console = Console(stderr=True)
     async with RpcTransport() as transport:
@@ -181,11 +201,41 @@ async def compare_ranges(
             finally:
                 task.cancel()
                 await asyncio.wait([task])
+            derived = DerivedVerifier(client, Matcher(chain.definition, children), stored)
+            if not is_events_only:
+                parts = list(join_parts(event_counts))
+                await derived.compare_parts(progress.track(parts, description="Transaction fields and calls"))
     verifier.compare_children(children, ranges)
-    return verifier.report
+    return verifier.report, derived.report
 
 
-def print_report(chain_name: str, report: VerificationReport) -> None:
+def _print_derived_report(definition: ChainDefinition, report: DerivedReport, is_events_only: bool) -> None:
+    for description in report.differences:
+        print(escape_unprintable(description))
+    if unlisted_count := report.difference_counts.total() - len(report.differences):
+        print(f"... and {unlisted_count:,} more")
+    for spec in list_timeline_specs(definition):
+        label = spec.label
+        if is_events_only or spec.is_volatile:
+            reason = (
+                "--events-only is set" if is_events_only else 'the rows of at = "latest" belong to no block'
+            )
+            print(f"{label}: not compared, since {reason}.")
+            continue
+        print(
+            f"{label}: {report.difference_counts[label]:,} differences in {report.row_counts[label]:,} rows."
+        )
+        if gaps := [gap for gap in report.gaps if gap.label == label]:
+            blocks = f"blocks {gaps[0].first_block} to {gaps[-1].last_block}"
+            print(
+                escape_unprintable(f"{label}: some rows of {blocks} could not be compared: {gaps[0].cause}")
+            )
+
+
+def print_report(
+    definition: ChainDefinition, report: VerificationReport, derived: DerivedReport, is_events_only: bool
+) -> None:
+    chain_name = definition.name
     for difference in report.differences:
         fields = f" ({', '.join(difference.fields)})" if difference.fields else ""
         print(
@@ -211,7 +261,8 @@ def print_report(chain_name: str, report: VerificationReport) -> None:
             f"The reference gives {report.renumbered_count:,} events another transaction_index or log_index. "
             "They need no repair."
         )
-    if report.difference_count:
+    _print_derived_report(definition, derived, is_events_only)
+    if blocks := report.different_blocks | derived.different_blocks:
         print("With rpc_urls set to an endpoint that has these events right, run:")
-        for first_block, last_block in report.list_repair_ranges():
+        for first_block, last_block in replace(report, different_blocks=blocks).list_repair_ranges():
             print(f"  chainfill repair {chain_name} --from-block {first_block} --to-block {last_block}")

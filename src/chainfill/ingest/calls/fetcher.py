@@ -43,9 +43,7 @@ class CallFetcher:
         calls = sites.list_requests(request.logs)
         outputs = await self._read_stored_outputs(request, sites, calls)
         outputs.update(
-            ((item.block_number, item.key), PRECOMPILE_ERROR)
-            for item in calls
-            if 0 < int.from_bytes(item.key[:ADDRESS_SIZE]) <= LAST_PRECOMPILE
+            ((item.block_number, item.key), PRECOMPILE_ERROR) for item in filter(is_precompile_call, calls)
         )
         missing = [item for item in calls if (item.block_number, item.key) not in outputs]
         answered_count, commit_time = 0, time.monotonic()
@@ -55,7 +53,7 @@ class CallFetcher:
             if request.commit_prefix is not None:
                 next_block = missing[answered_count].block_number
                 count = bisect_left(calls, next_block, key=attrgetter("block_number"))
-                await request.commit_prefix(next_block - 1, _build_rows(calls[:count], outputs))
+                await request.commit_prefix(next_block - 1, build_rows(calls[:count], outputs))
                 calls, commit_time = calls[count:], time.monotonic()
 
         try:
@@ -72,7 +70,7 @@ class CallFetcher:
         except RpcError:
             await commit_answered_blocks()
             raise
-        return _build_rows(calls, outputs)
+        return build_rows(calls, outputs)
 
     async def _find_sites(self, call: CallDefinition, request: FetchRequest) -> CallSites:
         logs = request.logs
@@ -109,7 +107,11 @@ def _compute_checksums(calls: Sequence[CallRequest]) -> NDArray[np.uint32]:
     return compute_input_checksums(hashes.reshape(-1, 32))
 
 
-def _build_rows(calls: Sequence[CallRequest], outputs: dict[tuple[int, bytes], CallOutput]) -> pa.Table:
+def is_precompile_call(call: CallRequest) -> bool:
+    return 0 < int.from_bytes(call.key[:ADDRESS_SIZE]) <= LAST_PRECOMPILE
+
+
+def build_rows(calls: Sequence[CallRequest], outputs: dict[tuple[int, bytes], CallOutput]) -> pa.Table:
     values = [outputs[item.block_number, item.key] for item in calls]
     columns = [
         [item.block_number for item in calls],

@@ -17,6 +17,7 @@ from chainfill.ingest.sources.portal.admission import explain_unused_portal
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
+from chainfill.verification.profiles import get_known_profile, is_known_chain
 
 LOGS, HEADERS, CHAIN_ID = "eth_getLogs", "eth_getBlockByNumber", "eth_chainId"
 BLOCK_RECEIPTS, SINGLE_RECEIPTS = "eth_getBlockReceipts", "eth_getTransactionReceipt"
@@ -45,6 +46,8 @@ RANGE_CAP_OVERHEAD = Estimate(1.0, 1.35, 2.2)
 SPARSE_RANGE_OVERHEAD = Estimate(1.05, 1.7, 3.0)
 RECHECK_OVERHEAD = Estimate(1.0, 1.1, 1.5)
 HEADERS_PER_QUERY = Estimate(0.01, 0.05, 0.25)
+WINDOWS_PER_BLOCK = Estimate(1 / 100, 1 / 25, 1 / 4)
+"""A backfill from receipts reads 4 to 100 blocks at a time."""
 FIXED_CALLS = {LOGS: Estimate(15, 120, 500), HEADERS: Estimate(15, 70, 500), CHAIN_ID: Estimate(2, 9, 30)}
 FIXED_RECEIPTS = Estimate(0, 8, 30)
 HEAD_VARIATION = Estimate(0.7, 1, 1.4)
@@ -163,6 +166,13 @@ class _History:
     def estimate_events(self) -> Estimate:
         return self._estimate_by_events(self.event_bounds[0], self.events, self.event_bounds[1])
 
+    def count_address_lists(self) -> float:
+        """Return the mean number of queries for one block, which is 1 if a query needs no addresses."""
+        if not (self._survey.caps.requires_address and len(self.widths)):
+            return 1
+        counts = np.maximum(1, np.ceil(self.address_counts / self._survey.caps.max_addresses))
+        return float(np.average(counts, weights=self.widths))
+
     def estimate_queries(self, has_overhead: bool) -> Estimate:
         """Without `has_overhead`, the fewest calls that the caps allow."""
         variants = [
@@ -237,6 +247,15 @@ def _estimate_block_reads(survey: Survey, block_count: float) -> Calls:
     return _add_calls({HEADERS: ONE * block_count}, _estimate_receipts(survey, matching))
 
 
+def _estimate_system_log_queries(definition: ChainDefinition, survey: Survey, history: _History) -> Estimate:
+    """No root covers them. Each window gets a range query, and on most chains each block one by hash."""
+    block_count, chain_id = len(survey.blocks), definition.chain_id
+    queries = select_maximum(WINDOWS_PER_BLOCK * block_count, history.estimate_queries(has_overhead=True))
+    if is_known_chain(chain_id) and not get_known_profile(chain_id).has_logs_outside_root:
+        return queries
+    return queries + ONE * (block_count * history.count_address_lists())
+
+
 def _estimate_head_calls(chain: ChainConfig, survey: Survey) -> Calls:
     if (seconds := survey.block_seconds) is None:
         return {}
@@ -296,6 +315,9 @@ def _list_notes(
     portal_problem = unused_reason or (survey.portal and survey.portal.error)
     is_sampled = any(window.scale > 1 for window, _ in survey.windows)
     notes = {
+        "The calls and the time include the recheck, which required_assurance demands.": (
+            chain.definition.required_level is AssuranceLevel.RECHECKED
+        ),
         "Only some creation events were sampled, so logs of other contracts may be counted as events.": (
             survey.known_child_share < 1
         ),
@@ -351,6 +373,7 @@ def build_forecast(chain: ChainConfig, survey: Survey, given_rate: float | None,
     )
     if level is AssuranceLevel.PROVEN:
         parts.append(_estimate_block_reads(survey, len(survey.blocks)))
+        parts.append({LOGS: _estimate_system_log_queries(definition, survey, history)})
         lacks_timestamps = False
     else:
         queries = history.estimate_queries(has_overhead=True)

@@ -16,9 +16,14 @@ def list_call_columns(table: CallTable) -> list[TableColumn]:
     ]
 
 
-def encode_call_rows(table: CallTable, rows: pa.RecordBatch, last_block: int) -> bytes:
-    """Return a record batch of `COPY_SCHEMA` for the stored `rows`."""
+def format_call_rows(table: CallTable, rows: pa.RecordBatch) -> bytes:
+    """Return the stored `rows` as CSV."""
     batch = table.build_batch(rows, [column.name for column in list_call_columns(table)], -1, False)
     names = [name for name, parameter in table.parameters.items() if parameter.type == "string"]
-    text = write_rows(convert_columns(batch, [*names, "call_error"])[0]).to_pybytes()
+    return bytes(write_rows(convert_columns(batch, [*names, "call_error"])[0]))
+
+
+def encode_call_rows(table: CallTable, rows: pa.RecordBatch, last_block: int) -> bytes:
+    """Return a record batch of `COPY_SCHEMA` for the stored `rows`."""
+    text = format_call_rows(table, rows)
     return bytes(pa.record_batch([[table.name], [text], [last_block]], COPY_SCHEMA).serialize())

@@ -1,0 +1,12 @@
+# `plan` was 13 times too low on `eth_getLogs` under `"proven"`
+
+**Found by** an independent tester (a model): at most 500 were estimated, and about 6,700 made.
+
+**Cause.** The estimate had the headers and receipts, but none of the queries that look for system logs. The accuracy benchmark runs only the default level.
+
+**Fix.** It adds a range query for each window of blocks, and a query by hash for each block unless the chain is known to have no system logs. The tester's case
+now has an upper end of 6,726, and the backfill made 5,641. The output also says that the default backfill includes the recheck.
+
+**Cost.** None.
+
+**Test.** `test_proofs_add_a_query_for_each_block_of_an_unknown_chain`.
