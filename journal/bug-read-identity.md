@@ -25,4 +25,4 @@ a column is never asked for it. So that chain's table gets the column in its sch
 **Cost.** A view over `events` on a chain with transaction fields is computed once more after the upgrade, and its PostgreSQL table is loaded again. Other digests, and all cursors of events, are unchanged.
 A cursor that had already crossed such an `apply` under 0.2.0 can't be recognized.
 
-**Test.** `tests/end_to_end/test_read_identity.py` changes each config key in turn under nine reads, and fails if a key is added to the schema but not to its table.
+**Test.** `tests/end_to_end/test_read_identity.py` changes each config key in turn under ten reads, and fails if a key is added to the schema but not to its table.

@@ -5,7 +5,9 @@ import json
 import pytest
 
 from chainfill.metastore import manifest as records
+from chainfill.metastore.stored_config import apply_config
 from chainfill.query.views.placement import place_views
+from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import POOL_A, POOL_B, POOL_C, WALLETS, build_config
 from tests.api.test_openapi import check_get_routes
 from tests.query.views.local_views import format_views
@@ -161,3 +163,15 @@ async def test_copy_of_a_view_goes_back_below_blocks_that_are_known_to_be_wrong(
     error = (await fetch_changes(server, 100, 409, cursor=cursor, timeout=0))["error"]
     assert (error["ancestor_block"], error["reason"]) == (29, "repair")
     assert (await fetch_changes(server, 29, cursor=error["resume_cursor"]))["groups"] == []
+
+
+@pytest.mark.slow
+async def test_copy_of_a_view_has_the_active_config_while_its_source_changes(deployment, leader):
+    server = await start_view_server(deployment, leader, TRADES)
+    rows, text = list_expected_rows(leader), f'chains.test.addresses = ["0x{"99" * 20}"]'
+    config = place_views(build_config(text + format_views(trades=TRADES)))
+    await apply_config(deployment.store, CONFIG_KEY, config)
+    await leader.propose_config(config)
+    await server.wait_for_status(pending_config_version=leader.definition.version)
+
+    assert [row for _, _, row in (await fetch_changes(server, 100, timeout=0))["groups"]] == rows

@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 
 from chainfill.model.config import schema
-from chainfill.testbed.http import HttpError, request_json
+from chainfill.testbed.http import HttpError, open_response, request_json
 from tests.end_to_end.test_apply import apply_config
 from tests.end_to_end.test_timestamps import run_sql
 from tests.harness.scripted_chain import ScriptedChain, build_address, build_log
@@ -142,6 +142,32 @@ class EventReader:
         return remove_keys(self._events, *keys) in [remove_keys(events, *keys) for events in expected]
 
 
+class StreamReader:
+    """Resumes with `Last-Event-ID` after the change."""
+
+    def __init__(self, api, **parameters):
+        self._api, self._parameters, self._events, self._headers = api, parameters, [], {}
+        self._read_messages()
+
+    def _read_messages(self):
+        status, url = self._api.get_status(), f"{self._api.chain_url}/stream"
+        with open_response(url, self._parameters | {"from_block": 0}, headers=self._headers) as response:
+            while True:
+                name, event_id, text, _ = (response.readline().decode().partition(": ")[2] for _ in range(4))
+                data, self._headers = json.loads(text), {"Last-Event-ID": event_id.strip()}
+                self._events += data.get("events", [])
+                if name == "rollback\n":
+                    last_block = data["ancestor_block"]
+                    self._events = [event for event in self._events if event["block_number"] <= last_block]
+                if name == "heartbeat\n" and data["to_block"] == status["watermark"]:
+                    return
+
+    def is_right(self):
+        self._read_messages()
+        expected, keys = self._api.list_events(timeout=60, **self._parameters), ["finalized", "transaction"]
+        return remove_keys(self._events, *keys) == remove_keys(expected, *keys)
+
+
 class AnchoredReader:
     def __init__(self, api, **parameters):
         anchor = {"branch_epoch": api.get_status()["branch_epoch"], "anchor_block": RANGE_END_BLOCK}
@@ -184,7 +210,7 @@ class ViewCopy:
 
 
 def start_readers(api):
-    readers = {"view": ViewCopy(api)}
+    readers = {"view": ViewCopy(api), "stream": StreamReader(api, **{"transaction.from": TRADER})}
     for name, filters in ("all", {}), ("sender", {"transaction.from": TRADER}):
         readers[f"poll of {name}"] = EventReader(api, **filters)
         readers[f"anchor of {name}"] = AnchoredReader(api, **filters)

@@ -15,10 +15,11 @@ from chainfill.metastore.config_changes import (
     find_config_changes,
     find_field_changes,
     list_shared_events,
+    map_source_fields,
 )
 from chainfill.metastore.copy_origins import CopyOrigin
 from chainfill.metastore.coverage import get_start_block
-from chainfill.metastore.derived import find_unused_timelines, get_transaction_spec
+from chainfill.metastore.derived import get_timeline, list_timeline_specs
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
 from chainfill.metastore.shared_logs import add_timestamp_changes
 from chainfill.metastore.source_dependencies import find_used_fingerprints
@@ -77,26 +78,46 @@ def find_proposal_changes(state: ChainState, proposed: ChainDefinition) -> list[
         if versions and saved_block < MAX_BLOCK:
             change = create_part_change([part], part, saved_block + 1, part.events)
             changes.append(replace(change, kind=None, versions=frozenset(versions)))
-    return changes + _list_discarded_transactions(state, new, retained)
+    discarded: dict[Change, set[str]] = {}
+    for version, definition in retained.items():
+        for change in _list_discarded_rows(state, definition, new):
+            discarded.setdefault(change, set()).add(version)
+    return changes + [replace(change, versions=frozenset(items)) for change, items in discarded.items()]
 
 
-def _list_discarded_transactions(
-    state: ChainState, new: ChainDefinition, retained: Mapping[str, ChainDefinition]
-) -> list[Change]:
-    """A repair discards the fields that no config uses, and `new` may then fetch other values."""
-    spec = get_transaction_spec(new)
-    if spec is None or spec.key not in find_unused_timelines(state.derived, state.query_definitions):
-        return []
-    timeline = state.derived[spec.key]
-    gaps = timeline.list_gaps(spec.start_block, MAX_BLOCK)
-    versions = frozenset(
-        version
-        for version, definition in retained.items()
-        if (previous := get_transaction_spec(definition)) and previous.key == spec.key
+def _list_discarded_rows(state: ChainState, old: ChainDefinition, new: ChainDefinition) -> Iterator[Change]:
+    """Yield the derived rows of `old` that `new` needs again, and may fetch with other values.
+
+    A repair or a prune discards the rows that no config uses, and publishes no change for them.
+    The change of a `[calls]` table has the key of its timeline as its source.
+    """
+    unused_keys = {spec.key for spec in list_timeline_specs(old)} - {
+        spec.key for item in state.query_definitions for spec in list_timeline_specs(item)
+    }
+    for spec in list_timeline_specs(old):
+        timeline = get_timeline(state.derived, spec)
+        gaps = timeline.list_gaps(spec.start_block, MAX_BLOCK)
+        if spec.key not in unused_keys or not gaps or (timeline.pages and not timeline.revision):
+            continue
+        if spec.call is None:
+            sources = _find_returning_parts(state, old, new)
+        else:
+            sources = frozenset(item.key for item in list_timeline_specs(new) if item.key == spec.key)
+        if sources:
+            yield Change(ChangeReason.CONFIG, gaps[0][0] - 1, sources=sources, kind=RecordKind.EVENTS)
+
+
+def _find_returning_parts(state: ChainState, old: ChainDefinition, new: ChainDefinition) -> frozenset[str]:
+    """Return the parts of the sources with a field that `old` and `new` have, and the active config lacks."""
+    new_fields = map_source_fields(new)
+    active_fields = map_source_fields(state.query_definition) if state.query_definition else {}
+    return frozenset(
+        part.fingerprint
+        for source in old.sources
+        for name in source.transaction_fields or ()
+        if name in new_fields.get(source.name, ()) and name not in active_fields.get(source.name, ())
+        for part in old.list_parts(source)
     )
-    if not (timeline.revision and gaps and versions):
-        return []
-    return [Change(ChangeReason.CONFIG, gaps[0][0] - 1, sources=spec.identity.parts, versions=versions)]
 
 
 def _map_parts(definition: ChainDefinition, source: Source | None = None) -> _Parts:

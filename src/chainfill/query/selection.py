@@ -48,6 +48,8 @@ class Selection(Generic[FilterT]):
         """A cursor's epoch that the log had not reached after a synchronization."""
         self.prefers_cursor_definition = False
         """Even if a newer one has the same rows, since the response has named its config version."""
+        self.prefers_active_definition = False
+        """Even if a pending one changes its rows, since it belongs to a copy of the active one's tables."""
         self.max_tagged_block = MAX_BLOCK
         """Bounds the block of a tag once a read waits for fetched values, which may always trail the head."""
         self._addresses = addresses

@@ -255,6 +255,7 @@ class ChainReader:
         """
         state = self.replica.state
         if state.query_definition is not None and self.is_ready:
+            prefers_active |= selection.prefers_active_definition
             if prefers_active and selection.is_valid_for(state.query_definition):
                 return state.query_definition
             try:

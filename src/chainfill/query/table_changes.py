@@ -134,7 +134,9 @@ def list_call_updates(
         spec, ranges = table.get_spec(definition), [(0, MAX_BLOCK)]
         if previous_keys.get(table) == spec.key:
             relevant = (
-                item for item in changes if item.sources is None or item.sources & spec.identity.parts
+                item
+                for item in changes
+                if item.sources is None or item.sources & {spec.key, *spec.identity.parts}
             )
             ranges = [
                 (item.ancestor_block + 1, MAX_BLOCK if spec.identity.is_ordered else item.last_block)

@@ -113,6 +113,7 @@ async def get_changes(request: web.Request) -> web.Response:
     query_digest = xxhash.xxh32_intdigest(ascii(request.path).encode())
     cursor = None if body.cursor is None else decode_view_cursor(body.cursor, query_digest)
     reader = ViewReader(chain, request.match_info["view"], cursor, context.api_config.sql_timeout_seconds)
+    reader.selection.prefers_active_definition = True
     range_request = RangeRequest(to_block=body.to_block, timeout=body.timeout)
     after_block = -1 if cursor is None else cursor.after_block
     if cursor is not None and cursor.position.last_block is None:
