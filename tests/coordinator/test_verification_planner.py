@@ -14,6 +14,7 @@ from chainfill.coordinator.maintenance.verification.planner import (
     VerificationPlanner,
 )
 from chainfill.coordinator.maintenance.verification.warnings import build_warning, explain_stall
+from chainfill.metastore.assurance import RECHECKED_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import BlockId, MarkWrongBlocks, ProposeDefinition, SetAssurance, SetBase
@@ -152,8 +153,37 @@ def test_level_waits_for_a_slower_endpoint_and_for_a_short_outage():
     assert world.state.get_watermark(world.state.definition) == LAST_BLOCK
 
 
-@pytest.mark.parametrize(("speed", "history_start"), [(SLOW, 0), (DEAD, 0), (FAST, 60_000)])
-def test_weak_dead_or_pruned_endpoint_does_not_stall_the_recheck(speed, history_start):
+def test_level_waits_for_a_slow_endpoint_and_the_status_names_it():
+    world = World([FAST, SLOW])
+    world.run_for(300)
+    assert world.compared_counts[0] == LAST_BLOCK + 1
+    assert 0 < world.rechecked_block == world.compared_counts[1] - 1
+    assert "waits for host1" in build_warning(world.state, world.planner, world.chain.endpoints)
+
+
+def test_level_waits_for_a_short_outage_after_an_earlier_long_one():
+    world = World([FAST, DEAD], 'required_assurance = "rechecked"')
+    world.run_for(15)
+    world.speeds[1] = 100
+    world.run_for(60)
+    world.speeds[1] = DEAD
+    world.run_for(10)
+    rechecked = world.state.assurance.collect_blocks(RECHECKED_MARK, world.chain.definition.sources)
+    assert sum(last + 1 - first for first, last in rechecked) == world.compared_counts[1] > 0
+
+
+def test_level_waits_for_both_endpoints_after_an_outage_of_both():
+    world = World([DEAD, DEAD], 'required_assurance = "rechecked"')
+    world.run_for(25)
+    world.speeds[0] = FAST
+    for _ in range(10):
+        world.run_for(1)
+        assert not world.state.assurance.collect_blocks(RECHECKED_MARK, world.chain.definition.sources)
+    assert world.compared_counts[0] > 0
+
+
+@pytest.mark.parametrize(("speed", "history_start"), [(DEAD, 0), (FAST, 60_000)])
+def test_dead_or_pruned_endpoint_does_not_stall_the_recheck(speed, history_start):
     world = World([FAST, speed])
     world.history_starts[1] = history_start
     world.run_for(START_DELAY_SECONDS + 25)
@@ -164,12 +194,11 @@ def test_weak_dead_or_pruned_endpoint_does_not_stall_the_recheck(speed, history_
     assert world.compared_counts[1] == LAST_BLOCK + 1 - history_start
 
 
-@pytest.mark.parametrize("speed", [SLOW, DEAD])
-def test_status_names_the_blocks_that_a_weak_endpoint_has_not_read(speed):
-    world = World([FAST, speed])
+def test_status_names_the_blocks_that_a_dead_endpoint_has_not_read():
+    world = World([FAST, DEAD])
     world.run_for(START_DELAY_SECONDS + 25)
     warning = build_warning(world.state, world.planner, world.chain.endpoints)
-    assert f"other endpoints from block {world.compared_counts[1]} on, since host1 is slow" in warning
+    assert f"other endpoints from block {world.compared_counts[1]} on, since host1 is unavailable" in warning
     world.speeds[1] = FAST
     world.run_for(1_000)
     assert build_warning(world.state, world.planner, world.chain.endpoints) is None

@@ -9,6 +9,7 @@ import pytest
 from chainfill.ingest.recheck.cursor import RecheckCursor
 from chainfill.ingest.recheck.excess import ExcessModel
 from chainfill.ingest.recheck.gaps import find_implausible_gaps
+from chainfill.rpc.endpoints.findings import Admission, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.verification.comparison import LogHashes
 
@@ -62,9 +63,33 @@ def test_honest_provider_costs_the_floor(seed):
 
 
 def test_ranges_under_a_range_cap_have_other_boundaries():
-    logs = generate_logs(0, 100)
-    queries, _ = run_cursor(logs, logs, limits=EndpointLimits(max_range=1_000))
+    queries, _ = run_cursor([], [], limits=EndpointLimits(max_range=1_000))
     assert [first_block for first_block, _ in queries] == [0, *range(500, LAST_BLOCK, 1_000)]
+
+
+def test_query_ends_at_a_stored_log_unless_the_next_one_is_out_of_reach():
+    logs = [(number, 0) for number in (100, 400, 1_300, 1_350, 4_000, 9_000)]
+    queries, _ = run_cursor(logs, logs, limits=EndpointLimits(max_range=1_000))
+    ends = [400, 1_400, 2_400, 3_000, 4_000, 5_000, 6_000, 7_000, 8_000, 9_000, LAST_BLOCK]
+    assert [last_block for _, last_block in queries] == ends
+
+
+@pytest.mark.parametrize("spacing", [13, 40])
+def test_query_of_the_logs_that_were_lost_behind_a_shard_boundary_is_whole_or_lacks_a_stored_log(spacing):
+    for seed in range(150):
+        rng = random.Random(seed)
+        blocks = sorted(rng.sample(range(LAST_BLOCK + 1), LAST_BLOCK // spacing))
+        boundary = rng.randrange(1_000, 8_000)
+        lost = [number for number in blocks if boundary <= number < boundary + 490]
+        stored = [(number, 0) for number in blocks if number not in lost]
+        queries, _ = run_cursor(stored, stored, limits=EndpointLimits(max_range=500))
+        first_block, last_block = next(query for query in queries if query[1] >= lost[-1])
+        assert first_block >= boundary or (last_block, 0) in stored, seed
+
+
+def test_no_query_crosses_a_known_shard_boundary():
+    limits = EndpointLimits(admission=Admission(workaround=Workaround(boundaries=(4_321,))))
+    assert run_cursor([], [], limits=limits)[0] == [(0, 4_320), (4_321, LAST_BLOCK)]
 
 
 @pytest.mark.parametrize("cap", [137, 400, 500])

@@ -10,6 +10,7 @@ from chainfill.rpc.endpoints.observations import HeadBlock, ProbedLimit
 from chainfill.rpc.endpoints.outcomes import Dimension
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
+    CallPurpose,
     ExchangeReport,
     ObservationReport,
     Outcome,
@@ -100,6 +101,14 @@ def test_head_goes_first_then_the_lowest_block():
     head_ticket = driver.enqueue(HEAD_PRIORITY, endpoint_index=0)
     order = [permit.permit_id for permit in driver.collect_permits(4)]
     assert order == [head_ticket, tickets[1], tickets[2], tickets[0]]
+
+
+def test_required_recheck_goes_before_the_derived_data_of_lower_blocks():
+    driver = Driver(build_chain(max_requests_per_second=5))
+    call_ticket = driver.enqueue(1, purpose=CallPurpose.CALLS)
+    tickets = [driver.enqueue(block, endpoint_index=0, purpose=CallPurpose.RECHECK) for block in (900, 800)]
+    order = [permit.permit_id for permit in driver.collect_permits(3)]
+    assert order == [tickets[1], tickets[0], call_ticket]
 
 
 def test_chains_of_one_account_share_its_rate_evenly():

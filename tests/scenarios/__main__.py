@@ -21,6 +21,7 @@ from tests.scenarios.virtual_time import install_clock, run_in_virtual_time
 
 MAX_CPU_SECONDS = 300
 UNEXPECTED_EXIT_CODE = 3
+FETCHED_SUFFIX = "/fetched"
 
 
 def seed_generators(seed):
@@ -38,7 +39,8 @@ def run_case(case, options):
 
     resource.setrlimit(resource.RLIMIT_CPU, (MAX_CPU_SECONDS, MAX_CPU_SECONDS))
     seed_generators(options.seed)
-    scenario, variant = CASES[case]
+    scenario, variant = CASES[case.removesuffix(FETCHED_SUFFIX)]
+    scenario = scenario.select_fetched_level() if case.endswith(FETCHED_SUFFIX) else scenario
     if options.filter and not scenario.chain.filter_value_count:
         chain = dataclasses.replace(
             scenario.chain, filter_value_count=options.filter, excluded=scenario.chain.own
@@ -105,6 +107,7 @@ def main():
     parser.add_argument(
         "--filter", type=int, default=0, help="gives each source a filter with this many values"
     )
+    parser.add_argument("--fetched", action="store_true", help='set required_assurance = "fetched"')
     parser.add_argument("--log", action="store_true", help="write the indexer's log to stderr")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
@@ -120,7 +123,9 @@ def main():
     if options.pattern == "-":
         cases = map(str.strip, sys.stdin)
     else:
-        cases = [case for case in CASES if re.search(options.pattern, case)]
+        cases = [
+            case + FETCHED_SUFFIX * options.fetched for case in CASES if re.search(options.pattern, case)
+        ]
     sys.exit(0 if run_cases(cases, options) else 1)
 
 

@@ -60,12 +60,7 @@ def format_config(scenario, entries, portal_url=None):
     events = [*(next(events) for _ in range(scenario.topic_count - 1)), event]
     lines = [
         f"[chains.test]\nchain_id = {chain.chain_id}\nrpc_urls = [{urls}]",
-        _format_options(
-            {"required_assurance": "fetched"}
-            | scenario.chain_options
-            | ({"portal_url": portal_url} if portal_url else {}),
-            "\n",
-        ),
+        _format_options(scenario.chain_options | ({"portal_url": portal_url} if portal_url else {}), "\n"),
         f"[sources.Contract]\nevents = {json.dumps(events)}{filter_line}",
         f"chains.test = {{ addresses = {json.dumps(addresses)}, start_block = {scenario.start_block} }}",
     ]

@@ -1,7 +1,7 @@
 """A row of the table, and the ways in which its run can end."""
 
 import enum
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from tests.scenarios.chain import Chain
@@ -38,9 +38,11 @@ STALLED = EXACT | {Outcome.STALLED}
 """Never wrong. A stall is allowed, and is the only way out if no route has the logs."""
 RECHECKED = EXACT | {Outcome.REPAIRED}
 DETECTED = STALLED | RECHECKED | {Outcome.WITHDRAWN}
-"""Wrong at most until the default verification has reached the blocks."""
+"""Wrong at most until verification has reached the blocks."""
 UNDECIDABLE = DETECTED | {Outcome.WRONG}
 """The row's `journal` has an honest provider that answers alike."""
+WRONG_READS = frozenset({Outcome.REPAIRED, Outcome.WITHDRAWN, Outcome.WRONG})
+"""A row may have these only at the level "fetched", or with `is_every_query_wrong`."""
 
 BOTH_VARIANTS, WITH_ROOT, WITHOUT_ROOT = ("root", "no_root"), ("root",), ("no_root",)
 
@@ -81,6 +83,8 @@ class Scenario:
     """After that catch-up has begun, or else the backfill, the indexer is restarted after each of these."""
     max_lag_blocks: int | None = None
     """A watermark that trails those by more counts as a stall."""
+    is_every_query_wrong: bool = False
+    """For a while, each endpoint that answers gives the same wrong logs to every range query."""
     is_recheck_possible: bool = True
     """False if no endpoint has all saved blocks any longer."""
     compares_indexes: bool = False
@@ -95,7 +99,19 @@ class Scenario:
         assert not is_undecidable or (JOURNAL_DIRECTORY / self.journal).is_file(), self.name
 
     def get_expected(self, variant):
-        return (variant == "no_root" and self.expected_without_root) or self.expected
+        expected = (variant == "no_root" and self.expected_without_root) or self.expected
+        options = self.chain_options
+        is_fetched = options.get("required_assurance") == "fetched" or options.get("recheck") is False
+        return expected if is_fetched or self.is_every_query_wrong else expected - WRONG_READS
+
+    @property
+    def has_default_level(self):
+        return self.chain_options.keys().isdisjoint(("required_assurance", "recheck"))
+
+    def select_fetched_level(self):
+        """Return the row with a watermark that does not wait for the recheck, unless it names a level."""
+        options = {"required_assurance": "fetched"} if self.has_default_level else {}
+        return replace(self, chain_options=self.chain_options | options)
 
     def list_endpoints(self):
         return [Endpoint(*self.faults, **self.endpoint_options), *self.other_endpoints]

@@ -9,19 +9,29 @@ from pathlib import Path
 
 import pytest
 
+from tests.scenarios.__main__ import FETCHED_SUFFIX
+from tests.scenarios.scenario import WRONG_READS
 from tests.scenarios.table import CASES
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 KNOWN_FAILURES = Path(__file__).with_name("known_failures.txt").read_text().split()
 KNOWN_FAILURE = pytest.mark.xfail(reason="It is listed in known_failures.txt", run=False)
+FETCHED_ROW_INTERVAL = 8
 
 
 def select_cases():
-    """To save time, the rows take turns at their variants, unless these have different expectations."""
+    """To save time, the rows take turns at their variants, unless these have different expectations.
+
+    The level "fetched" gets the rows that expect less of it, and a sample of the others.
+    """
     for case, (row, variant) in CASES.items():
-        is_chosen = variant == row.variants[zlib.crc32(row.name.encode()) % len(row.variants)]
+        sample, turn = divmod(zlib.crc32(row.name.encode()), len(row.variants))
+        is_chosen = variant == row.variants[turn]
         if is_chosen or row.expected_without_root:
             yield pytest.param(case, marks=[KNOWN_FAILURE] * (case in KNOWN_FAILURES))
+        expects_less = row.expected & WRONG_READS and not row.is_every_query_wrong
+        if is_chosen and row.has_default_level and (expects_less or sample % FETCHED_ROW_INTERVAL == 0):
+            yield pytest.param(case + FETCHED_SUFFIX, marks=[KNOWN_FAILURE] * (case in KNOWN_FAILURES))
 
 
 @pytest.fixture(scope="session")

@@ -14,6 +14,7 @@ from tests.scenarios.table import (
     portal,
     pruning,
     reported,
+    second_read,
     verification,
 )
 
@@ -27,6 +28,7 @@ _MODULES = (
     head,
     late_evidence,
     verification,
+    second_read,
     numbering,
     old_forks,
     combined,

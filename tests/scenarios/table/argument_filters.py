@@ -30,6 +30,7 @@ ROWS = [
         DETECTED,
         [prune_silently(700, CHILD), ADDRESS_REQUIRED],
         replace(CHAIN, last_block=1_200, child=range(100, 1_200, 10)),
+        is_every_query_wrong=True,
     ),
     Scenario(
         "excluded_logs_explain_the_blooms_of_blocks_without_receipts",

@@ -132,6 +132,7 @@ ROWS = [
         "block_is_indexed_after_later_ones_without_receipts",
         RECHECKED,
         [NO_RECEIPTS, for_6_seconds(Omit(is_late))],
+        is_every_query_wrong=True,
     ),
     follow("last_transactions_have_no_logs_and_no_receipts", EXACT, [NO_RECEIPTS], LOGLESS_CHAIN),
     follow(
@@ -164,6 +165,7 @@ ROWS = [
         [until_block(350, lose_logs(is_late))],
         LONG_CHAIN,
         expected_without_root=RECHECKED,
+        is_every_query_wrong=True,
     ),
     follow(
         "some_transactions_never_have_receipts",
@@ -331,6 +333,7 @@ ROWS = [
         RECHECKED,
         [NO_RECEIPTS, until_block(310, Omit(is_late))],
         restart_delays=(18,),
+        is_every_query_wrong=True,
     ),
     follow(
         "late_block_follows_one_that_never_has_all_receipts",
@@ -338,6 +341,7 @@ ROWS = [
         [until_block(350, lose_logs(is_late))],
         replace(LONG_CHAIN, failed=[302], failed_bloom=()),
         variants=WITHOUT_ROOT,
+        is_every_query_wrong=True,
     ),
     follow(
         "roots_become_unusable_with_the_setting",

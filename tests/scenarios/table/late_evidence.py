@@ -119,6 +119,7 @@ ROWS = [
             other_endpoints=[Endpoint(Delay(0.05, Route.BLOCKS), Since(Stage.HEAD, other_fault))],
             variants=WITH_ROOT,
             timeout_seconds=90,
+            is_every_query_wrong=expected == RECHECKED,
         )
         for name, expected, fault, other_fault in (
             ("altered_after_late_receipts", EXACT, LATE_ALTERATION, trail_by(4, Route.RECEIPTS, 328)),

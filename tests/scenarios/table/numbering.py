@@ -18,7 +18,9 @@ SHIFT = WRONG_INDEXES["log_index"]
 
 
 def build_row(name, expected, faults, chain=CHAIN, **options):
-    return Scenario(name, expected, [*faults, RANGE_CAP], chain, compares_indexes=True, **options)
+    """While a row's first endpoint gives wrong indexes, no other has the blocks."""
+    options |= {"compares_indexes": True, "is_every_query_wrong": expected == RECHECKED}
+    return Scenario(name, expected, [*faults, RANGE_CAP], chain, **options)
 
 
 def build_added_endpoint_row(name, expected, faults, other_faults=(), chain=CHAIN, **options):

@@ -30,7 +30,13 @@ def serve_empty_fork(blocks):
 
 
 ROWS = [
-    Scenario("old_fork_on_the_only_endpoint", DETECTED, serve_empty_fork(range(401, 425)), CHAIN),
+    Scenario(
+        "old_fork_on_the_only_endpoint",
+        DETECTED,
+        serve_empty_fork(range(401, 425)),
+        CHAIN,
+        is_every_query_wrong=True,
+    ),
     Scenario(
         "old_fork_until_an_honest_endpoint_is_added",
         RECHECKED,
@@ -38,6 +44,7 @@ ROWS = [
         CHAIN,
         other_endpoints=[Endpoint(is_added=True)],
         restart_block=790,
+        is_every_query_wrong=True,
     ),
     Scenario(
         "proven_old_fork",

@@ -234,6 +234,7 @@ ROWS = [
         [omit_system_logs()],
         Chain(380, system=[103, 373]),
         new_block_count=10,
+        is_every_query_wrong=True,
     ),
     Scenario(
         "shard_boundary_and_a_hidden_cap",
@@ -309,6 +310,7 @@ ROWS = [
         RECHECKED,
         [omit_system_logs()],
         replace(SHORT_CHAIN, system=[777]),
+        is_every_query_wrong=True,
     ),
     Scenario(
         "sparse_range_is_empty_twice",
@@ -344,6 +346,7 @@ ROWS = [
         ],
         FEW_LOGS_CHAIN,
         restart_block=1_490,
+        is_every_query_wrong=True,
     ),
     Scenario(
         "creation_of_a_child_is_omitted_until_a_restart",

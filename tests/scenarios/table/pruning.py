@@ -93,6 +93,7 @@ ROWS = [
         [Omit(lambda log, _: log.block < BOUNDARY, Route.DATA), FULL_BLOOMS],
         expected_without_root=UNDECIDABLE,
         journal="undecidable-omissions.md",
+        is_every_query_wrong=True,
     ),
     Scenario("receipts_are_null", STALLED, [PRUNED, refuse_below(BOUNDARY, None, Route.RECEIPTS)]),
     Scenario("without_receipt_methods", STALLED, [PRUNED, NO_RECEIPTS]),
@@ -323,6 +324,7 @@ ROWS = [
         [prune_silently(4_000)],
         Chain(200_000, own=[1_004, 120_006], other=(), has_state_roots=False),
         max_call_count=150_000,
+        is_every_query_wrong=True,
     ),
     Scenario(
         "quiet_contract",
@@ -331,6 +333,7 @@ ROWS = [
         Chain(own=range(500, 6_000, 1_000), other=range(7, 6_000, 20), has_state_roots=False),
         expected_without_root=UNDECIDABLE,
         journal="undecidable-omissions.md",
+        is_every_query_wrong=True,
     ),
     Scenario(
         "one_log_until_an_archive_is_added",
@@ -345,6 +348,7 @@ ROWS = [
         DETECTED,
         [prune_silently(700, CHILD), ADDRESS_REQUIRED],
         replace(SHORT_CHAIN, child=range(100, 1_200, 10)),
+        is_every_query_wrong=True,
     ),
     Scenario(
         "numbers_below_the_first_header_have_that_header",

@@ -159,6 +159,7 @@ ROWS = [
         CHAIN,
         other_endpoints=[Endpoint(RANGE_CAP, is_added=True)],
         restart_block=790,
+        is_every_query_wrong=True,
     ),
     Scenario(
         "second_endpoint_across_restarts",
@@ -173,7 +174,6 @@ ROWS = [
         RECHECKED,
         [RANGE_CAP],
         CHAIN,
-        variants=WITH_ROOT,
         other_endpoints=[Endpoint(RANGE_CAP, EditLogs(add_false_logs))],
     ),
     Scenario(

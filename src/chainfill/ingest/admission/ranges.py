@@ -165,7 +165,7 @@ async def examine_response(client: EndpointClient, query: Query, known: LogBatch
             return False
         if finding := await find_workaround(reader, query, known, missing):
             client.report(AdmissionReport.from_finding(finding))
-    return finding is not None
+    return finding is not None or reader.has_false_witness
 
 
 async def examine_failed_check(client: EndpointClient, log: ReferenceLog, blocks: range) -> bool:

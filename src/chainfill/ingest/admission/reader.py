@@ -73,6 +73,8 @@ class WitnessReader:
         self.log_filter = log_filter
         self.void_blocks: set[int] = set()
         """Their witnesses prove nothing: they are of another branch, or a log has lost its topics."""
+        self.has_false_witness = False
+        """The root has refuted one, which another endpoint or backend has served."""
         self._unreadable_logs: dict[int, set[bytes | None]] = {}
         """By block, the addresses of the logs that the parser has left out. None stands for any."""
         self.usual_defects = Defect(self.admission.usual_defects)
@@ -371,6 +373,17 @@ class WitnessReader:
             if not isinstance(block.verdict, Mismatch) and not find_missing_logs(expected, block.logs):
                 return Workaround(reads_blocks=True)
         return None
+
+    async def refutes_logs(self, header: BlockHeader, logs: LogBatch) -> bool:
+        """Tell whether the root shows that some of `logs` are false. It says nothing about system logs."""
+        [block] = await fetch_verified_blocks(self.client, [header])
+        missing = find_missing_logs(logs, block.logs)
+        hashes = np.frombuffer(block.transaction_hashes, "V32")
+        return (
+            isinstance(block.verdict, Proven)
+            and bool(missing)
+            and bool(np.isin(missing.transaction_hash.view("V32").ravel(), hashes).all())
+        )
 
     async def detect_outside_logs(self, header: BlockHeader, logs: LogBatch) -> None:
         """Tell the pool if the proven receipts of their block lack `logs`."""

@@ -236,6 +236,10 @@ class _Search:
             return finding
         if (workaround := await reader.find_block_route(header, self._expected, log_filter)) is not None:
             return replace(finding, workaround=workaround, is_last_resort=True)
+        if await reader.refutes_logs(header, self._expected):
+            reader.void_blocks.add(self._block)
+            reader.has_false_witness = True
+            return None
         return replace(finding, history_start=MAX_BLOCK, is_last_resort=True)
 
     async def _has_two_hashes(self, header: BlockHeader) -> bool:

@@ -5,6 +5,9 @@ Rules:
 - The stored counts are exact, so responses are nearly full and do not overlap.
 - A response that equals the stored logs vouches for its blocks, unless its count may be a hidden cap that
   has cut the backfill's response in the same way.
+- A response may be cut at a shard boundary, or come from a backend that lags. So the blocks that one query
+  can hold together with the next stored log are requested with it. Other empty blocks at the end of a query
+  need evidence that the endpoint has them, which the caller provides.
 - A response that lacks stored logs is repeated in other ranges. Only a block that keeps lacking them when it
   is requested alone is a suspect. A block with a log that is not stored is a suspect at once.
 """
@@ -13,6 +16,7 @@ import math
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +33,8 @@ from chainfill.verification.comparison import LogHashes, compare_hashes, find_re
 WIDTH_GROWTH = 1.5
 BLOCK_ATTEMPTS = 3
 MIN_FULL_LOG_COUNT = 100
+MAX_SHARING_QUERIES = 15
+"""Of those that share one upper check."""
 REPEATED_LOG_SHARE = 0.8
 """Of the stored logs of a refused query with at least `MIN_FULL_LOG_COUNT`, which its repetition keeps."""
 
@@ -80,6 +86,10 @@ class RecheckCursor:
     def is_finished(self, query: BlockRange) -> bool:
         return not self._finished.list_gaps(*query)
 
+    def find_lacking_block(self, query: BlockRange, fetched: LogHashes) -> int | None:
+        """Return the last block of `query` whose stored logs `fetched` lacks."""
+        return max(compare_hashes(self._stored.slice_blocks(*query), fetched).lacking_blocks, default=None)
+
     def list_renumbered_blocks(self, query: BlockRange, fetched: LogHashes) -> list[int]:
         return find_renumbered_blocks(self._stored.slice_blocks(*query), fetched)
 
@@ -100,9 +110,30 @@ class RecheckCursor:
             query = probed[0], probed[0]
         else:
             last_block = min(last_block, self._forced_ends.pop(first_block, last_block))
-            query = first_block, self._choose_end(first_block, last_block, limits)
+            blocks = range(first_block, last_block + 1)
+            if first_block >= (workaround := limits.admission.workaround).first_block:
+                last_block = workaround.clip_range(blocks, first_block)[-1]
+            last_block = self._choose_end(first_block, last_block, limits)
+            query = first_block, self._anchor_end(first_block, last_block, limits)
         self._unsent.remove(*query)
         return query
+
+    def take_queries(self, limits: EndpointLimits, max_count: int, max_block: int) -> list[BlockRange]:
+        """Return one query, or several small ones that start through `max_block` and share an upper check."""
+        queries = [self.take_query(limits)]
+        while (
+            len(queries) < min(max_count, MAX_SHARING_QUERIES)
+            and self._excess.has_measured
+            and not self.is_anchored(queries[0])
+            and self._predict_count(*queries[-1]) < MIN_HIDDEN_CAP
+            and self.first_unsent_block <= max_block
+        ):
+            queries.append(self.take_query(limits))
+        return queries
+
+    def is_anchored(self, query: BlockRange) -> bool:
+        """Whether a stored log shows if the endpoint has answered for all blocks of `query`."""
+        return self._count_logs(query[1], query[1]) > 0
 
     def return_query(self, query: BlockRange) -> None:
         """The query was not answered, for a reason that has nothing to do with its blocks."""
@@ -181,10 +212,21 @@ class RecheckCursor:
         start, stop = self.log_blocks.searchsorted((first_block, last_block + 1))
         return int(stop - start)
 
+    def _predict_count(self, first_block: int, last_block: int) -> float:
+        log_count = self._count_logs(first_block, last_block)
+        return log_count + self._excess.predict_count(last_block - first_block + 1, log_count)
+
+    def _anchor_end(self, first_block: int, last_block: int, limits: EndpointLimits) -> int:
+        """Lower `last_block`, so that the blocks within reach of the next stored log go with that log."""
+        index = int(self.log_blocks.searchsorted(last_block, "right"))
+        if index == len(self.log_blocks):
+            return last_block
+        width = min(limits.max_range or last_block - first_block + 1, self._max_width)
+        end = max(self.log_blocks.item(index - 1) if index else -1, self.log_blocks.item(index) - int(width))
+        return min(end, last_block) if end >= first_block else last_block
+
     def _choose_end(self, first_block: int, last_block: int, limits: EndpointLimits) -> int:
-        def predict_count(end: int) -> float:
-            log_count = self._count_logs(first_block, end)
-            return log_count + self._excess.predict_count(end - first_block + 1, log_count)
+        predict_count = partial(self._predict_count, first_block)
 
         def find_end(capacity: float, max_width: float) -> int:
             """Return the last block of the widest query that stays below `capacity`."""

@@ -53,8 +53,8 @@ class ChainEndpoints:
     start_block: int
     requests: dict[int, tuple[PermitRequest, float]] = field(default_factory=dict)
     """By ticket, with the time of arrival."""
-    queues: dict[QueueKey, list[tuple[int, int]]] = field(default_factory=dict)
-    """Heaps of (priority, ticket). Cancelled tickets are dropped when they surface."""
+    queues: dict[QueueKey, list[tuple[float, int]]] = field(default_factory=dict)
+    """Heaps of (rank, ticket). Cancelled tickets are dropped when they surface."""
     backfill_count: int = 0
     limits_epoch: int = 0
     grant_time: float = -math.inf

@@ -73,6 +73,15 @@ def _has_chain_prefix(saved_key: str, prefix: str) -> bool:
     return saved_key.removeprefix(REMOVED_KEY_PREFIX).startswith(prefix)
 
 
+def _get_rank(chain: ChainEndpoints, request: PermitRequest) -> float:
+    """The lowest one goes first."""
+    if request.purpose in (CallPurpose.RECHECK, CallPurpose.REPAIR) and not request.is_background:
+        # The watermark waits for it. Only the derived data of new blocks go first, and they end with it.
+        return min(request.priority, request.priority / MAX_BLOCK)
+    # Discovery stays twice as far into the history, so that its frontier cuts no data task short.
+    return (chain.start_block + request.priority) // 2 if request.is_discovery else request.priority
+
+
 def _describe_missing_history(state: EndpointState) -> str:
     finding = state.history_finding
     assert finding is not None
@@ -149,7 +158,7 @@ class EndpointPool:
         permits += (permit for chain in chains for permit in self._refuse_paused_requests(chain, now))
         while True:
             next_time = self._requeue_time if chains else math.inf
-            best: tuple[tuple[bool, bool, float, int], ChainEndpoints, QueueKey, int] | None = None
+            best: tuple[tuple[bool, bool, float, float], ChainEndpoints, QueueKey, int] | None = None
             for chain in chains:
                 for key, queue in chain.queues.items():
                     while queue and queue[0][1] not in chain.requests:
@@ -273,7 +282,8 @@ class EndpointPool:
     ) -> list[int]:
         """Return the endpoints that are not known to lack any of these blocks.
 
-        One that omits logs from every query is left out if there is another.
+        One that omits logs from every query is left out if there is another. With a `last_block` of -1, one
+        that trails the others is not.
         """
         chain = self._chains[chain_name]
         request = PermitRequest(chain_name, first_block, last_block=last_block, is_log_query=True)
@@ -391,9 +401,7 @@ class EndpointPool:
             request.is_log_query,
             request.is_background,
         )
-        # Discovery stays twice as far into the history, so that its frontier cuts no data task short.
-        rank = (chain.start_block + request.priority) // 2 if request.is_discovery else request.priority
-        heapq.heappush(chain.queues.setdefault(key, []), (rank, ticket))
+        heapq.heappush(chain.queues.setdefault(key, []), (_get_rank(chain, request), ticket))
 
     def _requeue(self, now: float) -> None:
         """Select the endpoints of each request anew, and drop the leases whose report is lost."""
@@ -456,7 +464,7 @@ class EndpointPool:
         safe_block = head - depth if finalized_block is None else finalized_block
         if is_stale:
             safe_block = min(safe_block, head - 4 * depth)
-        return safe_block
+        return max(-1, safe_block)
 
     def _get_unavailability(
         self, chain: ChainEndpoints, state: EndpointState, request: PermitRequest

@@ -113,7 +113,7 @@ class VerificationDriver:
         return progress
 
     async def _promote_blocks(self) -> None:
-        """Also without a report, since the level may stop waiting for a weak endpoint."""
+        """Also without a report, since the level may stop waiting for a silent endpoint."""
         while True:
             await asyncio.sleep(IDLE_SECONDS if self.planner.is_idle else PROMOTION_SECONDS)
             await self._committer.commit(self.planner.decide_promotions)

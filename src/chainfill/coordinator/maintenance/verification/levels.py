@@ -52,13 +52,14 @@ def list_promotions(
 ) -> list[SetAssurance]:
     """Return the blocks that have become rechecked: one pass has confirmed them, and none is awaited.
 
-    Each of `awaited_passes` is one of `pass_names`, with the blocks that its endpoint cannot serve.
+    Only `pass_names` confirm. Each of `awaited_passes` has the blocks that its endpoint cannot serve.
     """
     get_coverage = state.assurance.get_coverage
     fingerprints = {source.fingerprint for definition in state.definitions for source in definition.sources}
     promoted: defaultdict[tuple[BlockRange, RecordKind], list[str]] = defaultdict(list)
     # The sources mostly have the same marks, each with a range for every running task.
-    marks = [get_coverage(name) for name in (RECHECKED_MARK, UNDECIDED_MARK, *pass_names)]
+    names = {RECHECKED_MARK, UNDECIDED_MARK, *pass_names, *(name for name, _ in awaited_passes)}
+    marks = list(map(get_coverage, names))
     groups: defaultdict[object, list[tuple[RecordKind, str]]] = defaultdict(list)
     for key in product(RecordKind, sorted(fingerprints)):
         groups[tuple(mark.get_blocks(*key).get_bounds() for mark in marks)].append(key)

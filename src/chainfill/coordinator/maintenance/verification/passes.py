@@ -23,9 +23,12 @@ SKIP_GROWTH = 16
 RETAINED_FAILURES = 1024
 SILENCE_SECONDS = 20.0
 """The level waits no longer than this for an endpoint that compares nothing."""
-MIN_SPEED_SHARE = 1 / 8
-MAX_WAIT_SECONDS = 30.0
-"""Nor for one that has less than that share of the fastest one's speed, and needs longer than this."""
+AWAITED_RETRY_SECONDS = 4.0
+"""Until then it is tried this often, so that only its own fault can end the wait."""
+STUCK_SECONDS = 5.0
+SLOW_SPEED_SHARE = 1 / 8
+SLOW_WAIT_SECONDS = 30.0
+"""A warning names an endpoint with less than that share of the fastest one's speed, if it needs this long."""
 
 
 def get_pass_name(method: VerificationMethod, endpoints: Sequence[Endpoint], index: int) -> str:
@@ -46,7 +49,7 @@ class Pass:
     block_count: int = 0
     busy_seconds: float = 0.0
     silent_seconds: float = 0.0
-    """For how long it has had work, and has compared none of it."""
+    """For how long it has had work and has compared none of it, while another pass was not stuck."""
     tail: tuple[int, float] = MAX_BLOCK, -math.inf
     """The highest block that could be verified when the pass last reached it, and that time."""
     is_unavailable: bool = False
@@ -62,6 +65,9 @@ class Pass:
     """The last blocks that it has deferred, each with the reason."""
     deferred: BlockSet = field(default_factory=BlockSet)
     """It has failed on these blocks, and goes on with others first."""
+    _retried: BlockSet = field(default_factory=BlockSet)
+    """It has failed on these blocks, and has then compared others."""
+    _stuck_seconds: float = 0.0
     _next_undecided_block: int = 0
     _undecided_delay: float = 0.0
     _undecided_time: float = -math.inf
@@ -79,15 +85,32 @@ class Pass:
 
     @property
     def lacked_blocks(self) -> BlockSet:
-        """One round of failures may be a short outage, for which the level should wait."""
-        return self.deferred if self._deferral_count else BlockSet()
+        """Those that have failed before and after a success. Other failures may be of one short outage."""
+        other_blocks = BlockSet(self._retried.list_gaps(0, MAX_BLOCK))
+        return BlockSet(gap for blocks in self.deferred for gap in other_blocks.list_gaps(*blocks))
 
-    def is_weak(self, remaining_block_count: int, highest_speed: float) -> bool:
-        """Tell whether the level should be raised without this pass."""
-        is_slow = self.busy_seconds > SILENCE_SECONDS and self.blocks_per_second < min(
-            MIN_SPEED_SHARE * highest_speed, remaining_block_count / MAX_WAIT_SECONDS
+    @property
+    def is_silent(self) -> bool:
+        """Whether the level is raised without this pass."""
+        return self.silent_seconds > SILENCE_SECONDS
+
+    @property
+    def is_stuck(self) -> bool:
+        return self._stuck_seconds > STUCK_SECONDS
+
+    def is_slow(self, remaining_block_count: int, highest_speed: float) -> bool:
+        return (
+            not self.is_silent
+            and self.busy_seconds > SILENCE_SECONDS
+            and self.blocks_per_second
+            < min(SLOW_SPEED_SHARE * highest_speed, remaining_block_count / SLOW_WAIT_SECONDS)
         )
-        return is_slow or self.silent_seconds > SILENCE_SECONDS
+
+    def record_elapsed_time(self, seconds: float, is_shared_fault: bool) -> None:
+        self.busy_seconds += seconds * bool(self.task_count)
+        if self.task_count or self.is_unavailable or self.is_failing:
+            self._stuck_seconds += seconds
+            self.silent_seconds += seconds * (not is_shared_fault)
 
     def record_report(self, report: VerificationReport, is_proof_required: bool, now: float) -> None:
         self.call_weight += report.call_weight
@@ -101,6 +124,7 @@ class Pass:
         failed = report.unconfirmed_ranges
         for confirmed in BlockSet(failed).list_gaps(*blocks):
             self.undecided.remove(*confirmed)
+            self._retried.remove(*confirmed)
         if is_proof_required:
             failed = BlockSet(report.proven_ranges).list_gaps(*blocks)
         elif self.method is VerificationMethod.BLOCK_CHECK:
@@ -112,7 +136,8 @@ class Pass:
             self._back_off(now)
         else:
             self.block_count += blocks[1] - blocks[0] + 1
-            self.silent_seconds, self._failure_count = 0.0, 0
+            self.silent_seconds, self._stuck_seconds, self._failure_count = 0.0, 0.0, 0
+            self._deferral_count *= bool(self._retried)
 
     def record_failure(self, first_block: int, last_block: int, reason: str, now: float) -> None:
         """A task has left these blocks. Ever more of them are skipped, as a pruned range needs."""
@@ -141,7 +166,9 @@ class Pass:
         return next((reason for blocks, reason in reversed(self.failures) if block_number in blocks), None)
 
     def _back_off(self, now: float) -> None:
-        self.retry_time = now + min(MIN_RETRY_SECONDS * 2 ** min(self._failure_count, 8), MAX_RETRY_SECONDS)
+        is_awaited = self.method is VerificationMethod.RECHECK and not self.is_silent
+        max_seconds = AWAITED_RETRY_SECONDS if is_awaited else MAX_RETRY_SECONDS
+        self.retry_time = now + min(MIN_RETRY_SECONDS * 2 ** min(self._failure_count, 8), max_seconds)
         self._failure_count += 1
 
     def _defer_blocks(self, first_block: int, last_block: int, reason: str, now: float) -> None:
@@ -158,4 +185,6 @@ class Pass:
         if self.deferred and now - self._deferral_time >= min(
             delay, MAX_URGENT_DEFERRAL_SECONDS if is_urgent else delay
         ):
+            for blocks in () if self.is_failing else self.deferred:
+                self._retried.add(*blocks)
             self.deferred, self._deferral_count, self._failure_count = BlockSet(), self._deferral_count + 1, 0

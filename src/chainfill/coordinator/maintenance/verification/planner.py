@@ -4,7 +4,9 @@ Rules:
 
 - The work of a pass is the complement of its blocks in the commit log, so it survives failovers and ends.
 - Each endpoint has its own recheck, since nothing records which of them has served a block. Blocks are
-  rechecked once all of these passes have confirmed them, except those that are weak or lack the blocks.
+  rechecked once all of these passes have confirmed them, except those that are silent or lack the blocks.
+- An endpoint that serves no range because it lacks another one's log may be the honest one. Its recheck is
+  awaited too, but confirms nothing. One that has omitted a log of its own receipts is not awaited.
 - Verification waits for all other work of the workers, unless the watermark waits for it.
 """
 
@@ -122,9 +124,10 @@ class VerificationPlanner:
             self._idle_seconds += seconds * is_saved
             if self._idle_seconds < START_DELAY_SECONDS and is_saved and self._has_started(definition):
                 self._idle_seconds = START_DELAY_SECONDS
+        # A fault that stops all passes, such as that of a worker or the network, is no endpoint's.
+        is_shared_fault = all(item.is_stuck for item in self.rechecks)
         for item in self.rechecks:
-            item.busy_seconds += seconds * bool(item.task_count)
-            item.silent_seconds += seconds * bool(item.task_count or item.is_unavailable or item.is_failing)
+            item.record_elapsed_time(seconds, is_shared_fault)
 
     @property
     def is_idle(self) -> bool:
@@ -146,7 +149,13 @@ class VerificationPlanner:
 
     def get_history_start(self, own_pass: Pass) -> int:
         endpoints = self._load.endpoints
-        return endpoints[own_pass.endpoint_index].limits.history_start if endpoints else 0
+        if not endpoints:
+            return 0
+        limits = endpoints[own_pass.endpoint_index].limits
+        if self._is_overruled(own_pass):
+            starts = (item.history_start for item in limits.admission.findings if item.log is None)
+            return min(limits.history_start, max(starts, default=0))
+        return MAX_BLOCK if self._is_replaced(own_pass) else limits.history_start
 
     def find_uncompared_block(self, own_pass: Pass, definition: ChainDefinition) -> int:
         pruned_blocks = self._get_pruned_blocks(own_pass)
@@ -245,21 +254,21 @@ class VerificationPlanner:
             )
             lease.own_pass.record_report(report, is_proof_required, self._now)
 
-    def list_weak_rechecks(self) -> list[Pass]:
-        """The level does not wait for them."""
+    def list_slow_rechecks(self) -> list[Pass]:
+        """The level waits for them far longer than for the others."""
         highest_speed = max((item.blocks_per_second for item in self.rechecks), default=0.0)
         most_blocks = max((item.block_count for item in self.rechecks), default=0)
-        return [item for item in self.rechecks if item.is_weak(most_blocks - item.block_count, highest_speed)]
+        return [item for item in self.rechecks if item.is_slow(most_blocks - item.block_count, highest_speed)]
 
     def decide_promotions(self) -> list[Operation]:
-        weak = self.list_weak_rechecks()
         awaited = [
             (item.name, [self._get_pruned_blocks(item), *item.lacked_blocks])
             for item in self.rechecks
-            if item not in weak
+            if not item.is_silent
         ]
         undecided = [blocks for item in self.rechecks for blocks in item.undecided]
-        promotions = list_promotions(self._state, [item.name for item in self.rechecks], awaited, undecided)
+        confirming = [item.name for item in self.rechecks if not self._is_overruled(item)]
+        promotions = list_promotions(self._state, confirming, awaited, undecided)
         return [Assure(item, self._state.sequence) for item in promotions]
 
     @property
@@ -270,6 +279,25 @@ class VerificationPlanner:
     def _rechecks_proven_blocks(self) -> bool:
         """A proof rests on its endpoint's `receiptsRoot`, and another endpoint may have another one."""
         return len(self._endpoints) > 1
+
+    def _is_replaced(self, own_pass: Pass) -> bool:
+        """Tell whether no range query of a recheck's endpoint works, and another endpoint has its blocks."""
+        if own_pass.method is not VerificationMethod.RECHECK or not self._load.endpoints:
+            return False
+        limits = self._load.endpoints[own_pass.endpoint_index].limits
+        return limits.admission.is_last_resort and any(
+            not other.limits.admission.is_last_resort
+            and other.limits.history_start <= limits.history_start
+            and not other_pass.is_silent
+            for other, other_pass in zip(self._load.endpoints, self.rechecks, strict=True)
+        )
+
+    def _is_overruled(self, own_pass: Pass) -> bool:
+        """Tell whether the endpoint is replaced although none of its own routes has shown the omitted log."""
+        return (
+            self._is_replaced(own_pass)
+            and self._load.endpoints[own_pass.endpoint_index].limits.history_start == MAX_BLOCK
+        )
 
     def _has_started(self, definition: ChainDefinition) -> bool:
         """Tell whether an earlier leader has compared blocks of each source."""
@@ -368,7 +396,12 @@ class VerificationPlanner:
         gap = find_gap(timelines, first_block, min(end_block, last_block))
         # Only a range query clears the failure of one, and after the backfill only the recheck sends any.
         is_recheck = own_pass.method is VerificationMethod.RECHECK
-        while own_pass.endpoint_index not in self._list_endpoints(*gap[:2], includes_unhealthy=is_recheck):
+        # The pool leaves out a last resort beside any other endpoint. `get_history_start` decides for those.
+        is_last_resort = self._load.endpoints[own_pass.endpoint_index].limits.admission.is_last_resort
+        while not (
+            (is_recheck and is_last_resort)
+            or own_pass.endpoint_index in self._list_endpoints(*gap[:2], includes_unhealthy=is_recheck)
+        ):
             if gap.last_block <= gap.first_block:
                 own_pass.is_unavailable = True
                 return None
@@ -454,20 +487,12 @@ class VerificationPlanner:
         return indexes or self._list_endpoints_with_range(first_block, last_block, True)
 
     def _list_settling_endpoints(self, block_number: int) -> list[int]:
-        """An endpoint that is kept from serving ranges may still have receipts that pass the root.
-
-        One that has the block counts although it trails the others, since it may have shown the difference.
-        """
+        """An endpoint that is kept from serving ranges may still have receipts that pass the root."""
         indexes = self._list_endpoints(block_number, block_number)
-        candidates = self._list_endpoints(block_number, 0, includes_unhealthy=True)
         return indexes + [
             index
             for index, status in enumerate(self._load.endpoints)
-            if index not in indexes
-            and (
-                (status.is_healthy and status.limits.history_start > block_number)
-                or (index in candidates and (status.head_block or 0) >= block_number)
-            )
+            if status.is_healthy and index not in indexes and status.limits.history_start > block_number
         ]
 
     def _add_lease(
@@ -483,8 +508,8 @@ class VerificationPlanner:
         row_limit = own_pass.task_row_count if own_pass else 0
         last_block, records = select_records(state, definition, gap.first_block, gap.last_block, row_limit)
         indexes = sorted({endpoint_index, *self._list_settling_endpoints(gap.first_block)})
-        # An unhealthy endpoint may have returned, and no stored log is replaced in its absence.
-        indexes = sorted({*indexes, *self._list_endpoints(gap.first_block, gap.first_block, True)})
+        # An unhealthy or trailing endpoint may have the blocks by now, and none is settled in its absence.
+        indexes = sorted({*indexes, *self._list_endpoints(gap.first_block, -1, True)})
         task = VerificationTask(
             id=self._create_id(),
             chain=definition.key,

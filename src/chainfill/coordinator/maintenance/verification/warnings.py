@@ -54,13 +54,21 @@ def _explain_unread_blocks(
 ) -> str | None:
     """Nothing tells whether the endpoint that the level has not awaited is the honest one."""
     rechecked_block = state.assurance.get_prefix_end(RECHECKED_MARK, definition.sources)
-    for item in planner.list_weak_rechecks() if len(endpoints) > 1 else ():
-        number = planner.find_uncompared_block(item, definition)
-        if number <= min(rechecked_block, planner.get_last_block(definition)):
+    last_block = planner.get_last_block(definition)
+    for item in planner.rechecks if len(endpoints) > 1 else ():
+        is_skipped = item.is_silent or item.lacked_blocks
+        if is_skipped and (number := planner.find_uncompared_block(item, definition)) <= min(
+            rechecked_block, last_block
+        ):
             return (
                 f"rechecked_block rests on the other endpoints from block {number} on, since "
-                f"{endpoints[item.endpoint_index].label} is slow or unavailable and has not read it yet"
+                f"{endpoints[item.endpoint_index].label} is unavailable or lacks it, and has not read it yet"
             )
+    for item in planner.list_slow_rechecks() if rechecked_block < last_block else ():
+        return (
+            f"rechecked_block waits for {endpoints[item.endpoint_index].label}, which reads "
+            f"{item.blocks_per_second:.0f} blocks a second. Remove it from rpc_urls if that is too slow"
+        )
     return None
 
 

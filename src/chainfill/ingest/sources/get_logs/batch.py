@@ -36,6 +36,9 @@ class Batch(NamedTuple):
     queries: list[RangeQuery]
     checks: list[tuple[Check, CheckTarget]]
     is_forward: bool = False
+    is_anchoring: bool = False
+    is_look_ahead: bool = False
+    """Either implies that its queries are about unanchored blocks. See `gap_anchors`."""
 
     def build_calls(
         self, log_filter: LogFilter, limits: EndpointLimits, lowest_block: int, skipped_blocks: set[int]

@@ -7,6 +7,7 @@
 3. A gap is *bridged* by a query from the log before it to the log after it. If there is none that fits, it is
    confirmed by repeated queries with few logs.
 4. A block with too many logs for either is read by its hash and from its receipts.
+5. Confirmed blocks below a log are complete once one response has held both (`gap_anchors`).
 
 See journal/fetch-cursor.md.
 """
@@ -17,6 +18,7 @@ from collections.abc import Mapping, Sequence
 
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult
 from chainfill.ingest.sources.get_logs.cap_check import CapCheck
+from chainfill.ingest.sources.get_logs.gap_anchors import GapAnchors
 from chainfill.ingest.sources.get_logs.gap_planner import MAX_BATCH_QUERIES, GapPlanner
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion, LogBuffer
 from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds
@@ -52,6 +54,7 @@ class FilterCursor:
         self.buffer = LogBuffer()
         self.proof = RangeProof(first_block, self.buffer, endpoint_count, limits)
         self._gaps = GapPlanner(first_block, bounds, sizer, self.buffer, self.proof)
+        self._anchors = GapAnchors(bounds, sizer, self.buffer, self.proof)
         self._cap_check = CapCheck(bounds.task.hints)
         self._bounds = bounds
         self._sizer = sizer
@@ -73,6 +76,8 @@ class FilterCursor:
         """The last forward response was unusable, so a narrower query repeats it."""
         self._has_retreated = False
         """The forward queries have started again at the frontier, which has not moved since."""
+        self._have_checks_passed = False
+        """All those of the current batch."""
 
     @property
     def has_read_ahead(self) -> bool:
@@ -80,6 +85,8 @@ class FilterCursor:
 
     def count_calls(self, limits: EndpointLimits) -> int:
         """Return the calls to request a permit for."""
+        if batch := self.plan_anchoring(limits, MAX_BATCH_QUERIES):
+            return len(batch.queries) + len(batch.checks)
         if self._first_confirmations or self._cap_check.is_due:
             return 1
         if self._is_moving_forward(limits):
@@ -89,6 +96,8 @@ class FilterCursor:
 
     def plan_batch(self, limits: EndpointLimits, call_count: int) -> Batch | None:
         """Return None if the block at the frontier must be read whole."""
+        if batch := self.plan_anchoring(limits, call_count):
+            return batch
         query = self._first_confirmations.popleft() if self._first_confirmations else None
         if query is not None and self._is_allowed(query, limits):
             return Batch([query], [])
@@ -109,12 +118,25 @@ class FilterCursor:
             )
         return Batch(queries, [], is_forward=True)
 
+    def plan_anchoring(self, limits: EndpointLimits, call_count: int) -> Batch | None:
+        """Return None unless blocks below the frontier need a query."""
+        if queries := self._anchors.plan_anchor_queries(limits, self._gaps.block_limit):
+            return Batch(queries[:call_count], [], is_anchoring=True)
+        query = self._anchors.plan_look_ahead(limits, self._gaps.block_limit)
+        return None if query is None else self._gaps.plan_look_ahead(query, limits)
+
+    def reopen_unanchored_blocks(self) -> None:
+        """They are read again, since no anchor query can be sent."""
+        self.proof.reopen_unanchored_blocks()
+        self._restart_forward_queries()
+
     def record_checks(self, batch: Batch, results: Sequence[CheckResult], is_rate_limited: bool) -> None:
         """The other checks of `batch` drew an error or no response, perhaps because of their own blocks."""
         self.proof.start_batch([(result.check, result.block_number, result.has_passed) for result in results])
         self._bounds.has_missed_block = any(
             not (result.has_passed or result.has_log_array) for result in results
         )
+        self._have_checks_passed = sum(result.has_passed for result in results) == len(batch.checks)
         self._gaps.record_checks(batch, results, is_rate_limited)
 
     def record_response(
@@ -137,6 +159,13 @@ class FilterCursor:
         summary, refuted = self.proof.add_response(
             response, known_block, insertion.new_count > 0, endpoint_index, is_fallback, batch.is_forward
         )
+        if self.proof.next_block < start_block:
+            self._restart_forward_queries()
+            return insertion, refuted, False
+        if batch.is_anchoring or batch.is_look_ahead:
+            self._record_anchoring_response(batch, response, limits)
+            self._record_progress(start_block)
+            return insertion, refuted, False
         has_progressed = self.proof.next_block > start_block
         is_refuted = any(claim.response is summary for claim in refuted)
         is_unusable = response.is_arbitrary_subset(limits) or (is_refuted and not summary.is_confirmation)
@@ -194,6 +223,7 @@ class FilterCursor:
                 )
         elif self._sizer.failure_count > 1:
             self.close_window()  # The blocks below a failing range must not wait for it.
+        self._anchors.release_distant_blocks()
         return is_too_large
 
     def record_refusal(self, query: RangeQuery, failure: Failure) -> None:
@@ -213,6 +243,7 @@ class FilterCursor:
     def exclude_blocks(self, block_numbers: set[int]) -> None:
         """Leave these blocks out of all ranges, and read them whole."""
         self._bounds.oversized_blocks |= block_numbers
+        self._anchors.release_distant_blocks()
         self._gaps.prefers_reads = True
         self._sizer.failure_count = 0
 
@@ -251,7 +282,21 @@ class FilterCursor:
     def _is_allowed(self, query: RangeQuery, limits: EndpointLimits) -> bool:
         return query[:2] == self._bounds.clip_query(*query[:2], query.first_block, limits)[:2]
 
+    def _record_anchoring_response(
+        self, batch: Batch, response: RangeResponse, limits: EndpointLimits
+    ) -> None:
+        self._sizer.failure_count = 0
+        if not batch.is_look_ahead:
+            self._anchors.record_anchor_response(response)
+        elif self._have_checks_passed and not len(response.blocks):
+            self._anchors.record_empty_look_ahead(self._gaps.count_look_aheads(response.query, limits))
+
+    def _restart_forward_queries(self) -> None:
+        self.forward_block = self.proof.next_block
+        self._clear_window()
+
     def _record_progress(self, start_block: int) -> None:
+        self._anchors.release_distant_blocks()
         if (next_block := self.proof.next_block) == start_block:
             return
         self.forward_block = max(self.forward_block, next_block)

@@ -177,7 +177,7 @@ class FilterStream:
             while True:
                 await self._attempts.run_until(self._has_new_blocks, self._make_attempt)
                 proof = self._cursor.proof
-                last_block = min(proof.next_block - 1, self._bounds.get_last_block())
+                last_block = min(proof.first_incomplete_block - 1, self._bounds.get_last_block())
                 last_block = self._cursor.buffer.limit_last_block(self.next_block, last_block, MAX_RESULTS)
                 blocks = range(self.next_block, last_block + 1)
                 logs = self._select_own_logs(proven := self._cursor.take_logs(blocks[0], blocks[-1]))
@@ -267,7 +267,9 @@ class FilterStream:
                 self._header_block = max(self._header_block, target)
         last_block = min(self._header_block, self._get_last_servable_block(context.limits))
         indexed_block = self._indexed_blocks.get(context.permit.endpoint_index, -1)
-        return not batch.is_forward and last_block > max(indexed_block, self.next_block - 1)
+        return not (batch.is_forward or batch.is_anchoring) and last_block > max(
+            indexed_block, self.next_block - 1
+        )
 
     def _get_last_servable_block(self, limits: EndpointLimits) -> int:
         return min(self._bounds.get_last_block(), limits.max_block or MAX_BLOCK)
@@ -351,7 +353,7 @@ class FilterStream:
         return True
 
     def _has_new_blocks(self) -> bool:
-        return self._cursor.proof.next_block > self.next_block
+        return self._cursor.proof.first_incomplete_block > self.next_block
 
     def _record_overdue_request(self) -> None:
         if self._hedges.record_hedge() and self._in_flight is not None:
@@ -383,8 +385,9 @@ class FilterStream:
         if self._has_new_blocks():
             return  # Another attempt has ended before this one's task first ran, and no gap may be left.
         limits = self._client.limits.get(self._endpoint_index) or EndpointLimits()
+        proof, is_anchoring = self._cursor.proof, self._cursor.plan_anchoring(limits, 1) is not None
         request = self._client.build_request(
-            self._cursor.proof.next_block,
+            proof.first_incomplete_block if is_anchoring else proof.next_block,
             self._bounds.get_last_block(),
             self._cursor.count_calls(limits),
             self._choose_avoided_endpoints(),
@@ -408,6 +411,8 @@ class FilterStream:
             endpoint_index, needs_receipts = context.permit.endpoint_index, self._needs_receipts(limits)
             if self._has_mixed_numbering and self._cursor.proof.needs_other_endpoint:
                 self._cursor.close_window()  # New logs from the other endpoint would restart the plan.
+            if needs_receipts and self._cursor.plan_anchoring(limits, 1):
+                self._cursor.reopen_unanchored_blocks()
             if not needs_receipts:
                 self._query_bounds.indexed_log = self._indexed_logs.get(endpoint_index)
                 batch = self._cursor.plan_batch(limits, context.permit.call_count)

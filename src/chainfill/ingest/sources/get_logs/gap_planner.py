@@ -26,6 +26,7 @@ from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.findings import ReferenceLog
+from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS, MIN_CONFIRMATIONS_AFTER_OMISSION
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.reference_logs import build_reference_log
@@ -161,6 +162,16 @@ class GapPlanner:
         targets = self._choose_targets(max(query.last_block for query in queries), limits)
         return Batch(queries, [(check, targets[check]) for check in Check for _ in range(counts[check])])
 
+    def plan_look_ahead(self, query: RangeQuery, limits: EndpointLimits) -> Batch:
+        target = self._choose_targets(query.last_block, limits)[Check.UPPER]
+        return Batch([query], [(Check.UPPER, target)], is_look_ahead=True)
+
+    def count_look_aheads(self, query: RangeQuery, limits: EndpointLimits) -> int:
+        """Return how many empty responses show that `query` has no log."""
+        if self._is_clean(query.last_block, limits):
+            return MIN_CONFIRMATIONS
+        return max(MIN_CONFIRMATIONS_AFTER_OMISSION, limits.required_confirmations)
+
     def _choose_confirmation_count(
         self, query: RangeQuery, later: list[_GapQuery], limits: EndpointLimits
     ) -> int:
@@ -231,9 +242,11 @@ class GapPlanner:
                 covered_position = 2 * (self._buffer.find_last_block(query.last_block) or 0) + 1
                 block = gap.last_block + 1
             while block <= gap.last_block:
-                query = self._bounds.clip_query(
-                    block, min(block + max_count - 1, max(last_block, gap.last_block)), block, limits
-                )
+                end_block = min(block + max_count - 1, max(last_block, gap.last_block))
+                if gap.ends_at_log and max_count == limits.max_range and block + max_count <= gap.last_block:
+                    # The gap's last query then has the full width, and saves its anchor query.
+                    end_block = min(end_block, gap.last_block - max_count)
+                query = self._bounds.clip_query(block, end_block, block, limits)
                 blocks = self._buffer.list_blocks(block, query.last_block)
                 if len(blocks) >= MIN_HIDDEN_CAP:
                     query = RangeQuery(block, blocks.item(MIN_HIDDEN_CAP - 1) - 1)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.log_comparison import find_renumbered, match_logs, merge_responses
 
@@ -66,6 +67,10 @@ class LogBuffer:
             return None
         blocks = self._chunks[index - 1].block_number
         return int(blocks[blocks.searchsorted(max_block, "right") - 1])
+
+    def find_first_block(self, min_block: int) -> int | None:
+        """Return the lowest block from `min_block` on that has a log."""
+        return next((blocks.item(0) for blocks in self._iterate_blocks(min_block, MAX_BLOCK)), None)
 
     def limit_last_block(self, first_block: int, last_block: int, max_count: int) -> int:
         """Lower `last_block` to the end of the response in which the range reaches `max_count` logs."""

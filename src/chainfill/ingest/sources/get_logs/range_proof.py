@@ -10,6 +10,8 @@ A response whose log count may equal a hidden cap can be any subset of the true 
 - A gap needs the endpoint's `required_confirmations` confirmations, and checks between them (`gap_checks`).
   A log after the gap in a confirmation replaces the upper checks, and a log before it the lower checks.
   Any response that repeats a known log is a check too. A gap below one of `indexed_logs` needs checks of it.
+- Blocks that no response with a later log has covered are *unanchored*. The frontier passes them, but they
+  are not complete until `gap_anchors` has released them, and a log in them moves the frontier back.
 - A log inside a claim refutes it, and counts against the endpoint.
 
 Position 2b is the start of block b, and 2b + 1 its logs. See journal/completeness-witnesses.md.
@@ -111,6 +113,8 @@ class RangeProof:
         """A gap was accepted with few confirmations. The caller resets it."""
         self.indexed_logs: Mapping[int, ReferenceLog] = {}
         """By endpoint, the target of `Check.INDEX`. The caller sets it."""
+        self.unanchored_claims: list[EmptyInterval] = []
+        """Sorted, below the frontier, and of whole blocks. The caller removes those that it releases."""
         self._frontier = 2 * first_block
         self._frontier_count = 0
         self._buffer = buffer
@@ -129,8 +133,12 @@ class RangeProof:
 
     @property
     def next_block(self) -> int:
-        """The first block that is not complete."""
+        """The block at the frontier."""
         return self._frontier // 2
+
+    @property
+    def first_incomplete_block(self) -> int:
+        return self.unanchored_claims[0].start // 2 if self.unanchored_claims else self.next_block
 
     @property
     def anchor_block(self) -> int | None:
@@ -229,6 +237,9 @@ class RangeProof:
         )
         spans = [_build_span(response, rows) for rows in runs if rows]
         refuted = self._remove_refuted_claims(query) if has_new_logs else []
+        if has_new_logs and (wrong := next(filter(self._is_refuted, self.unanchored_claims), None)):
+            refuted += [wrong] * all(claim.response is not wrong.response for claim in refuted)
+            self.reopen_unanchored_blocks()
         own_refuted = self._add_claims(summary, spans, runs)
         refuted += own_refuted[:1]
         if not (is_arbitrary_subset or any(claim.is_span for claim in own_refuted)):
@@ -250,6 +261,11 @@ class RangeProof:
         self._remove_refuted_claims(RangeQuery(self.next_block, last_block))
         self._frontier, self._frontier_count = 2 * (last_block + 1), 0
         self._advance()
+
+    def reopen_unanchored_blocks(self) -> None:
+        """Move the frontier back to the first of them."""
+        self._frontier, self._frontier_count = self.unanchored_claims[0].start, 0
+        self.unanchored_claims = []
 
     def record_refusal(self, query: RangeQuery) -> None:
         """Where right responses are refused for their size, only wrong ones would be left to confirm."""
@@ -385,6 +401,7 @@ class RangeProof:
                 if self._joins(span, *frontier):
                     frontier = max(frontier, (span.end, span.end_count))
             if frontier == previous and accepts_gaps and (end := self._find_confirmed_end()):
+                self._record_unanchored_blocks(end)
                 frontier = end, end % 2 * self._buffer.count_logs(end // 2, end // 2)
             if frontier == previous:
                 break
@@ -418,6 +435,20 @@ class RangeProof:
         )
         self.has_weak_gap |= is_sufficient and len(claims) <= MIN_CONFIRMATIONS + 1
         return min(claim.end for claim in claims) if is_sufficient else None
+
+    def _record_unanchored_blocks(self, end: int) -> None:
+        """The confirmations suffice from the frontier to the position `end`."""
+        claims = takewhile(lambda claim: claim.start <= self._frontier, self._claims)
+        claims_here = [claim for claim in claims if self._frontier < claim.end]
+        widest = max(claims_here, key=lambda claim: claim.response.query.block_count)
+        # No cut lies below the first block of a query.
+        first_block = max(
+            (self._frontier + 1) // 2, min(item.response.query.first_block for item in claims_here) + 1
+        )
+        if first_block < end // 2 and all(claim.is_tail for claim in claims_here):
+            self.unanchored_claims.append(
+                widest._replace(start=2 * first_block, end=end - end % 2, log_count=0)
+            )
 
     def _contradicts_refusal(self, claims: list[EmptyInterval]) -> bool:
         end = min(claim.end for claim in claims)

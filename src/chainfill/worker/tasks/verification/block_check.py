@@ -22,7 +22,7 @@ from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavai
 from chainfill.worker.tasks.runner import TaskError
 from chainfill.worker.tasks.verification.findings import Findings
 from chainfill.worker.tasks.verification.pruned_sources import PrunedSourceCheck
-from chainfill.worker.tasks.verification.settler import EARLIER_READ
+from chainfill.worker.tasks.verification.settler import EARLIER_READ, unite_logs
 from chainfill.worker.tasks.verification.stored_rows import StoredRows, list_block_hashes
 
 BLOCKS_PER_CALL_RATE = 0.1
@@ -188,6 +188,10 @@ class BlockCheck:
         ]
         differences = [compare_hashes(stored_hashes, hashes) for hashes in read_hashes]
         is_confirmed = not all(map(any, differences[0 if isinstance(verdict, Proven | Consistent) else 1 :]))
+        if not is_confirmed and isinstance(verdict, Consistent):
+            # Only the query may show the system logs, and only the receipts some others.
+            united = self._stored.hash_partitions(self._stored.select_expected_rows(unite_logs(reads)))
+            is_confirmed = not any(compare_hashes(stored_hashes, united))
         if isinstance(verdict, Mismatch):
             return []
         if (

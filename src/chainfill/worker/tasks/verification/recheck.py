@@ -1,12 +1,14 @@
 """Reads a task's blocks again with range queries, and compares hashes of their logs with the stored ones."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import contextlib
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from chainfill.ingest.recheck.cursor import BlockRange, Judgement, RecheckCursor
+from chainfill.ingest.admission.witnesses import Query
+from chainfill.ingest.recheck.cursor import BLOCK_ATTEMPTS, BlockRange, Judgement, RecheckCursor
 from chainfill.ingest.recheck.excess import ExcessModel, ExcessRate
 from chainfill.ingest.recheck.filter_choice import FilterGroup, Workload, estimate_task_rows, get_overlap_key
 from chainfill.ingest.recheck.gaps import find_implausible_gaps
@@ -15,28 +17,36 @@ from chainfill.metastore.coverage import get_parent_mask
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask
-from chainfill.rpc.endpoints.permits import Outcome, QueryShape
+from chainfill.rpc.calls import CallResult
+from chainfill.rpc.endpoints.findings import ReferenceLog
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.errors import InvalidResponseError, PositionConflictError
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.request_context import RequestContext, wait_before_retry
-from chainfill.rpc.validation import drop_unrequested_logs, sort_logs
+from chainfill.rpc.reference_logs import build_reference_log
+from chainfill.rpc.request_context import wait_before_retry
+from chainfill.rpc.validation import MIN_HIDDEN_CAP, drop_unrequested_logs, sort_logs
 from chainfill.verification.comparison import BlockTimestamps, LogHashes
 from chainfill.verification.settlement import Reading, Undecided
 from chainfill.worker.tasks.runner import TaskError
 from chainfill.worker.tasks.verification.findings import Findings
+from chainfill.worker.tasks.verification.range_reader import (
+    OVERLOAD_OUTCOMES,
+    MissingRangeError,
+    RangeReader,
+    RefusedFilterError,
+    count_batch_queries,
+)
 from chainfill.worker.tasks.verification.settler import EARLIER_READ
 from chainfill.worker.tasks.verification.stored_rows import StoredRows
 
 BACKGROUND_REQUEST_COUNT = 3
 URGENT_REQUEST_COUNT = 8
-REQUEST_TIMEOUT = 30.0
 REPLAN_COST_RATIO = 1.1
 MAX_PLAN_COUNT = 6
 MAX_UNCONFIRMED_RUN = 8
-"""After this many blocks in a row whose logs it does not return, the endpoint counts as lacking the range."""
-_BLOCK_OUTCOMES = (Outcome.UNKNOWN_ERROR, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED, Outcome.INVALID_LOG)
-"""The blocks are saved, so an endpoint that refuses them must not count as unhealthy for other work."""
-_OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED)
+"""After this many blocks in a row whose logs only other endpoints serve, the endpoint lacks the range."""
+MAX_EXAMINATION_COUNT = 8
+"""Of one task. A fault that repeats is found by the first, and ends the task."""
 
 
 class _Stream(NamedTuple):
@@ -45,20 +55,25 @@ class _Stream(NamedTuple):
     cursor: RecheckCursor
 
 
+class _Response(NamedTuple):
+    logs: LogBatch
+    hashes: LogHashes
+    """Of the sources' logs."""
+    raw_log_count: int
+
+
 class Recheck:
     def __init__(
         self,
         task: VerificationTask,
         stored: StoredRows,
         findings: Findings,
-        open_exchange: Callable[[int], Awaitable[RequestContext]],
+        reader: RangeReader,
     ) -> None:
-        """`open_exchange` waits for a permit of the task's endpoint, with the given block as its priority."""
         self._task = task
         self._stored = stored
         self._findings = findings
-        self._open_exchange = open_exchange
-        self._limits = task.limits[task.endpoint_index]
+        self._reader = reader
         self._includes_block_hash = not (self._limits.profile and self._limits.profile.has_other_log_hashes)
         """The branches of a fork often have the same transactions."""
         self._rates = {key: ExcessRate(*rate) for key, rate in task.excess_rates.items()}
@@ -71,9 +86,18 @@ class Recheck:
         self._log_count = sum(record.row_count for item in stored.partitions for record in item.records)
         self._streams: list[_Stream] = []
         self._timestamps = BlockTimestamps()
-        self._unconfirmed_count = self._overload_count = 0
+        self._log_blocks = np.empty(0, np.int64)
+        """Those that have a stored log of any stream."""
+        self._reference_logs: dict[int, ReferenceLog] = {}
+        self._unconfirmed_blocks: set[int] = set()
+        """Those that its queries lack. They count as progress only once it has confirmed another range."""
+        self._overload_count = self._examination_count = 0
         self._last_block = task.last_block
         """It falls if the next task should have other filters."""
+
+    @property
+    def _limits(self) -> EndpointLimits:
+        return self._reader.limits
 
     async def run(self) -> None:
         """Raises `TaskError`."""
@@ -92,11 +116,13 @@ class Recheck:
                 # Until the first response, the number of other logs is unknown, and so is the cost.
                 is_measured = all(model.has_measured for model in self._models.values())
                 while len(running) < (max_count if is_measured else 1) and (stream := self._choose_stream()):
-                    query = stream.cursor.take_query(self._limits)
-                    running.add(group.create_task(self._compare_range(stream, query)))
+                    query_count = count_batch_queries(stream.log_filter, self._limits)
+                    queries = stream.cursor.take_queries(self._limits, query_count, self._last_block)
+                    running.add(group.create_task(self._compare_ranges(stream, queries)))
                 if not running:
                     break
                 _, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+        self._unconfirmed_blocks.clear()
         self._update_progress()
 
     def _get_workload(self, log_count: int) -> Workload:
@@ -126,6 +152,7 @@ class Recheck:
             )
             self._streams.append(_Stream(group, log_filter, cursor))
         log_blocks = np.concatenate([no_blocks, *(item.cursor.log_blocks for item in self._streams)])
+        self._log_blocks = np.unique(log_blocks)
         gaps = find_implausible_gaps(log_blocks, task.first_block, task.last_block)
         self._findings.report.implausible_gaps = [*gaps]
         if self._log_count:
@@ -141,64 +168,163 @@ class Recheck:
 
     def _update_progress(self) -> None:
         next_blocks = (stream.cursor.next_block for stream in self._streams)
-        self._findings.next_block = min([self._task.last_block + 1, *next_blocks])
+        self._findings.next_block = min([self._task.last_block + 1, *next_blocks, *self._unconfirmed_blocks])
 
-    async def _compare_range(self, stream: _Stream, query: BlockRange) -> None:
-        judgement, logs, error = await self._send_query(stream, query)
+    async def _compare_ranges(self, stream: _Stream, queries: list[BlockRange]) -> None:
+        try:
+            results = await self._read_ranges(stream, queries)
+        except RefusedFilterError:
+            results = []
+            self._stop_for_limits()
+        for query in queries[len(results) :]:
+            stream.cursor.return_query(query)
+        failures = [item.failure for item in results if item.failure]
+        overload = next((item for item in failures if item.outcome in OVERLOAD_OUTCOMES), None)
+        self._overload_count = self._overload_count + 1 if overload else 0
+        if overload is not None:
+            await wait_before_retry(self._overload_count, overload.retry_after)
+        for query in queries[: len(results)]:
+            await self._compare_range(stream, query, results)
+
+    async def _read_ranges(self, stream: _Stream, queries: list[BlockRange]) -> list[CallResult]:
+        if stream.cursor.is_anchored(queries[0]):
+            return [await self._reader.read_anchored_range(stream.log_filter, queries[0])]
+        later_blocks = self._log_blocks[self._log_blocks.searchsorted(max(last for _, last in queries)) :]
+        numbers = sorted({*later_blocks[:1].tolist(), *later_blocks[-1:].tolist()})
+        later_logs = [await self._read_reference_log(number) for number in numbers]
+        try:
+            return await self._reader.read_ranges(stream.log_filter, queries, later_logs)
+        except MissingRangeError as error:
+            await self._findings.settle_blocks(dict.fromkeys(numbers, ()))  # The stored logs may be false.
+            raise TaskError(str(error)) from error
+
+    async def _read_reference_log(self, number: int) -> ReferenceLog:
+        if number not in self._reference_logs:
+            rows = next(filter(None, await self._stored.read_rows(range(number, number + 1))))
+            self._reference_logs[number] = replace(build_reference_log(rows, 0), block_hash=b"")
+        return self._reference_logs[number]
+
+    async def _compare_range(self, stream: _Stream, query: BlockRange, results: list[CallResult]) -> None:
+        """It removes the first of `results`, so that no response stays in memory during a settlement."""
+        failure = results[0].failure
+        if failure is not None and failure.outcome in OVERLOAD_OUTCOMES:
+            stream.cursor.return_query(query)
+            del results[0]
+            return
+        response = await self._examine_response(
+            stream, query, self._parse_result(stream, query, results.pop(0))
+        )
+        judgement, logs, error = self._judge_response(stream, query, response)
         index = self._task.endpoint_index
         shown = {
             number: [Reading(index, logs.slice_blocks(number, number).copy(), EARLIER_READ)]
             for number in judgement.extra_blocks
         }
-        del logs
+        del logs, response
+        if shown:
+            await self._anchor_lower_blocks(stream, query, shown[min(shown)][0].logs)
         if (number := judgement.unconfirmed_block) is None:
-            self._unconfirmed_count = 0 if error is None and query[0] < query[1] else self._unconfirmed_count
+            if error is None and query[0] < query[1]:
+                self._unconfirmed_blocks.clear()
             await self._findings.settle_blocks(shown)
             await self._findings.settle_renumbered_blocks()
         else:
+            self._unconfirmed_blocks.add(number)
             [outcome] = await self._findings.settle_blocks({number: ()})
-            is_right = not isinstance(outcome, Undecided) and outcome.wrong_block is None
-            self._unconfirmed_count += is_right
-            if not isinstance(outcome, Undecided) and (
-                self._unconfirmed_count >= MAX_UNCONFIRMED_RUN or (is_right and not outcome.is_confirmed)
+            is_oversized = failure is not None and failure.outcome is Outcome.TOO_MANY_RESULTS
+            if (
+                isinstance(outcome, Undecided)
+                or outcome.wrong_block is not None
+                or (
+                    index in outcome.confirming_endpoints
+                    and (is_oversized or outcome.querying_endpoints <= {index})
+                )
             ):
+                self._unconfirmed_blocks.discard(number)
+            elif len(self._unconfirmed_blocks) >= MAX_UNCONFIRMED_RUN or not outcome.is_confirmed:
                 raise TaskError(f"block {number}: {error}")
         self._update_progress()
         self._review_plan(stream)
 
-    async def _send_query(self, stream: _Stream, query: BlockRange) -> tuple[Judgement, LogBatch, str | None]:
-        """Return the judgement, the response's logs, and the reason if it does not confirm the blocks."""
-        _, log_filter, cursor = stream
-        with await self._open_exchange(query[0]) as context:
-            limits = self._limits = context.limits
-            workaround = limits.admission.workaround
-            sent_filter = log_filter.apply_workaround(workaround)
-            if sent_filter.exceeds(limits) or (sent_filter.addresses is None and limits.requires_address):
-                self._stop_for_limits()
-                cursor.return_query(query)
-                return Judgement(), LogBatch.empty(), None
-            blocks = max(query[0], workaround.first_block), max(query[1], workaround.first_block)
-            context.report.query = QueryShape(*blocks, sent_filter.address_count, sent_filter.checksum)
-            [result] = await context.send([sent_filter.build_range_call(*blocks)], REQUEST_TIMEOUT)
-            context.report.log_count = len(result.logs or ())
-            if context.report.outcome in _BLOCK_OUTCOMES:
-                context.report.outcome = Outcome.CANCELLED
-        failure = result.failure
-        if failure is not None and failure.outcome in _OVERLOAD_OUTCOMES:
-            self._overload_count += 1
-            await wait_before_retry(self._overload_count, failure.retry_after)
-            cursor.return_query(query)
-            return Judgement(), LogBatch.empty(), failure.message
-        self._overload_count = 0
+    def _parse_result(self, stream: _Stream, query: BlockRange, result: CallResult) -> _Response | str:
+        """Return the error's message for a failure."""
+        if result.logs is None:
+            return result.failure.message if result.failure else "eth_getLogs returned no array"
         try:
-            if result.logs is None:
-                raise InvalidResponseError(failure.message if failure else "eth_getLogs returned no array")
-            logs = _sort_by_block(drop_unrequested_logs(result.logs, log_filter, *query))
+            logs = _sort_by_block(drop_unrequested_logs(result.logs, stream.log_filter, *query))
         except InvalidResponseError as error:
-            return cursor.record_failure(query), LogBatch.empty(), str(error)
+            return str(error)
         expected = self._stored.select_expected_rows(logs)
-        fetched = self._stored.hash_partitions(expected, self._includes_block_hash)
-        judgement = cursor.record_response(query, fetched, result.raw_log_count, limits)
+        return _Response(
+            logs, self._stored.hash_partitions(expected, self._includes_block_hash), result.raw_log_count
+        )
+
+    async def _read_response(self, stream: _Stream, query: BlockRange) -> _Response | str:
+        return self._parse_result(
+            stream, query, await self._reader.read_anchored_range(stream.log_filter, query)
+        )
+
+    async def _examine_response(
+        self, stream: _Stream, query: BlockRange, response: _Response | str
+    ) -> _Response | str:
+        """Return `response`, or a repetition that has the stored logs.
+
+        The narrower queries that follow a short response may have its fault, and no stored log to show it.
+        So admission examines a query that keeps lacking a log which the endpoint has. Raises `TaskError`.
+        """
+
+        def find_lacking_block(item: _Response | str, blocks: BlockRange) -> int | None:
+            return (
+                blocks[1] if isinstance(item, str) else stream.cursor.find_lacking_block(blocks, item.hashes)
+            )
+
+        if (
+            isinstance(response, str)
+            or response.raw_log_count >= MIN_HIDDEN_CAP
+            or query[0] == query[1]
+            or self._examination_count >= MAX_EXAMINATION_COUNT
+            or (number := find_lacking_block(response, query)) is None
+        ):
+            return response
+        with contextlib.suppress(RefusedFilterError):
+            for _ in range(BLOCK_ATTEMPTS):
+                if find_lacking_block(repeated := await self._read_response(stream, query), query) is None:
+                    return repeated
+            workaround, block = self._limits.admission.workaround, (number, number)
+            known = await self._read_response(stream, block)
+            if isinstance(known, str) or find_lacking_block(known, block) is not None:
+                return response
+            self._examination_count += 1
+            sent = Query(stream.log_filter.apply_workaround(workaround), range(query[0], query[1] + 1))
+            if await self._reader.examine_query(sent, known.logs):
+                await self._read_response(stream, block)  # Its permit has the new limits.
+            if self._limits.admission.workaround != workaround:
+                raise TaskError(f"its range queries omit a log of block {number}")
+        return response
+
+    async def _anchor_lower_blocks(self, stream: _Stream, query: BlockRange, logs: LogBatch) -> None:
+        """`logs` are not all stored, so no query of the blocks below `query` had to return them."""
+        limits = self._limits
+        if not (logs and limits.max_range) or self._examination_count >= MAX_EXAMINATION_COUNT:
+            return
+        number, workaround = logs.block_number.item(0), limits.admission.workaround
+        first_block = max(limits.lowest_block, number - limits.max_range + 1)
+        blocks = workaround.clip_range(range(first_block, number + 1), number)
+        if blocks.start < query[0]:
+            self._examination_count += 1
+            await self._reader.examine_query(
+                Query(stream.log_filter.apply_workaround(workaround), blocks), logs
+            )
+
+    def _judge_response(
+        self, stream: _Stream, query: BlockRange, response: _Response | str
+    ) -> tuple[Judgement, LogBatch, str | None]:
+        """Return the judgement, the response's logs, and the reason if it does not confirm the blocks."""
+        cursor = stream.cursor
+        if isinstance(response, str):
+            return cursor.record_failure(query), LogBatch.empty(), response
+        logs, fetched, log_count = response
+        judgement = cursor.record_response(query, fetched, log_count, self._limits)
         if is_confirmed := cursor.is_finished(query):
             numbers = {*judgement.extra_blocks, *self._timestamps.find_differing_blocks(logs)}
             judgement = judgement._replace(extra_blocks=sorted(numbers))

@@ -25,6 +25,7 @@ from chainfill.worker.tasks.verification.block_check import BlockCheck
 from chainfill.worker.tasks.verification.block_repair import build_repaired_record
 from chainfill.worker.tasks.verification.findings import Findings
 from chainfill.worker.tasks.verification.pruned_sources import PrunedSourceCheck
+from chainfill.worker.tasks.verification.range_reader import RangeReader
 from chainfill.worker.tasks.verification.recheck import Recheck
 from chainfill.worker.tasks.verification.settler import EARLIER_READ, BlockSettler
 from chainfill.worker.tasks.verification.stored_rows import Partition, StoredRows
@@ -91,14 +92,15 @@ class VerificationRunner:
     async def _compare_blocks(self) -> None:
         task, blobs, findings = self.task, self._resources.blobs, self._findings
         stored = StoredRows(blobs, self._matcher, task.records, task.event_mask, task.child_mask)
-        if task.method is VerificationMethod.RECHECK:
-            await Recheck(task, stored, findings, self._open_exchange).run()
-        elif task.method is VerificationMethod.BLOCK_CHECK:
-            client = self._create_client(self._permits, task.endpoint_index)
+        client = self._create_client(self._permits, task.endpoint_index)
+        if task.method is VerificationMethod.REPAIR:
+            await self._settle_marked_blocks()
+        # Range queries that are known to omit logs would confirm an omission.
+        elif task.method is VerificationMethod.BLOCK_CHECK or client.limits.admission.workaround.reads_blocks:
             pruned_sources = PrunedSourceCheck(task, blobs, self._matcher, findings, client)
             await BlockCheck(task, stored, findings, client, pruned_sources).run()
         else:
-            await self._settle_marked_blocks()
+            await Recheck(task, stored, findings, RangeReader(self._open_exchange, client)).run()
 
     async def _settle_marked_blocks(self) -> None:
         shown = {
@@ -116,12 +118,12 @@ class VerificationRunner:
         if errors:
             raise TaskError(errors[0])
 
-    async def _open_exchange(self, priority: int) -> RequestContext:
+    async def _open_exchange(self, priority: int, call_count: int) -> RequestContext:
         task, chain = self.task, self._chain
         while task.is_background and self._must_yield():
             await asyncio.sleep(YIELD_SECONDS)
         permit = await self._permits.acquire(
-            PermitRequest(chain.definition.name, priority, 1, task.endpoint_index)
+            PermitRequest(chain.definition.name, priority, call_count, task.endpoint_index)
         )
         if permit.pause_seconds:
             self._permits.report(build_release_report(chain.definition.name, permit))

@@ -53,12 +53,18 @@ EARLIER_READ = Unavailable("only the logs of this read are known")
 
 class Outcome(NamedTuple):
     settled: Settled
-    is_confirmed: bool
-    """An endpoint serves exactly the settled logs."""
+    confirming_endpoints: set[int]
+    """The routes of each of them together have exactly the settled logs."""
+    querying_endpoints: set[int]
+    """Their range query has those logs."""
     wrong_block: WrongBlock | None
     """Set if the stored rows differ from them."""
     contradictions: dict[int, Contradiction]
     """By endpoint index."""
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self.settled.is_proven or bool(self.confirming_endpoints)
 
 
 class BlockSettler:
@@ -89,12 +95,18 @@ class BlockSettler:
     async def settle_block(self, number: int, shown: Sequence[Reading] = ()) -> Outcome | Undecided:
         """`shown` has earlier reads. Raises `TaskError` if the block's branch is in doubt."""
         partitions = await self._stored.read_rows(range(number, number + 1))
-        stored = _unite_partitions(partitions)
-        indexes = [key for key in self._clients if not self._abandoned_blocks[key].overlaps(number, number)]
+        stored = unite_logs(partitions)
+        indexes = [key for key in self._clients if not self._is_on_fork(key, number)]
         if self._clients and not indexes:
             raise TaskError(FORK_REASON)
         results = await asyncio.gather(*(self._read_routes(index, number) for index in indexes))
-        routes = {index: item for index, item in results if item.header or item.by_range}
+        # Beside another endpoint's header, a `[]` without one may be that of a node that trails.
+        has_header = any(item.header for _, item in results)
+        routes = {
+            index: item
+            for index, item in results
+            if item.header or (item.by_range and (item.by_range.logs or not has_header))
+        }
         if not routes:
             raise TaskError(f"no endpoint serves block {number}")
         lacks_witness = self._lacks_witness(number, routes)
@@ -113,7 +125,7 @@ class BlockSettler:
             raise TaskError(f"no endpoint serves the logs or receipts of block {number}")
         if has_fork_rows := await self._has_fork_rows(partitions, header, readings):
             assert header is not None
-            stored = _unite_partitions([rows for rows in partitions if _get_block_hash(rows) == header.hash])
+            stored = unite_logs([rows for rows in partitions if _get_block_hash(rows) == header.hash])
         log_hash = header.hash if header and has_fork_rows else _choose_log_hash(stored, header, readings)
         readings = [item for item in readings if _get_block_hash(item.logs) in (None, log_hash)]
         is_branch_new = _get_block_hash(stored) != log_hash
@@ -158,13 +170,22 @@ class BlockSettler:
             if wrong_block or any(other.verdict is None for other in witnesses)
             if (contradiction := await self._find_contradiction(index, item, number, logs))
         }
-        return Outcome(settled, settled.is_proven or bool(witnesses), wrong_block, contradictions)
+        confirming = {index for index in routes if _has_exact_logs(readings, index, logs)}
+        querying = {
+            index
+            for index, item in routes.items()
+            if item.by_range and _is_equivalent(self._select_logs(item.by_range.logs), logs)
+        }
+        return Outcome(settled, confirming, querying, wrong_block, contradictions)
 
     def build_filters(self, client: EndpointClient, last_block: int) -> list[LogFilter]:
         matcher = self._stored.matcher
         return build_block_filters(
             matcher, build_source_filters(matcher, -1, 0, last_block, False), client.limits
         )
+
+    def _is_on_fork(self, index: int, number: int) -> bool:
+        return self._abandoned_blocks[index].overlaps(number, number)
 
     def _is_other_endpoint_absent(self, number: int, routes: Mapping[int, BlockRoutes]) -> bool:
         """Tell whether only one endpoint has answered, although another has the block."""
@@ -179,9 +200,7 @@ class BlockSettler:
             return False
         answered = {index for index, item in routes.items() if item.header and _list_readings(index, item)}
         return len(self._task.limits) > 1 and any(
-            index not in answered
-            and limits.history_start <= number
-            and not self._abandoned_blocks[index].overlaps(number, number)
+            index not in answered and limits.history_start <= number and not self._is_on_fork(index, number)
             for index, limits in self._task.limits.items()
         )
 
@@ -274,6 +293,16 @@ class BlockSettler:
         return Contradiction(number, reason, build_reference_log(missing, 0, log_count))
 
 
+def _has_exact_logs(readings: Sequence[Reading], endpoint_index: int, logs: LogBatch) -> bool:
+    """Only a query may show the system logs, and only the receipts some others."""
+    versions = [
+        item.logs
+        for item in readings
+        if item.endpoint_index == endpoint_index and isinstance(item.verdict, Proven | Consistent | None)
+    ]
+    return bool(versions) and any(_is_equivalent(item, logs) for item in (*versions, unite_logs(versions)))
+
+
 def _count_positions(routes: Mapping[int, BlockRoutes], header: BlockHeader | None) -> LogBatch | None:
     """Receipts without a proof may lack a log, which would shift the later ones, so they must all agree."""
     blocks = [item.receipts for item in routes.values() if item.receipts and item.receipts.is_complete]
@@ -283,8 +312,9 @@ def _count_positions(routes: Mapping[int, BlockRoutes], header: BlockHeader | No
     return count_positions(header, blocks[0].logs)
 
 
-def _unite_partitions(partitions: Sequence[LogBatch]) -> LogBatch:
-    logs = reduce(_add_missing_logs, partitions, LogBatch.empty())
+def unite_logs(batches: Sequence[LogBatch]) -> LogBatch:
+    """All `batches` must be of one block."""
+    logs = reduce(_add_missing_logs, batches, LogBatch.empty())
     return logs.take(np.lexsort((logs.log_index, logs.transaction_index)))
 
 

@@ -1,0 +1,106 @@
+"""The recheck takes no `[]` without evidence, and ends for every honest endpoint."""
+
+from tests.scenarios.chain import Chain, Scattered
+from tests.scenarios.faults import (
+    ZERO_BLOOMS,
+    After,
+    Backend,
+    Delay,
+    During,
+    Error,
+    Lag,
+    Omit,
+    Reply,
+    Route,
+    Since,
+    Stage,
+    cap_range,
+    cap_results,
+)
+from tests.scenarios.scenario import EXACT, RECHECKED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
+from tests.scenarios.table.common import omit_across, omit_blocks
+
+RARE_BLOCKS = [1_450]
+QUIET_CHAIN = Chain(3_000, own=[20, *RARE_BLOCKS, 2_800], other=Scattered(50), has_state_roots=False)
+RANGE_CAP = cap_range(100)
+NO_BLOCK_CHECK = {"block_check_calls_per_second": 0}
+RECHECK_REQUIRED = {"required_assurance": "rechecked"}
+
+
+def is_range_query(call):
+    return call.route == Route.RANGE
+
+
+ROWS = [
+    *(
+        Scenario(
+            f"added_honest_endpoint_{name}",
+            RECHECKED,
+            [omit_blocks(RARE_BLOCKS, Route.DATA), RANGE_CAP],
+            QUIET_CHAIN,
+            variants=WITHOUT_ROOT,
+            endpoint_options=NO_BLOCK_CHECK,
+            other_endpoints=[Endpoint(fault, RANGE_CAP, is_added=True, **NO_BLOCK_CHECK)],
+            restart_block=2_990,
+            is_every_query_wrong=True,
+            timeout_seconds=120,
+        )
+        for name, fault in (
+            (
+                "restarts_with_an_older_database",
+                After(is_range_query, During(Stage.RESTART, Lag(150), seconds=15)),
+            ),
+            ("rebuilds_its_log_index", During(Stage.RESTART, omit_blocks(range(150, 3_001)), seconds=15)),
+            ("has_a_backend_that_lags", During(Stage.RESTART, Backend(0.7, Lag(150)), seconds=15)),
+        )
+    ),
+    *(
+        Scenario(
+            f"first_read_has_lost_the_logs_behind_a_shard_boundary_at_{boundary}",
+            RECHECKED,
+            [
+                cap_range(500),
+                ZERO_BLOOMS,
+                During(Stage.BACKFILL, omit_blocks(range(boundary, boundary + 490), Route.DATA)),
+                Since(Stage.RESTART, omit_across(boundary)),
+            ],
+            Chain(20_000, own=Scattered(13), other=()),
+            variants=WITHOUT_ROOT,
+            endpoint_options=NO_BLOCK_CHECK,
+            chain_options={"required_assurance": "fetched"},
+            restart_block=19_990,
+            timeout_seconds=120,
+        )
+        for boundary in (6_814, 12_040)
+    ),
+    Scenario(
+        "many_blocks_in_a_row_exceed_the_result_cap",
+        EXACT,
+        [cap_results(100)],
+        Chain(2_000, own=[*range(1, 2_000, 5), *[*range(1_000, 1_100)] * 101], other=()),
+        variants=WITHOUT_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        chain_options=RECHECK_REQUIRED,
+        timeout_seconds=20,
+    ),
+    Scenario(
+        "range_cap_has_an_unknown_text_and_some_requests_hang",
+        EXACT,
+        [
+            Reply(Error("declined"), Route.RANGE, lambda call: len(call.blocks) > 500),
+            Backend(0.15, Delay(1_000, Route.RANGE)),
+        ],
+        Chain(20_000, own=Scattered(50)),
+        variants=WITH_ROOT,
+        chain_options=RECHECK_REQUIRED,
+        timeout_seconds=60,
+    ),
+    Scenario(
+        "queries_have_the_system_logs_and_half_of_the_others",
+        EXACT,
+        [Omit(lambda log, _: log.row % 2 and not log.is_system)],
+        Chain(200, own=[*range(1, 201)] * 2, other=(), system=range(1, 200, 3)),
+        chain_options=RECHECK_REQUIRED,
+        timeout_seconds=120,
+    ),
+]
