@@ -16,7 +16,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from chainfill.ingest.calls.requests import CallRequest
-from chainfill.ingest.sources.portal.messages import PortalAccess, PortalReport
+from chainfill.ingest.sources.portal.messages import PortalAccess, PortalContradiction, PortalReport
 from chainfill.ingest.transactions.responses import FieldValue, Transaction
 from chainfill.metastore.log_history import INITIAL_ENTRY, EntryId
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
@@ -266,6 +266,13 @@ class LateChild(Struct, frozen=True, tag=5):
     fetch_epoch: int = 0
 
 
+class RejectPortal(Struct, frozen=True, tag=60):
+    """An endpoint has contradicted the portal. The worker repeats it to the next leader."""
+
+    chain: str
+    contradiction: PortalContradiction
+
+
 class ChainFailed(Struct, frozen=True, tag=30):
     """After an unexpected exception, the worker starts no task of `chain` for `retry_seconds`."""
 
@@ -450,6 +457,7 @@ WorkerMessage = (
     | TaskFinished
     | ChainFailed
     | LateChild
+    | RejectPortal
     | AcquirePermit
     | CancelPermit
     | ReportCall

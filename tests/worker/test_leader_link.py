@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from chainfill.ingest.sources.portal.messages import PortalContradiction
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.coordinators import TABLE_KEY, LeaderTable
 from chainfill.protocol import (
@@ -22,6 +23,7 @@ from chainfill.protocol import (
     JoinChain,
     LeadChain,
     LeaderHeartbeat,
+    RejectPortal,
     ReportCall,
 )
 from chainfill.rpc.endpoints.observations import Omission
@@ -133,6 +135,15 @@ async def test_omission_that_is_found_without_a_leader_reaches_the_next_one(clus
     link.report(report := ObservationReport("x", 0, (Omission(),)))
     await first.offer_chain("x", 1)
     assert await first.receive_message() == ReportCall(report)
+
+
+async def test_contradiction_of_a_portal_reaches_the_next_leader_too(cluster):
+    link, first, second = cluster
+    first.channel.send(await first.offer_chain("x", 1))
+    link.reject_portal("x", message := RejectPortal("x-1", PortalContradiction(5, "it omits a log")))
+    assert await first.receive_message() == message
+    await second.offer_chain("x", 2)
+    assert await second.receive_message() == message
 
 
 async def test_permit_that_is_read_after_a_pause_ends_the_session_unused(cluster, monkeypatch):

@@ -38,6 +38,7 @@ from chainfill.protocol import (
     LeadChain,
     LeaderHeartbeat,
     LeaderMessage,
+    RejectPortal,
     ReleaseChain,
     ReportCall,
     RevokePrefetchedPermits,
@@ -159,6 +160,10 @@ class LeaderLink:
         else:
             self.send_later(ReportCall(report))
 
+    def reject_portal(self, chain_name: str, message: RejectPortal) -> None:
+        self.unsaved_findings[chain_name].add_portal_rejection(message, time.monotonic())
+        self.send(message)
+
     async def request_commit(self, request: CommitRequest) -> str | None:
         """Return None once the record is committed, or the reason of its rejection."""
         rejection_reason: str | None = await self._request(request.record.id, request)
@@ -242,7 +247,7 @@ class LeaderLink:
             connection.send(message)
         # They precede the open commit requests, whose blocks they may make suspect.
         for report in self.unsaved_findings[offer.name].repeat_reports(time.monotonic()):
-            connection.send(ReportCall(report))
+            connection.send(report if isinstance(report, RejectPortal) else ReportCall(report))
 
     def _leave_chain(self, chain_key: str) -> _Route | None:
         self._has_offers.set()  # The chain may have been removed from the config.

@@ -4,6 +4,7 @@ from collections import deque
 
 from msgspec.structs import replace
 
+from chainfill.protocol import RejectPortal
 from chainfill.rpc.endpoints.observations import ReadBlocks, Truncation, UnconfirmedBlocks, is_fault_evidence
 from chainfill.rpc.endpoints.permits import CallReport, ExchangeReport, ObservationReport
 
@@ -13,19 +14,22 @@ SAVE_SECONDS = 5.0
 
 class UnsavedFindings:
     def __init__(self) -> None:
-        self._reports: deque[tuple[float, CallReport]] = deque()
+        self._reports: deque[tuple[float, CallReport | RejectPortal]] = deque()
         """With the time at which each was last sent."""
 
     def add_report(self, report: CallReport, now: float) -> None:
         if (findings := _extract_findings(report)) is not None:
             self._reports.append((now, findings))
 
+    def add_portal_rejection(self, message: RejectPortal, now: float) -> None:
+        self._reports.append((now, message))
+
     def discard_saved(self, leader_time: float) -> None:
         """`leader_time` is that of the leader's last message."""
         while self._reports and self._reports[0][0] < leader_time - SAVE_SECONDS:
             self._reports.popleft()
 
-    def repeat_reports(self, now: float) -> list[CallReport]:
+    def repeat_reports(self, now: float) -> list[CallReport | RejectPortal]:
         self._reports = deque((now, report) for _, report in self._reports)
         return [report for _, report in self._reports]
 

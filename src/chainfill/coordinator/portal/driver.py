@@ -104,8 +104,11 @@ class PortalDriver:
             self._counts.add_counts(previous.portal.counts, -1)
         if status.next_block > previous.next_block:
             self._planner.record_progress()
-        if status.portal.contradiction is not None and self._use != "rejected":
-            self._reject_portal(status.portal.contradiction)
+
+    def record_contradiction(self, contradiction: PortalContradiction) -> None:
+        """The task that has found it may be one of an earlier leader."""
+        if self._use != "rejected":
+            self._reject_portal(contradiction)
 
     def record_task_failure(self, status: TaskStatus, error: str) -> None:
         if self._use != "rejected" and self._planner.record_failure(status):

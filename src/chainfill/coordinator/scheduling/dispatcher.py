@@ -37,6 +37,7 @@ from chainfill.protocol import (
     LateChild,
     LeadChain,
     LeaderHeartbeat,
+    RejectPortal,
     ReleaseChain,
     ReportCall,
     TaskFinished,
@@ -332,6 +333,9 @@ class Dispatcher:
                 chain.calls.handle_outputs(message)
             case LateChild():
                 chain.report_late_child(message)
+            case RejectPortal(_, contradiction):
+                chain.portal.record_contradiction(contradiction)
+                self._mark_changed(served)
             case ChainFailed():
                 served.worker_boundary.set_failure(message.reason, message.retry_seconds)
 

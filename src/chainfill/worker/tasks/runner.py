@@ -25,7 +25,7 @@ from chainfill.metastore.operations import ChildSetChange, FetchContext
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
-from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus
+from chainfill.protocol import CommitRequest, LateChild, RejectPortal, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.runtime.errors import ChainfillError
@@ -119,7 +119,10 @@ class TaskRunner:
             for spool in self._spools:
                 spool.close()
             if self.task.portal is not None:
-                self._resources.link.send(self.get_status())  # It tells why the stream has failed.
+                link = self._resources.link
+                link.send(status := self.get_status())  # It tells why the stream has failed.
+                if status.portal is not None and (contradiction := status.portal.contradiction):
+                    link.reject_portal(self._definition.name, RejectPortal(self.task.chain, contradiction))
 
     def split(self, is_forced: bool = False) -> bool:
         """Give the upper half of the unfetched blocks back."""
