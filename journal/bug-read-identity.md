@@ -22,7 +22,8 @@ digest had only the union of the fields.
 Refusing a whole union, as for changed events, would refuse `count(*)` for as long as a history takes to fetch. The API process does not see which columns a query names, and the chain that lacks
 a column is never asked for it. So that chain's table gets the column in its schema, and the scan is refused.
 
-**Cost.** A view over `events` on a chain with transaction fields is computed once more after the upgrade, and its PostgreSQL table is loaded again. Other digests, and all cursors of events, are unchanged.
+**Cost.** Every view is computed once more after the upgrade, and its cursors get a 409, so its PostgreSQL table is loaded again. At first only the digests of views over `events` changed,
+but this release also corrects the rows of other views, and a cursor does not tell whether its rows were right. All cursors of events are unchanged.
 A cursor that had already crossed such an `apply` under 0.2.0 can't be recognized.
 
 **Test.** `tests/end_to_end/test_read_identity.py` changes each config key in turn under ten reads, and fails if a key is added to the schema but not to its table.

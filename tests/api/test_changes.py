@@ -20,6 +20,7 @@ from chainfill.metastore.manifest import (
     PublishChanges,
     RecordKind,
     RemoveRecords,
+    ReportHead,
     Rollback,
     SetFinalized,
     SetObjectNamespace,
@@ -391,3 +392,15 @@ async def test_routes_without_argument_filters_refuse_them(server):
         message = (await server.get_error(path, 400, **{"args.a": 1}))["message"]
         assert "Unknown parameter 'args.a'" in message and "args.NAME" not in message
     assert "Unknown calls table" in (await server.get_error("calls/other", 404))["message"]
+
+
+async def test_feed_is_not_current_at_the_ancestor_of_a_longer_branch(server, leader):
+    await leader.mine_blocks(1)
+    await server.get("events", to_block=111, limit=1, timeout=60)
+    leader.is_reporting = False
+    await leader.commit()
+    await leader.reorganize(110, length=0)
+    await leader.commit(ReportHead(112, 110, leader.state.sequence))
+
+    update = await server.get("changes")
+    assert (update["to_block"] in (100, 110), update["is_current"]) == (True, False)

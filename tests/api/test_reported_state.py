@@ -16,6 +16,7 @@ from chainfill.metastore.manifest import (
     SetSuspectRanges,
     SuspectRange,
 )
+from chainfill.query.snapshots import ChainReader
 from tests.api.deployment import Deployment
 from tests.api.scripted_leader import build_config
 from tests.api.test_changes import publish_repair
@@ -218,3 +219,20 @@ async def test_event_counters_drop_a_child_index_that_has_failed(tmp_path):
 
     assert await chain.count_children() is None
     assert chain.children is not children and not chain._counters
+
+
+@pytest.mark.parametrize("output_format", ["json", "ndjson"])
+async def test_running_read_does_not_send_blocks_that_are_marked_wrong_meanwhile(
+    server, leader, monkeypatch, output_format
+):
+    confirm = ChainReader.confirm
+
+    async def confirm_after_mark(reader, *arguments):
+        monkeypatch.setattr(ChainReader, "confirm", confirm)
+        await leader.commit(SetSuspectRanges(frozenset([SuspectRange(4, 6, True)]), 4))
+        await reader.replica.synchronize()
+        await confirm(reader, *arguments)
+
+    monkeypatch.setattr(ChainReader, "confirm", confirm_after_mark)
+    error = await server.get_error("events", 503, to_block=100, format=output_format, timeout=0)
+    assert (error["code"], error["watermark"]) == ("incomplete_range", 3)

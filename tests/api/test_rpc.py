@@ -9,6 +9,7 @@ from web3.exceptions import Web3RPCError
 
 from chainfill.api.jsonrpc import calls
 from chainfill.api.jsonrpc.coverage import RpcFilter, UncoveredFilterError, check_coverage
+from chainfill.metastore import manifest as records
 from tests.api.scripted_leader import (
     CREATED_TOPIC,
     FACTORY,
@@ -225,3 +226,14 @@ async def test_web3_recognizes_the_server_as_a_node(server):
     client = Web3(Web3.HTTPProvider(f"{server.chain_url}/rpc"))
     assert await asyncio.to_thread(client.is_connected)
     assert await asyncio.to_thread(lambda: client.net.version == str(client.eth.chain_id))
+
+
+async def test_finalized_is_answered_while_a_new_final_block_is_read(server, leader, monkeypatch):
+    monkeypatch.setattr("chainfill.query.snapshots.MAX_REPORT_AGE_SECONDS", 600)
+    leader.is_reporting = False
+    await leader.commit()
+    await leader.commit(records.ReportHead(111, 110, leader.state.sequence), records.SetFinalized(111))
+    await server.wait_for_status(head_block=111)
+
+    reply = await get_logs(server, **SWAP_FILTER, toBlock="finalized")
+    assert reply["result"][-1]["blockNumber"] == hex(110)

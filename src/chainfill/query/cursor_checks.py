@@ -35,6 +35,11 @@ def list_data_changes(state: ChainState, position: FeedPosition, version: str = 
     return [*_list_repairs_and_reorgs(changes, are_parts_known=not proposal_changes), *proposal_changes]
 
 
+def list_incomplete_blocks(state: ChainState) -> list[Change]:
+    """No row of them has changed yet, but each `to_block` above them would claim that they are complete."""
+    return [Change(ChangeReason.REPAIR, first - 1, last) for first, last in state.list_incomplete_ranges()]
+
+
 def _list_repairs_and_reorgs(changes: Iterable[Change], are_parts_known: bool) -> list[Change]:
     return [
         item if are_parts_known else replace(item, sources=None)

@@ -37,6 +37,7 @@ from chainfill.query.cursor_checks import (
     get_covered_scope,
     is_from_other_log,
     list_data_changes,
+    list_incomplete_blocks,
 )
 from chainfill.query.cursors import Cursor, choose_entry, encode_cursor
 from chainfill.query.errors import (
@@ -180,6 +181,8 @@ class ChainReader:
         """From the cluster's config. The leader commits it to the chain's log a moment later."""
         self._scanner = scanner
         self._head_reports: deque[ReportHead] = deque(maxlen=32)
+        self._branch_epoch = replica.state.branch_epoch
+        self._previous_branch_reports: set[ReportHead] = set()
         self._report_time = time.monotonic()
         self._live_time = self._entry_time = float("-inf")
         self._sequence = replica.state.sequence
@@ -212,6 +215,8 @@ class ChainReader:
         state = self.replica.state
         if state.sequence != self._sequence:
             self._sequence, self._entry_time = state.sequence, time.monotonic()
+        if state.branch_epoch != self._branch_epoch:
+            self._branch_epoch, self._previous_branch_reports = state.branch_epoch, set(self._head_reports)
         if state.head_report is not None and state.head_report not in self._head_reports:
             self._head_reports.append(state.head_report)
             self._report_time = time.monotonic()
@@ -285,7 +290,15 @@ class ChainReader:
         is_end_block = block_number is not None and block_number == snapshot.definition.end_block
         return is_end_block or self._find_reached_head(block_number) is not None
 
-    def _find_reached_head(self, watermark: int | None) -> int | None:
+    def is_current_block(self, snapshot: Snapshot, block_number: int | None) -> bool:
+        """Like `is_latest_block`, but a head from before the last rollback does not count."""
+        self._observe_state()
+        if block_number is not None and block_number == snapshot.definition.end_block:
+            return True
+        report = self._find_reached_head(block_number)
+        return report is not None and report not in self._previous_branch_reports
+
+    def _find_reached_head(self, watermark: int | None) -> ReportHead | None:
         """Return the newest fresh head at or below `watermark`.
 
         The report of a new block precedes its logs. Meanwhile the report before it is still fresh,
@@ -295,7 +308,7 @@ class ChainReader:
             if report is None or self.replica.get_report_age(report) >= MAX_REPORT_AGE_SECONDS:
                 break
             if watermark is not None and report.head_block <= watermark:
-                return report.head_block
+                return report
         return None
 
     def _resolve_latest(self, snapshot: Snapshot) -> int:
@@ -381,7 +394,8 @@ class ChainReader:
         ):
             scope = pinned.selection.get_scope(snapshot.definition)
             scope = scope._replace(first_block=pinned.scan_range.first_block, last_block=block_number)
-            if change := find_deepest_change(list_data_changes(state, snapshot.feed_position), scope):
+            changes = [*list_data_changes(state, snapshot.feed_position), *list_incomplete_blocks(state)]
+            if change := find_deepest_change(changes, scope):
                 raise ReorgError(change)
         if not self.replica.is_confirmed(block_number):
             raise self._create_stale_error(f"Block {block_number} is not finalized. It needs a branch")

@@ -93,6 +93,13 @@ def plan_correction(update: ChainUpdate, watermarks: Mapping[str, int]) -> Corre
     return Correction(corrected, list(replacements.values()))
 
 
+def is_awaiting_blocks(update: ChainUpdate, backlog: Backlog) -> bool:
+    """Tell whether a changed range can't be read yet, as after a repair, and has later rows above it."""
+    to_block = NO_WATERMARK if update.to_block is None else update.to_block
+    last_blocks = (change.last_block for change in backlog.changed_blocks)
+    return any(block is not None and to_block < block < backlog.last_block for block in last_blocks)
+
+
 def plan_backlog_step(
     update: ChainUpdate, table: TableUpdate, backlog: Backlog, max_block_count: int
 ) -> tuple[Load, bool]:

@@ -166,9 +166,10 @@ class Batch(contextlib.AbstractContextManager["Batch"]):
             return self._chain.reader.resolve_to_block(pinned.snapshot, RangeRequest())
         if block == "finalized":
             # A JSON-RPC result does not say where it ends, so the finalized part of the watermark won't do.
-            finalized_block = self._chain.reader.replica.state.finalized_block
-            end_block = pinned.snapshot.definition.end_block
-            if pinned.finalized_block not in (finalized_block, end_block):
+            # With instant finality it may trail the provider's, as `latest` does while a new block is read.
+            reader, block_number = self._chain.reader, pinned.finalized_block
+            is_latest = reader.is_latest_block(pinned.snapshot, block_number)
+            if block_number != reader.replica.state.finalized_block and not is_latest:
                 raise IncompleteRangeError(
                     "The finalized block is not indexed yet.", watermark=pinned.snapshot.watermark
                 )

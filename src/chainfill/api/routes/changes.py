@@ -97,7 +97,7 @@ async def get_changes(request: web.Request) -> web.Response:
             finalized_block=snapshot.finalized_block,
             branch_epoch=cursor.position.epoch,
             config_version=cursor.config_version,
-            is_current=_is_current(reader) and reader.is_latest_block(snapshot, latest_block),
+            is_current=_is_current(reader) and reader.is_current_block(snapshot, latest_block),
             reorg_block=reorg_block,
             views=[view.name for view in snapshot.definition.views or ()],
         )

@@ -21,13 +21,11 @@ from chainfill.api.responses import (
     send_chunk,
     write_chunk,
 )
-from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import find_deepest_change
-from chainfill.metastore.manifest import Change, ChangeReason
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.model.transactions.columns import render_events
-from chainfill.query.cursor_checks import get_covered_scope
+from chainfill.query.cursor_checks import get_covered_scope, list_incomplete_blocks
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.errors import InvalidRequestError, QueryError
 from chainfill.query.filters import EventFilter, InvalidFilterError
@@ -53,11 +51,6 @@ def _create_first_cursor(
     else:
         start_block = reader.resolve_to_block(snapshot, range_request) + 1
     return create_cursor(snapshot, selection, query.digest, range_request.first_block, start_block)
-
-
-def _list_incomplete_blocks(state: ChainState) -> list[Change]:
-    """No row of them has changed yet, but each `to_block` above them would claim that they are complete."""
-    return [Change(ChangeReason.REPAIR, first - 1, last) for first, last in state.list_incomplete_ranges()]
 
 
 class _Subscription:
@@ -96,7 +89,7 @@ class _Subscription:
     def _follow_changes(self, snapshot: Snapshot) -> None:
         follower, state = self._follower, self._chain.reader.replica.state
         cursor, change = follower.cursor, follower.find_change(snapshot)
-        if incomplete_blocks := _list_incomplete_blocks(state):
+        if incomplete_blocks := list_incomplete_blocks(state):
             scope = get_covered_scope(state, cursor, self._selection, snapshot.definition)
             change = find_deepest_change([*filter(None, [change]), *incomplete_blocks], scope)
         follower.move_cursor(

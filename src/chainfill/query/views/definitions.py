@@ -11,6 +11,9 @@ from chainfill.model.config.derived import TransactionField, ViewDefinition
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.sql.tables import Table, create_chain_table, list_tables
 
+RESULT_VERSION = 2
+"""Raise it when the same SQL comes to give other rows, so that copies are loaded again."""
+
 
 @dataclass(frozen=True)
 class View:
@@ -23,7 +26,9 @@ class View:
     @cached_property
     def digest(self) -> str:
         """Of all that decides its rows, given the same logs."""
-        return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode([self.sql, self.tables, *self.source_fields]))
+        return xxhash.xxh3_64_hexdigest(
+            msgspec.msgpack.encode([RESULT_VERSION, self.sql, self.tables, self.source_fields])
+        )
 
     @cached_property
     def source_names(self) -> tuple[str, ...] | None:

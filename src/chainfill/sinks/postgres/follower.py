@@ -159,13 +159,14 @@ class ChainFollower:
                 list(executor.map(run_parallel_load, loads))
 
     def _retry_isolated_tables(self, schema: ChainSchema, writer: TableWriter, update: ChainUpdate) -> bool:
-        """Return whether one was due. The first failure ends the round, so the others wait for one only."""
+        """Return whether more may be due. The first failure ends the round, so others wait for one only."""
         backoff, deadline = self._history.backoff, time.monotonic() + self._get_load_seconds(schema, update)
         names = backoff.list_due_tables(list_isolated_tables(schema, self._history), time.monotonic())
+        waiting_count = 0
         for name in names:
             tables = [table for table in update.tables if convert_name(table.name) == name]
             if name in schema.list_backlog_tables():
-                writer.reduce_backlog(name, deadline)
+                waiting_count += not writer.reduce_backlog(name, deadline)
             elif loads := plan_loads(update, schema.get_watermarks(tables)):
                 writer.load_rows(loads[0], deadline)
             else:
@@ -174,7 +175,7 @@ class ChainFollower:
                 logger.info("%s: table %s is no longer blocked", self._client.chain, name)
             if time.monotonic() > deadline:
                 break
-        return bool(names)
+        return waiting_count < len(names)
 
     def _get_load_seconds(self, schema: ChainSchema, update: ChainUpdate) -> float:
         is_at_head = self._has_reached_head or is_following_head(update, schema.get_watermarks(update.tables))

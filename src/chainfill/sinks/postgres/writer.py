@@ -6,6 +6,7 @@ Rules:
   cursor. So a change is applied to all tables at once, and a reader never sees two branches.
 - An isolated table is the exception. Its correction is saved as a backlog, which lowers its watermark. The
   rows above that are void, but a reorg never leaves one of them on the abandoned branch.
+- A changed range that can't be read yet is a backlog too, so that the rows above it need no reload.
 """
 
 import contextlib
@@ -25,6 +26,7 @@ from chainfill.sinks.planner import (
     MAX_SHARED_BLOCKS,
     NO_WATERMARK,
     Load,
+    is_awaiting_blocks,
     plan_backlog_step,
     plan_correction,
 )
@@ -70,7 +72,12 @@ class TableWriter:
     def correct_tables(self, long_range_seconds: float) -> None:
         """Apply the update's changes and save its cursor, in one transaction."""
         schema, update = self._schema, self._update
-        isolated_names = list_isolated_tables(schema, self._history)
+        isolated_names = list_isolated_tables(schema, self._history) | {
+            name
+            for name, table in self._tables.items()
+            if schema.has_columns(table)
+            and is_awaiting_blocks(update, schema.get_backlog(name).add_changes(table.changed_blocks))
+        }
         names = (schema.list_tables() | self._tables.keys()) - isolated_names
         outdated_names = set(filter(self._is_outdated, names))
         with self._measure_transaction(outdated_names, None), schema.open_transaction(update.tables):
@@ -94,17 +101,26 @@ class TableWriter:
             if self._schema.cursor != self._update.cursor:
                 self._schema.save_cursor(self._update)
 
-    def reduce_backlog(self, name: str, deadline: float) -> None:
-        """Do as much of a table's deferred correction as fits into one transaction."""
+    def reduce_backlog(self, name: str, deadline: float) -> bool:
+        """Do as much of a table's deferred correction as fits into one transaction.
+
+        Return False if the rest has to wait for a later update.
+        """
         schema = self._schema
         if (table := self._tables.get(name)) is None:
             with self._measure_transaction([name], None), schema.open_transaction([]):
                 schema.forget_dropped_tables()
                 if name in schema.list_tables():
                     schema.drop_table(name)
-            return
+            return True
         seconds, block_count = self._history.backoff.get_limit([name])
         backlog = schema.get_backlog(name)
+        if schema.has_columns(table) and is_awaiting_blocks(self._update, backlog):
+            with self._measure_transaction([name], None), schema.open_transaction([table]):
+                for change in backlog.changed_blocks:
+                    last_block = backlog.last_block if change.last_block is None else change.last_block
+                    schema.delete_rows(name, change.first_block, last_block)
+            return False
         load, is_replacement = plan_backlog_step(self._update, table, backlog, block_count)
         with self._measure_transaction([name], load.block_count), schema.open_transaction([table]):
             schema.define_table(table)
@@ -114,6 +130,7 @@ class TableWriter:
                 schema.save_backlog(name, backlog.advance_first_range(last_block))
             else:
                 schema.save_backlog(name, backlog.truncate(load.first_block - 1))
+        return True
 
     def _is_outdated(self, name: str) -> bool:
         if (table := self._tables.get(name)) is None or not self._schema.has_columns(table):
