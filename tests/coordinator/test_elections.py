@@ -12,9 +12,17 @@ from chainfill.coordinator.election_thread import start_election_thread
 from chainfill.coordinator.leadership.election import ClusterView, Election
 from chainfill.coordinator.leadership.placement import ChainGroup
 from chainfill.metastore.connect import create_metadata_store
-from chainfill.metastore.coordinators import Member, build_fence, read_table
+from chainfill.metastore.coordinators import (
+    MEMBER_PREFIX,
+    TABLE_KEY,
+    Assignment,
+    LeaderTable,
+    Member,
+    build_fence,
+    read_table,
+)
 from chainfill.metastore.election import LEADER_KEY, TAKEOVER_SECONDS, Leader
-from chainfill.metastore.store import FORMAT_VERSION_KEY
+from chainfill.metastore.store import FORMAT_VERSION_KEY, TransactionRefusedError
 from chainfill.settings import SqliteLocation
 from chainfill.testbed.waiting import wait_until
 from tests.harness.waiting import wait_until_async
@@ -109,3 +117,31 @@ async def test_leader_of_an_earlier_release_and_a_chains_leader_fence_each_other
             return await store.transact(await candidate.wait_for_fence(), {"key": b"new"})
 
         await wait_until_async(can_write, "the next takeover", timeout=30)
+
+
+async def test_table_stays_within_the_operation_limit_of_etcd_when_many_members_fall_silent(
+    store, monkeypatch
+):
+    async def transact_within_limit(conditions, puts, delete_ranges=()):
+        if max(len(conditions), len(puts) + len(delete_ranges)) > 128:
+            raise TransactionRefusedError("too many operations in txn request")
+        return await transact(conditions, puts, delete_ranges)
+
+    async def has_taken_over():
+        assert not task.done(), task.exception()
+        names = {item.name for item in (await read_table(store)).chains.values()}
+        return names == {"a"} and len(await store.get_prefix(MEMBER_PREFIX)) == 1
+
+    members = [Member(f"dead{index}", "node", "url", 1) for index in range(150)]
+    chains = {f"c-{index}": Assignment(item.name, "node", 1, 1, False) for index, item in enumerate(members)}
+    puts = {MEMBER_PREFIX + member.name: msgspec.msgpack.encode(member) for member in members}
+    await store.transact({}, puts | {TABLE_KEY: msgspec.msgpack.encode(LeaderTable(1, 1, {}, chains))})
+    transact = store.transact
+    monkeypatch.setattr(store, "transact", transact_within_limit)
+    election = Election(Member("a", "a", "url", 1), lambda view: None)
+    election.groups = [ChainGroup((key,)) for key in chains]
+    task = asyncio.create_task(election.run(store))
+    try:
+        await wait_until_async(has_taken_over, "the takeover of all chains", timeout=60)
+    finally:
+        task.cancel()

@@ -1,11 +1,15 @@
 """Logins on a real etcd whose users and roles change while a client runs."""
 
+import asyncio
 import dataclasses
+from types import SimpleNamespace
 
 import pytest
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import rsa
 
+from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
+from chainfill.metastore.backends.etcd.messages import AuthenticateRequest, StatusRequest
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.settings import EtcdLocation
 from chainfill.testbed.ports import PortRange
@@ -46,3 +50,22 @@ async def test_client_logs_in_again_after_changes_to_users_and_roles(testbed, to
         await call_gateway(anonymous, "auth/enable", {}, 60)
         assert await store.transact({"key": b"2"}, {"key": b"3"})
     await assert_watch_delivers_changes(location)
+
+
+async def test_client_logs_in_again_after_a_timeout(monkeypatch):
+    """A restored etcd holds a request until it reaches the Raft index in the request's token."""
+
+    async def send_request(url, request):
+        if isinstance(request, AuthenticateRequest):
+            return SimpleNamespace(token=valid_token)
+        return "reply" if client._tokens[url] == valid_token else await asyncio.Future()
+
+    client, valid_token = EtcdClient(EtcdLocation(("http://etcd",), username="root", password="x")), "old.900"
+    monkeypatch.setattr(client, "_send", send_request)
+    assert await client.call("http://etcd", StatusRequest(), 60) == "reply"
+    valid_token = "new.5"
+
+    with pytest.raises(EtcdCallError, match="no reply"):
+        await client.call("http://etcd", StatusRequest(), 0.01)
+
+    assert await client.call("http://etcd", StatusRequest(), 5) == "reply"

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.leadership.account_shares import SHARES_KEY, ShareLedger
 from chainfill.coordinator.leadership.placement import ChainGroup, Placement
+from chainfill.metastore.batched_writes import MAX_KEY_COUNT
 from chainfill.metastore.coordinators import (
     MEMBER_PREFIX,
     TABLE_KEY,
@@ -166,6 +167,8 @@ class Election:
             for key, assignment in proposal.chains.items():
                 if assignment != table.chains.get(key):
                     puts |= build_fence(key, assignment.term)
+            # Later rounds remove the members that don't fit into this transaction beside its two conditions.
+            silent_names = silent_names[: MAX_KEY_COUNT - max(len(puts), 2)]
             # A member whose heartbeat has arrived meanwhile keeps its chains.
             silent = {MEMBER_PREFIX + name: items[MEMBER_PREFIX + name] for name in silent_names}
             conditions = {LEADER_KEY: fence, TABLE_KEY: record, **silent}

@@ -79,11 +79,14 @@ class EtcdClient:
     async def call(self, url: str, request: Request[Response], timeout: float) -> Response:
         """Send `request` to the member at `url`. Raises `EtcdCallError`."""
         # grpclib cancels a task to deliver an error, and would swallow a simultaneous cancellation of ours.
-        task = asyncio.create_task(self._send_authenticated(url, request))
+        task, token = asyncio.create_task(self._send_authenticated(url, request)), self._tokens.get(url)
         task.add_done_callback(discard_exception)
         try:
             await asyncio.wait([task], timeout=timeout)
             if not task.done():
+                # A simple token names a Raft index, and a member that was restored below it waits for it.
+                if token and self._tokens.get(url) == token:
+                    del self._tokens[url]
                 raise EtcdCallError(url, f"no reply in {timeout:g} s")
             return task.result()
         finally:
