@@ -73,7 +73,6 @@ async def _report_outcome(
             store,
             replica,
             lambda state: state.pending_definition is None or not is_newest(state),
-            get_activity=_get_pending_progress,
             requires_config=True,
         )
         if not is_newest(replica.state):
@@ -109,12 +108,6 @@ async def _wait_for_head(
     if not has_caught_up(replica.state):
         print(f"{subject} is catching up with block {first_head_block:,}.", flush=True)
         await wait_for_state(store, replica, has_caught_up, requires_config=True)
-
-
-def _get_pending_progress(state: "ChainState") -> object:
-    """The commits of the active config's head do not count, so a stall of the pending one ends the wait."""
-    pending = state.pending_definition
-    return pending and (state.get_saved_block(pending), state.get_watermark(pending))
 
 
 def _is_newest(definition: "ChainDefinition", state: "ChainState") -> bool:
