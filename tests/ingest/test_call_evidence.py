@@ -1,5 +1,6 @@
 """A call's output or failure is stored only with evidence that its backend had the block's state."""
 
+import contextlib
 import itertools
 import time
 
@@ -196,3 +197,18 @@ async def test_text_of_a_contract_does_not_pause_the_endpoint(reason):
 
     assert outputs == VALUES[:10]
     assert time.monotonic() - start_time < executor.MAX_REFUSAL_SECONDS
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/wrong-answers-without-a-fix.md")
+async def test_gateway_that_splits_a_batch_of_calls_by_number_gives_no_output_of_another_branch():
+    class SplittingGateway(Node):
+        def _get_outcome(self, method, first=None, second=None):
+            self.branch = int(method == "eth_call")
+            return super()._get_outcome(method, first, second)
+
+    outputs = []
+    with contextlib.suppress(RpcError):
+        await execute_calls([SplittingGateway("error")], NUMBERS, outputs=outputs)
+
+    assert outputs == VALUES[: len(outputs)]

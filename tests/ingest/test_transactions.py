@@ -389,3 +389,12 @@ async def test_the_endpoints_serve_what_a_portal_lacks_or_gets_wrong(monkeypatch
         build_logs([3] * 20)
     )
     assert node.calls == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/wrong-answers-without-a-fix.md")
+async def test_an_altered_sender_is_not_stored_beside_an_honest_endpoint():
+    class AlteringNode(Node):
+        def describe(self, block, index, is_receipt):
+            return super().describe(block, index, is_receipt) | {"from": "0x" + "11" * 20}
+
+    await Fetcher(("from",), AlteringNode(), Node()).check_values(build_logs([2] * 20))
