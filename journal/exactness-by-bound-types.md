@@ -20,6 +20,8 @@ changes nothing. So a gap in the rewriter is now a refusal.
 - DuckDB puts an alias's expression in place of its reference, so `WHERE x > 1` looks like a direct comparison. Only the
   location tells them apart. It also folds `1/3` and `0.5::DOUBLE` into constants that look like `1e-6`, with the same remedy.
 - `nullif(a / 1e18, 0)`, `a / 1e18::BIGINT` and `BETWEEN 0 AND` a `DOUBLE` were refused at first. Each got a rewrite.
+- A comparison with `NULL`, as in `$minimum IS NULL OR a / 1e18 > $minimum`, was refused. The rewriter had misspelled the kind of that literal, so
+  `IN (1, NULL)` had always rounded. 900 random queries on both releases showed it.
 - `> ALL (SELECT 1e0)` passed, since DuckDB plans it as a comparison with `max`.
 - The rewriter took any arithmetic in the select list for a group key unless it had one of five aggregates, and left its copies
   alone. The new check turned that silent rounding into refusals, which is how it was found.

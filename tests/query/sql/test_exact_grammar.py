@@ -112,6 +112,10 @@ def test_each_name_of_an_exact_type_casts_exactly(engine):
     [
         "SELECT a / 1e18 > '1' FROM t",
         "SELECT a / 1e18::BIGINT > 1 FROM t",
+        "SELECT a / 1e18 > 1 AND (a / 1e18 > minimum) IS NULL FROM t, (SELECT NULL AS minimum)",
+        "SELECT (NULL IS NULL OR a / 1e18 > NULL) AND (a / 1e18 IN (1, NULL)) IS NULL FROM t",
+        "SELECT (a / NULL > 1) IS NULL AND (a * NULL * 0.5 > 1) IS NULL AND a / 1e18 NOT IN [1, NULL] FROM t",
+        "SELECT a / 1e18 NOT BETWEEN NULL AND 1 AND nullif(a / 1e18, NULL) IS NOT NULL FROM t",
         "SELECT nullif(a / 1e18, 1) IS NOT NULL FROM t",
         "SELECT a / 1e18 NOT BETWEEN f - 1 AND 1 FROM t",
         "SELECT (a / 1e18, 1) NOT IN (SELECT 1, 1) FROM t",

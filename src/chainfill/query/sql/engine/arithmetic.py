@@ -216,7 +216,7 @@ class _Rewriter:
     def _get_form(self, node: Node) -> _Form | None:
         if id(node) in self._forms:
             return self._forms[id(node)]
-        if node["class"] == "CONSTANT" and node["literal"]["kind"] == "NULL":
+        if node["class"] == "CONSTANT" and node["literal"]["kind"] == "NULL_LITERAL":
             return _Form(node, 0, False, True, True)
         if (type_ := self._types.get(id(node))) is None:
             return None

@@ -104,4 +104,5 @@ def _read_label_types(plan: Node) -> dict[int, NumberType]:
 def _convert_type(type_: Node) -> NumberType | None:
     if type_["id"] == "DECIMAL":
         return NumberType(False, type_["type_info"]["scale"])
-    return NumberType(type_["id"] == "BIGNUM") if type_["id"] in (*INTEGER_TYPES, "BIGNUM") else None
+    is_integer = type_["id"] in (*INTEGER_TYPES, "BIGNUM", "NULL")
+    return NumberType(type_["id"] == "BIGNUM") if is_integer else None
