@@ -50,6 +50,8 @@ class Scenario:
     """By endpoint index."""
     block_check_rate: float | None = None
     needs_block_check: bool = False
+    is_every_query_wrong: bool = False
+    """All endpoints omit the same few logs from every range query, which only the block check finds."""
     required_assurance: str | None = None
     head_steps: list[HeadStep] = field(default_factory=list)
 
@@ -138,6 +140,7 @@ def draw_rare_scenario(seed):
     indexes = generator.choice([[0], range(scenario.endpoint_count)])
     fault = RARE_FAULT_KINDS[kind](generator)
     add_fault(scenario, kind, fault, indexes)
+    scenario.is_every_query_wrong = len(indexes) == scenario.endpoint_count
     if fault.ends_at_head:
         scenario.changes = [Change(None, index, {"log_faults": []}) for index in indexes]
     return scenario

@@ -7,6 +7,8 @@ start during the backfill and at the head. A sudden fault of all backends ends a
     rightly_stalled  no route could give the data, the status had a stall_reason, the saved prefix was exact,
                      and so was the whole chain once the faults were removed
     wrongly_stalled  any other run that did not reach the head
+    wrong_read       as one of those, but an earlier read differed from the truth
+    rightly_repaired the same with `--rare`, while every endpoint omitted those logs from every range query
     wrong_digest     served events that differ from the truth, or labeled an unfinalized block as finalized
     over_budget      with `--honest`, admission took more than 50 calls, 256 headers and 3% of all calls
     failed           a process exited, or the API refused a range below the watermark
@@ -35,6 +37,7 @@ from fault_kinds import FAULT_KINDS
 from fault_scenarios import draw_honest_scenario, draw_rare_scenario, draw_scenario, draw_verified_scenario
 from head_scenarios import draw_head_scenario
 from portal_scenarios import draw_portal_scenario
+from read_checker import ReadChecker
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import HttpError, request_json
@@ -52,7 +55,7 @@ TIMEOUTS_PER_PHASE = 5
 SHARE_FIELDS = ("lag_share", "empty_share", "head_empty_share", "pruned_share")
 """With a share of 1, the indexer may have to wait."""
 PROGRESS_FIELDS = ("watermark", "discovery_frontier", "saved_event_count", "checked_block")
-ACCEPTED_OUTCOMES = {"right", "rightly_stalled"}
+ACCEPTED_OUTCOMES = {"right", "rightly_stalled", "rightly_repaired"}
 
 
 class StallError(ChainfillError):
@@ -70,6 +73,7 @@ class Result:
     fault_count: int
     seconds: float
     admission_call_count: int
+    read_count: int
 
 
 class CampaignRun:
@@ -77,6 +81,7 @@ class CampaignRun:
         self._scenario, self._indexer, self._chain, self._timeout = scenario, indexer, chain, timeout
         self._api = indexer.api
         self._status = {}
+        self.reads = ReadChecker(self._api, chain, scenario.compares_indexes)
         self.event_count = self.admission_call_count = 0
 
     def _change_provider(self, endpoint_index, settings):
@@ -84,7 +89,9 @@ class CampaignRun:
 
     def _poll_status(self):
         self._indexer.process.check_running()
-        self._status = self._api.get_status() or self._status
+        if status := self._api.get_status():
+            self._status = status
+            self.reads.check_status(status)
         if self._scenario.needs_block_check and self._status:
             endpoints = (self._api.get_if_available("activity") or {}).get("endpoints", ())
             self._status["checked_block"] = min((item["checked_block"] or 0 for item in endpoints), default=0)
@@ -261,6 +268,10 @@ def run_scenario(seed, scenario, options, simulator_type=Simulator, indexer_type
             outcome, detail = "wrong_digest", str(error)
         except (ChainfillError, OSError, HTTPException) as error:
             outcome, detail = "failed", repr(error)
+        if run.reads.first_wrong_read and outcome not in ("wrong_digest", "failed"):
+            detail = f"{run.reads.first_wrong_read}; then {outcome} {detail}"
+            is_excused = scenario.is_every_query_wrong and outcome in ACCEPTED_OUTCOMES
+            outcome = "rightly_repaired" if is_excused else "wrong_read"
         indexer.kill()
         counters = simulator.chain.get("counters")
         if options.output_directory is not None and (outcome not in ACCEPTED_OUTCOMES or options.runs == 1):
@@ -277,6 +288,7 @@ def run_scenario(seed, scenario, options, simulator_type=Simulator, indexer_type
         *counts,
         time.monotonic() - start_time,
         run.admission_call_count,
+        run.reads.read_count,
     )
     if outcome not in ACCEPTED_OUTCOMES or options.runs == 1:
         heading = f"seed {seed} {outcome} ({'+'.join(scenario.kinds)}, {result.call_count} calls)"
@@ -296,6 +308,7 @@ def print_summary(results):
         print(f"{kind:<18} {counts}; at most {costliest.call_count} calls (seed {costliest.seed})")
     print(
         f"{sum(item.event_count for item in results)} events, "
+        f"{sum(item.read_count for item in results)} checked reads, "
         f"{sum(item.fault_count for item in results)} injected faults, "
         f"a median of {statistics.median(item.admission_call_count for item in results):.0f} "
         "admission calls, "
@@ -324,6 +337,7 @@ def parse_options():
     add("--head", action="store_true", help="inject forks and late logs across failovers and downtimes")
     add("--portal", action="store_true", help="add a portal with faults of its own")
     add("--verified", action="store_true", help="inject rare omissions and damage under required_assurance")
+    add("--fetched", action="store_true", help='set required_assurance = "fetched"')
     add("--no-root", action="store_true", help="simulate chains without a usable receiptsRoot")
     add("--block-check-rate", type=float, help="start the block check at once, at this many calls a second")
     add("--sudden-share", type=float, default=0.5, help="share of the runs that also have sudden faults")
@@ -350,6 +364,8 @@ def draw_scenarios(options):
         scenarios = list(map(draw_verified_scenario, seeds))
     for scenario in scenarios if options.no_root else ():
         scenario.settings["chain.receipts_root"] = "synthetic"
+    for scenario in scenarios if options.fetched else ():
+        scenario.required_assurance = "fetched"
     for scenario in scenarios if options.block_check_rate else ():
         scenario.block_check_rate = options.block_check_rate
     return dict(zip(seeds, scenarios, strict=True))

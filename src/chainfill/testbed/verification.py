@@ -74,14 +74,16 @@ def _convert_to_log_columns(batch: Any, indexes: bool) -> SimpleNamespace:
     )
 
 
-def digest_range(client: ApiClient, block_range: BlockRange, indexes: bool = True) -> Digest:
+def digest_range(
+    client: ApiClient, block_range: BlockRange, indexes: bool = True, timeout: int = 30
+) -> Digest:
     first_block, last_block = block_range
     parameters = {
         "from_block": first_block,
         "to_block": last_block,
         "format": "arrow",
         "decode": "false",
-        "timeout": 30,
+        "timeout": timeout,
     }
     digest = Digest()
     with open_response(f"{client.chain_url}/events", parameters, headers=client.headers) as response:
