@@ -7,6 +7,8 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
+from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.coordinator.maintenance.verification.levels import list_evidence
 from chainfill.coordinator.maintenance.verification.planner import (
     START_DELAY_SECONDS,
@@ -22,6 +24,7 @@ from chainfill.metastore.operations import Assure
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config import parse_config
 from chainfill.protocol import VerificationMethod, VerificationReport, WrongBlock
+from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.reference_logs import ReferenceLog
 from tests.metastore.test_assurance import CONFIG, append, commit
@@ -201,6 +204,59 @@ def test_status_names_the_blocks_that_a_dead_endpoint_has_not_read():
     assert f"other endpoints from block {world.compared_counts[1]} on, since host1 is unavailable" in warning
     world.speeds[1] = FAST
     world.run_for(1_000)
+    assert build_warning(world.state, world.planner, world.chain.endpoints) is None
+
+
+def test_required_recheck_does_not_wait_for_the_old_blocks_that_a_new_endpoint_lacks():
+    def fail_on_old_blocks(lease, advance_task=World.advance_task):
+        if lease.next_block < 90_000:
+            return world.planner.release_task(lease.task.id, "pruned")
+        return advance_task(world, lease)
+
+    world = World([FAST], 'required_assurance = "rechecked"')
+    fingerprints = tuple(source.fingerprint for source in world.chain.definition.sources)
+    level = SetAssurance(fingerprints, 0, 98_999, AssuranceLevel.RECHECKED)
+    assert commit(world.state, Assure(level, world.state.sequence)) is None
+    world.advance_task = fail_on_old_blocks
+    world.run_for(3)
+    assert world.rechecked_block == LAST_BLOCK
+
+
+@pytest.mark.parametrize(
+    ("mark", "expected_ranges"), [("recheck archive", []), ("recheck host0#1", [(0, 999)])]
+)
+def test_fault_of_a_new_endpoint_withdraws_no_block_that_another_host_has_rechecked(mark, expected_ranges):
+    world, stats = World([FAST]), EndpointOmissionStats()
+    fingerprints = tuple(source.fingerprint for source in world.chain.definition.sources)
+    evidence = SetAssurance(fingerprints, 0, 999, AssuranceLevel.FETCHED, passes=(mark,))
+    assert commit(world.state, Assure(evidence, world.state.sequence)) is None
+    stats.admission.record_query((0, 999), is_outdated=True)
+    ranges = SuspectRanges(
+        "test", world.state, RepairTracker(world.state), lambda: [stats], ["recheck host0"]
+    )
+    ranges.decide_additions()
+    assert stats.list_suspect_ranges() == expected_ranges
+
+
+def test_config_that_requires_the_recheck_waits_for_an_endpoint_that_it_adds():
+    world = World([FAST], 'required_assurance = "fetched"')
+    world.run_for(START_DELAY_SECONDS + 15)
+    assert world.rechecked_block == LAST_BLOCK
+    world.chain, world.speeds = (
+        World([FAST, FAST], 'required_assurance = "rechecked"').chain,
+        [FAST, FAST // 2],
+    )
+    world.history_starts, world.compared_counts = [0, 0], [0, 0]
+    world.state.apply(world.state.sequence + 1, [ProposeDefinition(world.chain.definition)])
+    world.fail_over()
+    world.run_for(10)
+    assert 0 < world.compared_counts[1] < LAST_BLOCK
+    assert not world.planner.allows_activation()
+    assert "since host1 has not read it yet" in build_warning(
+        world.state, world.planner, world.chain.endpoints
+    )
+    world.run_for(15)
+    assert world.planner.allows_activation()
     assert build_warning(world.state, world.planner, world.chain.endpoints) is None
 
 

@@ -74,10 +74,11 @@ def format_config(scenario, entries, portal_url=None):
 
 
 class Observer:
-    def __init__(self, session, url, events, compares_indexes):
+    def __init__(self, session, url, events, compares_indexes, get_timestamp=None):
         self._session, self._url, self._compares_indexes = session, url, compares_indexes
         self._fields = slice(None if compares_indexes else -1)
-        self._events = [event[self._fields] for event in events]
+        self._compares_timestamps = get_timestamp is not None
+        self._events = [(*event[self._fields], get_timestamp and get_timestamp(event[0])) for event in events]
         self._read_version = None
         self.status = {}
         self.watermark = -1
@@ -107,6 +108,7 @@ class Observer:
                     *(event["args"] or {}).values(),
                     (event["transaction_index"], event["log_index"]),
                 )[self._fields]
+                + (event["block_timestamp"] if self._compares_timestamps else None,)
                 for event in page["events"]
             )
             if page["next_cursor"] is None:
@@ -287,7 +289,8 @@ class ScenarioRun:
             events = [event for event in self._data.events if event[0] >= self._scenario.start_block]
             assert events, "the chain has no event"
             url = f"http://127.0.0.1:{self._ports.first_port}/v1/chains/test"
-            self._observer = Observer(session, url, events, self._scenario.compares_indexes)
+            get_timestamp = self._data.get_timestamp if self._scenario.compares_timestamps else None
+            self._observer = Observer(session, url, events, self._scenario.compares_indexes, get_timestamp)
             return self._build_result(await self._run_stages())
 
     def _build_result(self, outcome):

@@ -89,6 +89,7 @@ class Scenario:
     """False if no endpoint has all saved blocks any longer."""
     compares_indexes: bool = False
     """Whether `transaction_index` and `log_index` must be the true ones. Otherwise only their order must."""
+    compares_timestamps: bool = False
     timeout_seconds: float = 300
     """Of virtual time, for each stage."""
     max_call_count: int = 60_000

@@ -48,6 +48,11 @@ CASES = {
     "shown_log_is_added": ([A], [(0, QUERY, [A]), (0, CONSISTENT, [A]), (1, QUERY, [A, B])], [A, B]),
     "receipts_of_both_endpoints_remove_a_log": ([A, B], [(0, QUERY, [A, B]), *AGREED_RECEIPTS], [A]),
     "receipts_of_both_endpoints_remove_a_copy": ([A, COPY], [(0, QUERY, [A, COPY]), *AGREED_RECEIPTS], [A]),
+    "receipts_remove_a_log_of_their_transaction_that_no_query_shows": (
+        [A, replace(COPY, data=b"false")],
+        [(0, QUERY, [A]), *AGREED_RECEIPTS],
+        [A],
+    ),
     "receipts_keep_a_system_log": ([A], [(0, QUERY, [A, SYSTEM]), *AGREED_RECEIPTS], [A, SYSTEM]),
     "receipts_keep_a_log_that_all_have_pruned": ([A, B], [(0, QUERY, [A]), *AGREED_RECEIPTS], [A, B]),
     "omission_removes_nothing": ([A, B], [(0, QUERY, []), (0, CONSISTENT, [])], [A, B]),

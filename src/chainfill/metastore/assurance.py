@@ -85,6 +85,9 @@ class Assurance:
     def list_pass_names(self) -> list[str]:
         return [mark for mark in self._marks if mark not in _FIXED_MARKS]
 
+    def list_passes(self) -> list[str]:
+        return list(self._marks)[len(_FIXED_MARKS) :]
+
     def get_prefix_end(self, mark: str, sources: Iterable[Source]) -> int:
         """Return the last block through which all events and children of `sources` have `mark`."""
         coverage = self.get_coverage(mark)
@@ -130,7 +133,7 @@ class Assurance:
         marks = [mark for level, mark in LEVEL_MARKS.items() if level <= mutation.level]
         for name in mutation.passes:
             self._marks[name] = self._marks.pop(name, Coverage())
-        for name in list(self._marks)[len(_FIXED_MARKS) : -MAX_PASS_COUNT]:
+        for name in self.list_passes()[:-MAX_PASS_COUNT]:
             del self._marks[name]
         blocks = mutation.first_block, mutation.last_block
         for key in product(mutation.kinds, mutation.fingerprints):

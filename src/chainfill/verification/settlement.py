@@ -93,8 +93,10 @@ def _find_agreed_receipt_logs(stored: LogBatch, readings: Sequence[Reading]) -> 
     is_agreed = (
         all(have_same_logs(other, logs) for other in receipts.values())
         and any(item.endpoint_index not in differing for item in queried)
-        # A stored log that nothing shows any more may have been pruned everywhere.
-        and any(not subtract_shown_logs(stored, item.logs) for item in queried)
+        # A stored log that nothing shows any more may have been pruned everywhere, but not from its receipt.
+        and any(
+            _find_shared_transactions(subtract_shown_logs(stored, item.logs), logs).all() for item in queried
+        )
     )
     return logs if is_agreed else None
 

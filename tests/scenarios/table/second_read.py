@@ -1,9 +1,14 @@
 """The recheck takes no `[]` without evidence, and ends for every honest endpoint."""
 
+import math
+from dataclasses import replace
+
 from tests.scenarios.chain import Chain, Scattered
 from tests.scenarios.faults import (
+    INTERNAL_ERROR,
     ZERO_BLOOMS,
     After,
+    Alter,
     Backend,
     Delay,
     During,
@@ -16,6 +21,7 @@ from tests.scenarios.faults import (
     Stage,
     cap_range,
     cap_results,
+    match_all,
 )
 from tests.scenarios.scenario import EXACT, RECHECKED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
 from tests.scenarios.table.common import omit_across, omit_blocks
@@ -29,6 +35,19 @@ RECHECK_REQUIRED = {"required_assurance": "rechecked"}
 
 def is_range_query(call):
     return call.route == Route.RANGE
+
+
+def fail_at_block(number, seconds):
+    """Its calls about that block fail until `seconds` after the first query of it alone."""
+    start_seconds = math.inf
+
+    def has_failed(call):
+        nonlocal start_seconds
+        if call.route == Route.RANGE and call.blocks == range(number, number + 1):
+            start_seconds = min(start_seconds, call.seconds)
+        return number in call.blocks and call.seconds < start_seconds + seconds
+
+    return Reply(INTERNAL_ERROR, Route.BLOCKS, has_failed)
 
 
 ROWS = [
@@ -72,6 +91,37 @@ ROWS = [
             timeout_seconds=120,
         )
         for boundary in (6_814, 12_040)
+    ),
+    Scenario(
+        "honest_endpoint_fails_for_8_seconds_at_the_omitted_log",
+        EXACT,
+        [Omit(lambda log, _: log.block in RARE_BLOCKS and log.row % 2, Route.DATA), RANGE_CAP],
+        replace(QUIET_CHAIN, own=[20, *RARE_BLOCKS * 2, 2_800]),
+        variants=WITHOUT_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        chain_options=RECHECK_REQUIRED,
+        other_endpoints=[Endpoint(fail_at_block(RARE_BLOCKS[0], 8), RANGE_CAP, **NO_BLOCK_CHECK)],
+    ),
+    *(
+        Scenario(
+            f"block_check_corrects_a_timestamp{name}",
+            RECHECKED,
+            [Alter(lambda log, _: log.block == 153, {"blockTimestamp": "0x6553f100"})],
+            Chain(300, own=range(3, 300, 10)),
+            variants=WITH_ROOT,
+            other_endpoints=endpoints,
+            restart_block=290,
+            compares_timestamps=True,
+            is_every_query_wrong=True,
+            timeout_seconds=60,
+        )
+        for name, endpoints in (
+            ("", []),
+            (
+                "_beside_logs_without_one",
+                [Endpoint(Alter(match_all, {"blockTimestamp": None}), is_added=True)],
+            ),
+        )
     ),
     Scenario(
         "many_blocks_in_a_row_exceed_the_result_cap",

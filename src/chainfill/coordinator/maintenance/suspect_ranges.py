@@ -23,6 +23,7 @@ from chainfill.metastore.manifest import (
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
+from chainfill.protocol import VerificationMethod
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 
@@ -131,10 +132,21 @@ class SuspectRanges:
             self._uncommitted = []
 
     def _exclude_verified_blocks(self, endpoint_index: int, blocks: BlockRange) -> BlockRange | None:
-        """Raise the start past the saved blocks that are proven, or that another endpoint has rechecked."""
+        """Raise the start past the saved blocks that are proven, or that another endpoint has rechecked.
+
+        That may be a removed one of another host, whose blocks the endpoint has only inherited.
+        """
+        own_hosts = {
+            mark.partition("#")[0] for mark in self._recheck_marks[endpoint_index : endpoint_index + 1]
+        }
         marks = [
             PROVEN_MARK,
             *(mark for index, mark in enumerate(self._recheck_marks) if index != endpoint_index),
+            *(
+                mark
+                for mark in self._state.assurance.list_passes()
+                if mark.startswith(VerificationMethod.RECHECK) and mark.partition("#")[0] not in own_hosts
+            ),
         ]
         sources = [source for definition in self._state.definitions for source in definition.parts.sources]
         last_block = (

@@ -95,6 +95,10 @@ class Pass:
         return self.silent_seconds > SILENCE_SECONDS
 
     @property
+    def has_caught_up(self) -> bool:
+        return self.tail[0] < MAX_BLOCK
+
+    @property
     def is_stuck(self) -> bool:
         return self._stuck_seconds > STUCK_SECONDS
 
@@ -105,6 +109,16 @@ class Pass:
             and self.blocks_per_second
             < min(SLOW_SPEED_SHARE * highest_speed, remaining_block_count / SLOW_WAIT_SECONDS)
         )
+
+    def end_silence(self) -> None:
+        """Its endpoint has compared other blocks. That shows nothing about those that it is waiting for."""
+        if not (self.task_count or self.is_unavailable or self.is_failing):
+            self.silent_seconds = self._stuck_seconds = 0.0
+
+    def record_no_work(self) -> None:
+        """The blocks on which it has failed have got their level without it."""
+        if not (self.task_count or self.deferred):
+            self._failure_count = 0
 
     def record_elapsed_time(self, seconds: float, is_shared_fault: bool) -> None:
         self.busy_seconds += seconds * bool(self.task_count)

@@ -5,6 +5,8 @@ Rules:
 - The work of a pass is the complement of its blocks in the commit log, so it survives failovers and ends.
 - Each endpoint has its own recheck, since nothing records which of them has served a block. Blocks are
   rechecked once all of these passes have confirmed them, except those that are silent or lack the blocks.
+- A *late* recheck reads the blocks that have got their level without its endpoint. It is a pass of its own,
+  so that its failures on old blocks delay none that the watermark waits for.
 - An endpoint that serves no range because it lacks another one's log may be the honest one. Its recheck is
   awaited too, but confirms nothing. One that has omitted a log of its own receipts is not awaited.
 - Verification waits for all other work of the workers, unless the watermark waits for it.
@@ -33,7 +35,14 @@ from chainfill.coordinator.scheduling.gaps import (
     find_lowest_unclaimed,
     list_timelines,
 )
-from chainfill.metastore.assurance import LEVEL_MARKS, PROVEN_MARK, UNDECIDED_MARK, WRONG_MARK, BlockRange
+from chainfill.metastore.assurance import (
+    LEVEL_MARKS,
+    PROVEN_MARK,
+    RECHECKED_MARK,
+    UNDECIDED_MARK,
+    WRONG_MARK,
+    BlockRange,
+)
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage
 from chainfill.metastore.manifest import MarkWrongBlocks, RecordKind
@@ -101,10 +110,11 @@ class VerificationPlanner:
     ) -> None:
         self.leases: dict[str, VerificationLease] = {}
         self.wrong_blocks = WrongBlocks(state)
-        self.rechecks, self.block_checks = (
+        self.rechecks, self.late_rechecks, self.block_checks = (
             [Pass(method, index, get_pass_name(method, endpoints, index)) for index in range(len(endpoints))]
-            for method in _LEVELS
+            for method in (VerificationMethod.RECHECK, *_LEVELS)
         )
+        self.passes = *self.rechecks, *self.late_rechecks, *self.block_checks
         self._state = state
         self._endpoints = endpoints
         self._list_endpoints_with_range = list_endpoints_with_range
@@ -112,6 +122,8 @@ class VerificationPlanner:
         self._check_rates = list(map(CheckRate, endpoints))
         self._load = VerificationLoad(True, False, 0, ())
         self._now = math.inf
+        self._awaited_blocks = "", -1
+        """The version of the pending definition, and the last block that its activation waits for."""
         self._idle_seconds = self._busy_seconds = 0.0
         self._implausible_gaps: list[tuple[float, int, int]] = []
         """A heap, by the negative surprise."""
@@ -138,7 +150,7 @@ class VerificationPlanner:
             and not (self.leases or assurance.has_wrong_block(0, MAX_BLOCK))
             and not any(item.required_level for item in definitions)
             and self._state.pending_definition is None
-            and not any(item.is_failing or item.deferred for item in (*self.rechecks, *self.block_checks))
+            and not any(item.is_failing or item.deferred for item in self.passes)
         )
 
     def get_last_block(self, definition: ChainDefinition) -> int:
@@ -170,11 +182,25 @@ class VerificationPlanner:
         )
         return block_number if block_number >= min(item.start_block for item in definition.sources) else None
 
+    def allows_activation(self) -> bool:
+        """Tell whether the awaited endpoints have read the blocks that were saved before the proposal."""
+        if (definition := self._state.pending_definition) is None:
+            return True
+        if self._awaited_blocks[0] != definition.version:
+            self._awaited_blocks = definition.version, self.get_last_block(definition)
+        for item in self.rechecks:
+            skipped = [self._get_pruned_blocks(item), *item.lacked_blocks]
+            if self._awaits_all_blocks(item, definition) and find_lowest_unclaimed(
+                self._list_timelines(definition, item.name, skipped)
+            ) <= min(self._awaited_blocks[1], self.get_last_block(definition)):
+                return False
+        return True
+
     def lease_task(self) -> VerificationTask | None:
         for definition in self._state.definitions:
             if task := self._lease_repair(definition):
                 return task
-        for own_pass in sorted((*self.rechecks, *self.block_checks), key=lambda item: item.task_count):
+        for own_pass in sorted(self.passes, key=lambda item: item.task_count):
             for definition in self._state.definitions if self._now >= own_pass.retry_time else ():
                 task = self._lease_undecided(own_pass, definition)
                 if task := task or self._lease_comparison(own_pass, definition):
@@ -253,6 +279,12 @@ class VerificationPlanner:
                 lease.task.method is VerificationMethod.BLOCK_CHECK and not lease.task.is_background
             )
             lease.own_pass.record_report(report, is_proof_required, self._now)
+            if (
+                lease.own_pass in self.late_rechecks
+                and report.compared_blocks
+                and not lease.own_pass.is_failing
+            ):
+                self.rechecks[lease.own_pass.endpoint_index].end_silence()
 
     def list_slow_rechecks(self) -> list[Pass]:
         """The level waits for them far longer than for the others."""
@@ -266,7 +298,7 @@ class VerificationPlanner:
             for item in self.rechecks
             if not item.is_silent
         ]
-        undecided = [blocks for item in self.rechecks for blocks in item.undecided]
+        undecided = [blocks for item in (*self.rechecks, *self.late_rechecks) for blocks in item.undecided]
         confirming = [item.name for item in self.rechecks if not self._is_overruled(item)]
         promotions = list_promotions(self._state, confirming, awaited, undecided)
         return [Assure(item, self._state.sequence) for item in promotions]
@@ -313,10 +345,22 @@ class VerificationPlanner:
             return definition.recheck is not False or definition.required_level is AssuranceLevel.RECHECKED
         return not self._check_rates[own_pass.endpoint_index].is_disabled
 
+    def _awaits_all_blocks(self, own_pass: Pass, definition: ChainDefinition) -> bool:
+        """A config that raises the level to "rechecked" waits for an endpoint that has been added since."""
+        active = self._state.definition
+        return (
+            own_pass in self.rechecks
+            and len(self.rechecks) > 1
+            and not own_pass.is_silent
+            and active is not None
+            and active.required_level < definition.required_level is AssuranceLevel.RECHECKED
+        )
+
     def _is_urgent(self, own_pass: Pass, definition: ChainDefinition, last_block: int) -> bool:
         level = definition.required_level
-        return (
+        return self._awaits_all_blocks(own_pass, definition) or (
             level is _LEVELS[own_pass.method]
+            and own_pass not in self.late_rechecks
             and self._state.assurance.get_prefix_end(LEVEL_MARKS[level], definition.sources) < last_block
         )
 
@@ -324,12 +368,17 @@ class VerificationPlanner:
         return 0, self.get_history_start(own_pass) - 1
 
     def _list_timelines(
-        self, definition: ChainDefinition, mark: str, skipped: Iterable[BlockRange]
+        self,
+        definition: ChainDefinition,
+        mark: str,
+        skipped: Iterable[BlockRange],
+        skips_rechecked_blocks: bool = False,
     ) -> list[SourceCoverage]:
         reads_proven_blocks = self._rechecks_proven_blocks and any(
             item.name == mark for item in self.rechecks
         )
         marks = [mark] if reads_proven_blocks else [mark, PROVEN_MARK]
+        marks = [mark, RECHECKED_MARK] if skips_rechecked_blocks else marks
         coverages = [self._state.assurance.get_coverage(name) for name in marks]
         skipped_blocks = BlockSet(skipped)
         # Compared and leased blocks alternate once for each task, and mostly alike for all sources.
@@ -369,17 +418,29 @@ class VerificationPlanner:
             return None
         # One proof is enough, and the blocks that a block check has left unproven need another attempt.
         is_proof_required = is_urgent and own_pass.method is VerificationMethod.BLOCK_CHECK
-        leased = self._iterate_leased_blocks(self.block_checks if is_proof_required else [own_pass])
+        same_passes = [item for item in self.passes if item.name == own_pass.name]
+        leased = self._iterate_leased_blocks(self.block_checks if is_proof_required else same_passes)
         marked = self._state.assurance.collect_blocks(WRONG_MARK, definition.sources)
-        skipped = [self._get_pruned_blocks(own_pass), *own_pass.deferred, *leased, *marked]
+        skipped = [self._get_pruned_blocks(own_pass), *leased, *marked]
+        if own_pass in self.late_rechecks:
+            skipped += self.rechecks[own_pass.endpoint_index].deferred
+            awaited_block = find_lowest_unclaimed(
+                self._list_timelines(definition, own_pass.name, skipped, True)
+            )
+            last_block = min(last_block, awaited_block - 1)
         timelines = self._list_timelines(
-            definition, PROVEN_MARK if is_proof_required else own_pass.name, skipped
+            definition,
+            PROVEN_MARK if is_proof_required else own_pass.name,
+            [*skipped, *own_pass.deferred],
+            own_pass in self.rechecks and not self._awaits_all_blocks(own_pass, definition),
         )
         first_block = find_lowest_unclaimed(timelines)
         if first_block > min(last_block, own_pass.tail[0]) or is_urgent:
             own_pass.resume_deferred_blocks(self._now, is_urgent)
         interval = URGENT_TAIL_INTERVAL_SECONDS if is_urgent else TAIL_INTERVAL_SECONDS
         own_pass.is_unavailable = False
+        if first_block > last_block and own_pass in self.rechecks:
+            own_pass.record_no_work()
         if first_block > last_block or (
             first_block > own_pass.tail[0] and self._now < own_pass.tail[1] + interval
         ):

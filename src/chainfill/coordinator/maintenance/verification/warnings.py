@@ -34,7 +34,7 @@ def build_warning(
     if (definition := state.definition) is None:
         return None
     proven = state.assurance.collect_blocks(PROVEN_MARK, definition.sources)
-    for item in (*planner.rechecks, *planner.block_checks):
+    for item in planner.passes:
         if gaps := [gap for blocks in item.undecided for gap in proven.list_gaps(*blocks)]:
             return (
                 f"block {gaps[0][0]} may be wrong: {item.undecided_reason}. "
@@ -55,15 +55,16 @@ def _explain_unread_blocks(
     """Nothing tells whether the endpoint that the level has not awaited is the honest one."""
     rechecked_block = state.assurance.get_prefix_end(RECHECKED_MARK, definition.sources)
     last_block = planner.get_last_block(definition)
-    for item in planner.rechecks if len(endpoints) > 1 else ():
-        is_skipped = item.is_silent or item.lacked_blocks
-        if is_skipped and (number := planner.find_uncompared_block(item, definition)) <= min(
-            rechecked_block, last_block
-        ):
-            return (
-                f"rechecked_block rests on the other endpoints from block {number} on, since "
-                f"{endpoints[item.endpoint_index].label} is unavailable or lacks it, and has not read it yet"
-            )
+    for item, late in zip(planner.rechecks, planner.late_rechecks, strict=True) if len(endpoints) > 1 else ():
+        if (number := planner.find_uncompared_block(item, definition)) > min(rechecked_block, last_block):
+            continue
+        label = endpoints[item.endpoint_index].label
+        warning = f"rechecked_block rests on the other endpoints from block {number} on, since {label}"
+        if item.is_silent or item.lacked_blocks or late.deferred:
+            return f"{warning} is unavailable or lacks it, and has not read it yet"
+        marks = (state.assurance.collect_blocks(other.name, definition.sources) for other in planner.rechecks)
+        if not late.has_caught_up and any(blocks.overlaps(number, number) for blocks in marks):
+            return f"{warning} has not read it yet"
     for item in planner.list_slow_rechecks() if rechecked_block < last_block else ():
         return (
             f"rechecked_block waits for {endpoints[item.endpoint_index].label}, which reads "

@@ -16,7 +16,7 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import build_head_filter
 from chainfill.rpc.request_context import wait_before_retry
 from chainfill.verification.blocks import can_exclude
-from chainfill.verification.comparison import compare_hashes, find_renumbered_blocks
+from chainfill.verification.comparison import compare_hashes, find_renumbered_blocks, has_other_timestamp
 from chainfill.verification.settlement import Reading, Undecided
 from chainfill.verification.verdicts import Consistent, Mismatch, Proven, Unavailable, Verdict
 from chainfill.worker.tasks.runner import TaskError
@@ -87,6 +87,11 @@ class BlockCheck:
         ):
             raise TaskError(f"it does not serve block {window.start} at present")
         partitions, shown = await self._stored.read_rows(window), {}
+        self._findings.settler.has_header_timestamps |= any(
+            block.header.timestamp in rows.slice_blocks(number, number).block_timestamp
+            for number, block in blocks.items()
+            for rows in partitions
+        )
         for number in window:
             stored = [rows.slice_blocks(number, number) for rows in partitions]
             if (block := blocks.get(number)) is None:
@@ -197,6 +202,7 @@ class BlockCheck:
         if (
             any(item.extra_blocks for item in differences)
             or (isinstance(verdict, Proven) and any(differences[0]))
+            or any(has_other_timestamp(rows, block.header.timestamp) for rows in stored)
             or not {block.header.hash, *list_block_hashes(reads)}.issuperset(list_block_hashes(stored))
         ):
             return [Reading(self._task.endpoint_index, logs, EARLIER_READ) for logs in reads if logs]

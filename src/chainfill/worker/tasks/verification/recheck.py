@@ -241,7 +241,9 @@ class Recheck:
                 )
             ):
                 self._unconfirmed_blocks.discard(number)
-            elif len(self._unconfirmed_blocks) >= MAX_UNCONFIRMED_RUN or not outcome.is_confirmed:
+            elif len(self._unconfirmed_blocks) >= MAX_UNCONFIRMED_RUN or not (
+                outcome.settled.is_proven or (outcome.is_confirmed and index in outcome.answering_endpoints)
+            ):
                 raise TaskError(f"block {number}: {error}")
         self._update_progress()
         self._review_plan(stream)

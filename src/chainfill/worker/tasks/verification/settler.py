@@ -53,6 +53,7 @@ EARLIER_READ = Unavailable("only the logs of this read are known")
 
 class Outcome(NamedTuple):
     settled: Settled
+    answering_endpoints: set[int]
     confirming_endpoints: set[int]
     """The routes of each of them together have exactly the settled logs."""
     querying_endpoints: set[int]
@@ -74,6 +75,8 @@ class BlockSettler:
         """`stored` has all sources of the definition, so that one read numbers the whole block."""
         self.has_other_numbering = False
         """The task's endpoint differs from the stored indexes in many blocks."""
+        self.has_header_timestamps = False
+        """Stored logs of another block have the timestamp of their header."""
         self._abandoned_blocks = {index: BlockSet() for index in clients}
         self._stored = stored
         self._clients = dict(clients)
@@ -155,7 +158,7 @@ class BlockSettler:
         counted = _count_positions(routes, header)
         if renumbered := choose_numbering(logs, events, readings, counted, self.has_other_numbering):
             logs, is_changed = renumbered, True
-        if is_changed or has_fork_rows or _has_wrong_timestamp(partitions, header, readings):
+        if is_changed or has_fork_rows or self._has_wrong_timestamp(partitions, header, readings):
             if (is_branch_new or has_fork_rows) and header is not None:
                 await self._confirm_header(header, [index for index, item in routes.items() if item.header])
             wrong_block = _build_wrong_block(number, header, logs)
@@ -176,12 +179,30 @@ class BlockSettler:
             for index, item in routes.items()
             if item.by_range and _is_equivalent(self._select_logs(item.by_range.logs), logs)
         }
-        return Outcome(settled, confirming, querying, wrong_block, contradictions)
+        return Outcome(
+            settled,
+            {item.endpoint_index for item in readings},
+            confirming,
+            querying,
+            wrong_block,
+            contradictions,
+        )
 
     def build_filters(self, client: EndpointClient, last_block: int) -> list[LogFilter]:
         matcher = self._stored.matcher
         return build_block_filters(
             matcher, build_source_filters(matcher, -1, 0, last_block, False), client.limits
+        )
+
+    def _has_wrong_timestamp(
+        self, partitions: Sequence[LogBatch], header: BlockHeader | None, readings: Sequence[Reading]
+    ) -> bool:
+        """The logs of some chains never have the header's timestamp. Logs without one would get it."""
+        if header is None or not any(has_other_timestamp(rows, header.timestamp) for rows in partitions):
+            return False
+        queried = (item.logs for item in readings if item.verdict is None and item.logs)
+        return self.has_header_timestamps or not all(
+            has_other_timestamp(logs, header.timestamp) for logs in queried
         )
 
     def _is_on_fork(self, index: int, number: int) -> bool:
@@ -320,17 +341,6 @@ def unite_logs(batches: Sequence[LogBatch]) -> LogBatch:
 
 def _add_missing_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
     return LogBatch.concatenate([logs, subtract_shown_logs(other, logs)])
-
-
-def _has_wrong_timestamp(
-    partitions: Sequence[LogBatch], header: BlockHeader | None, readings: Sequence[Reading]
-) -> bool:
-    """Only a query whose logs have the header's timestamp shows that the chain's logs should."""
-    return (
-        header is not None
-        and any(has_other_timestamp(rows, header.timestamp) for rows in partitions)
-        and any(header.timestamp in item.logs.block_timestamp for item in readings if item.verdict is None)
-    )
 
 
 def _is_equivalent(logs: LogBatch, other: LogBatch) -> bool:
