@@ -214,6 +214,7 @@ class Leader:
         self.follower, self._loop = self.driver._follower, loop
         for reader in self.driver._readers:
             reader.has_replaced_rows = partial(self.compare_last_row, reader)
+            reader._read_last_row = self.read_last_row
         if not polls_by_itself:
             self.driver._start_polls = self.driver._update_mode
         self._task = loop.create_task(self.driver.run())
@@ -221,15 +222,13 @@ class Leader:
     def has_backlog(self):
         return self.world.scheduler.has_unleased_blocks(self.state.definition)
 
+    async def read_last_row(self, blocks, excluded_ids=()):
+        records = (item for item in self.state.get_records(RecordKind.EVENTS) if item.id not in excluded_ids)
+        rows = (row for item in records for row in self.world.read_rows(item) if row.block_number in blocks)
+        return max(rows, key=lambda row: row.block_number, default=None)
+
     async def compare_last_row(self, reader, _block, last_block):
-        rows = [
-            row for item in self.state.get_records(RecordKind.EVENTS) for row in self.world.read_rows(item)
-        ]
-        row = max(
-            (row for row in rows if row.block_number <= last_block),
-            key=lambda row: row.block_number,
-            default=None,
-        )
+        row = await self.read_last_row(range(last_block + 1))
         headers = await reader.fetch_headers([row.block_number] if row else [])
         return any(header and header.hash != row.block_hash for header in headers)
 

@@ -10,7 +10,7 @@ from chainfill.metastore.manifest import (
     BlockId,
     ProposeDefinition,
 )
-from chainfill.rpc.errors import UnsupportedTagError
+from chainfill.rpc.errors import RpcError
 from tests.coordinator.head_harness import Endpoint, Leader, VirtualLoop, has_block
 from tests.coordinator.model import DEFINITION, World
 
@@ -54,7 +54,7 @@ class Poller:
 
     def _get_tag(self):
         if self.finalized_header is None and self.is_tag_unsupported:
-            raise UnsupportedTagError("invalid block tag")
+            raise RpcError("invalid block tag")
         return self.finalized_header
 
     def _route_call(self, index, kind):

@@ -551,7 +551,6 @@ def test_endpoint_that_lags_by_over_30_seconds_confirms_no_abandoned_block(polle
         assert poller.is_refused(1, abandoned)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a node that stopped long ago")
 def test_new_leader_disputes_blocks_beside_an_idle_branch_that_ends_below_finality(poller):
     old = poller.world.chain.blocks
     new = poller.fork(old, 30, 5)
@@ -1010,7 +1009,7 @@ def test_new_store_finalizes_nothing_without_the_tag_or_a_depth_but_raises_its_b
 
 
 @pytest.mark.parametrize("stored_mode", [FinalityMode.UNRECORDED, FinalityMode.DEFAULT_DEPTH])
-def test_default_depth_of_an_older_store_applies_only_until_the_tag_has_worked(poller, stored_mode):
+def test_older_store_finalizes_no_further_block_by_the_default_depth(poller, stored_mode):
     poller.state.finality_mode = stored_mode
     poller.world.commit(
         [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
@@ -1025,7 +1024,7 @@ def test_default_depth_of_an_older_store_applies_only_until_the_tag_has_worked(p
     poller.is_tag_unsupported = True
     for _ in range(4):
         poller.poll(1, blocks, seconds=3)
-    assert poller.state.finalized_block == len(blocks) - 1 - DEFAULT_FINALITY_DEPTH
+    assert poller.state.finalized_block == finalized_block
 
     poller.finalized_header = blocks[-DEFAULT_FINALITY_DEPTH].header
     poller.poll(0, blocks, seconds=3)

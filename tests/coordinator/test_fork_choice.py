@@ -6,6 +6,7 @@ Branches "b" and "c" leave it after block 18, and "d" after block 5.
 
 import pytest
 
+from chainfill.coordinator.head.block_tree import Branch
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.coordinator.head.shown_heads import Poll
 from chainfill.metastore.chain_state import ChainState
@@ -26,16 +27,21 @@ def build_header(branch, number):
     return BlockHeader(number, get_hash(branch, number), get_hash(branch, number - 1), number)
 
 
-def choose_after(responses, endpoint_count):
-    """Each response is "SECONDS:ENDPOINT:BLOCK", and "*COUNT" repeats it. Block "f25" is a tag."""
+def build_follower(endpoint_count, linked_branches=FORK_BLOCKS):
     state = ChainState()
     hashes = tuple(get_hash("a", number) for number in range(1, 21))
     base = SetBase(BlockId(0, get_hash("a", 0)))
     state.apply(1, [ProposeDefinition(DEFINITION), base, AppendBlocks(hashes), SetFinalized(10)])
     follower = HeadFollower(state, list("xyz"[:endpoint_count]), 0)
     follower.tree.add_headers(
-        build_header(branch, number) for branch in FORK_BLOCKS for number in range(1, 56)
+        build_header(branch, number) for branch in linked_branches for number in range(1, 56)
     )
+    return follower
+
+
+def choose_after(responses, endpoint_count, follower=None):
+    """Each response is "SECONDS:ENDPOINT:BLOCK", and "*COUNT" repeats it. Block "f25" is a tag."""
+    follower = follower or build_follower(endpoint_count)
     for response in responses.split():
         response, _, count = response.partition("*")
         seconds, index, name = response.split(":")
@@ -47,7 +53,7 @@ def choose_after(responses, endpoint_count):
             head = follower.record_head(source, build_header(name[0], int(name[1:])), now, now)
             head.record_poll(Poll(now, 0))
         source.ready_time = now if source.is_awaited else source.ready_time
-        source.is_awaited, source.checked_time, source.identified_time = False, now, now
+        source.is_awaited, source.identified_time = False, now
         choice = follower.update_choice(now)
     return choice
 
@@ -99,6 +105,9 @@ ONE_URL = {
     "deep fork": ("1:0:a20 2:0:d21", "confirm a20, dispute 6, sample"),
     "deep reorg": ("1:0:a20 2:0:d21*32 4:0:d21", "roll back to 5, dispute 6"),
     "shorter deep reorg": ("1:0:a20 2:0:d15*32 4:0:d15", "dispute 6"),
+    "fall below finality before its samples": ("1:0:a20 2:0:a8 4:0:a8", "confirm a20, sample"),
+    "fall below finality": ("1:0:a20 2:0:a8*128 4:0:a8", "confirm a20, dispute 9"),
+    "backend lags below finality": ("1:0:a20 2:0:a8*128 3:0:a20 4:0:a8", "confirm a20"),
     "shorter deep reorg grows": ("1:0:a20 2:0:d15*32 4:0:d16", "roll back to 5, dispute 6"),
 }
 TWO_URLS = {
@@ -120,7 +129,13 @@ TWO_URLS = {
     "deep fork beside the tip": ("1:0:a20 1:1:a20 2:0:d21*32 9:0:d22", "confirm a20, dispute 6"),
     "deep fork is overruled": ("1:0:d21*32 1:1:a20 9:1:a21 32:1:a22", "confirm a22"),
     "deep fork outgrows the tip": ("1:0:d21*32 1:1:a20 32:0:d22", "roll back to 5, dispute 6"),
-    "old fork below finality": ("1:0:d8*32 1:1:a20 5:0:d8", "confirm a20"),
+    "old fork below finality": ("1:0:d8*32 1:1:a20 5:0:d8", "confirm a20, dispute 6"),
+    "old fork below finality is overruled": ("1:0:d8*32 1:1:a20 5:0:d8 9:1:a21 32:1:a22", "confirm a22"),
+    "one has fallen below finality": ("1:0:a20 1:1:a20 2:0:a8*128 4:0:a8 4:1:a20", "confirm a20"),
+    "both have fallen below finality": (
+        "1:0:a20 1:1:a20 2:0:a8*128 2:1:a7*128 4:0:a8",
+        "confirm a20, dispute 9",
+    ),
     "move to a fork below finality": ("1:0:a20 1:1:a20 2:0:d8*32 4:0:d8", "confirm a20, dispute 6"),
 }
 
@@ -129,3 +144,38 @@ TWO_URLS = {
 def test_choice(name):
     responses, expected = (ONE_URL | TWO_URLS)[name]
     assert describe_choice(choose_after(responses, 1 if name in ONE_URL else 2)) == expected
+
+
+@pytest.mark.parametrize("linked_branches", ["ab", ""], ids=["linked", "unlinked"])
+def test_switches_between_branches_show_several_backends_once_the_heads_are_linked(linked_branches):
+    """A lower head after an unlinked one may be an ancestor, as one node that unwinds would show."""
+    follower = build_follower(1, linked_branches)
+    choose_after("1:0:a30 1.1:0:b25 1.2:0:a22", 1, follower)
+    follower.tree.add_headers(build_header(branch, number) for branch in "ab" for number in range(19, 31))
+    assert not choose_after("2:0:b22*128 4:0:b22", 1, follower).may_roll_back
+
+
+def test_no_block_is_confirmed_that_a_shortcut_hides_on_the_branch_of_another_head():
+    follower = build_follower(2, "a")
+    lower, higher = BlockHeader(70, b"e70", b"e69", 70), BlockHeader(90, b"a90", b"a89", 90)
+    choose_after("1:0:a30 1:1:a20", 2, follower)
+    for header, target_block in (lower, 22), (higher, 30):
+        follower.record_head(follower.sources[1], header, 2, 2)
+        parent, target = BlockId(header.number - 1, header.parent_hash), build_header("a", target_block)
+        follower.tree.add_shortcut(parent, BlockId(target.number, target.hash))
+    follower.update_choice(2)
+    [report] = follower.decide_report({number: get_hash("a", number) for number in range(21, 31)})
+    assert report.confirmed_block == 22
+
+
+def test_cost_of_a_choice_is_not_cubic_in_the_number_of_branches(monkeypatch):
+    follower, branch_count = build_follower(1), 60
+    follower.is_following = True
+    for index in range(branch_count):
+        number = 21 + index // 2
+        header = BlockHeader(number, f"e{index}".encode(), get_hash("a", number - 1), number)
+        follower.record_head(follower.sources[0], header, 1 + index / 100, 1 + index / 100)
+    calls, find_fork = [], Branch.find_fork
+    monkeypatch.setattr(Branch, "find_fork", lambda *branches: calls.append(1) or find_fork(*branches))
+    assert follower.update_choice(2).reason
+    assert len(calls) < 10 * branch_count**2

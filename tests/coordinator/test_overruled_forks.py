@@ -60,7 +60,6 @@ def test_search_that_reaches_two_backends_does_not_renew_an_overruled_fork():
     assert poller.state.first_disputed_block == MAX_BLOCK
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A minority fork shows one block too")
 def test_overruled_fork_that_wins_disputes_blocks_from_its_first_one():
     poller = Poller()
     blocks, forked = overrule_fork(poller, 10)

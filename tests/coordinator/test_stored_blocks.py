@@ -73,4 +73,4 @@ def test_recheck_sends_no_range_query_to_another_network(state, monkeypatch):
     sources = [HeadSource("other", 0), HeadSource("stored", 1)]
     queries = recheck_queries.RecheckQueries(state, Client("other", "stored"), sources)
     assert asyncio.run(queries.query_passed_blocks(DEFINITION, BLOCKS)).logs == {1: "logs"}
-    assert asyncio.run(queries.query_due_blocks(DEFINITION, BLOCKS, deadline=0)).logs == {1: "logs"}
+    assert asyncio.run(queries.query_due_blocks(DEFINITION, BLOCKS, 0, is_urgent=True)).logs == {1: "logs"}

@@ -143,7 +143,7 @@ def test_new_leader_does_not_follow_an_endpoint_that_has_never_advanced(testbed)
 def test_workers_do_not_save_the_logs_of_a_backend_on_the_abandoned_branch(testbed, ancestor_block):
     """Only the blocks through 2,910 have logs. The first backfill has verified the old ones.
 
-    The rollback goes to the checkpoint at 2,468. A fork there would stall the follower in its first step,
+    A fork at the checkpoint 2,468 would stall the follower in its first step,
     unless that hands the finalized blocks to the workers.
     """
     chains = {name: IrregularChain(head_block=2_910, log_interval=1) for name in ("logs", "headers")}

@@ -64,7 +64,7 @@ DEEP_REORG = Reorg(build_block(4_488), "reorg", 0, is_chain_id_checked=True)
         (Finalize(5_005, FinalityMode.TAG, 5_010, bytes(32)), "another hash"),
         (Finalize(4_999, FinalityMode.TAG, 5_010), "below the stored finalized block"),
         (Finalize(5_011, FinalityMode.TAG, 5_020), "above the tip"),
-        (Finalize(5_005, FinalityMode.DEFAULT_DEPTH, 6_000), "cannot replace the finalized tag"),
+        (Finalize(5_005, FinalityMode.DEFAULT_DEPTH, 6_000), "only the finalized tag"),
         (Finalize(5_005, FinalityMode.CONFIGURED_DEPTH, 6_000), "does not fit finality_depth"),
     ],
 )

@@ -454,7 +454,11 @@ class ChainLeader:
         state = self.state
         if not self.scheduler.has_work():
             self.stall_detector.reset(time.monotonic())
-        stall_reason = self.committer.get_stall_reason() or self.scheduler.repairs.get_stall_reason()
+        stall_reason = (
+            self._head.get_acceptance_request()
+            or self.committer.get_stall_reason()
+            or self.scheduler.repairs.get_stall_reason()
+        )
         if not self._is_finished():
             stall_reason = (
                 stall_reason

@@ -412,7 +412,9 @@ class ChainState:
         lag = self.head_report.head_block - number
         if number == 0 and self.finality_mode <= FinalityMode.UNRECORDED:
             cause = "no endpoint has reported a finalized block"
-        elif lag > MAX_UNFINALIZED_BLOCKS and number < (self.backfill_end_block or 0):
+        elif self.finality_mode is FinalityMode.DEFAULT_DEPTH or (
+            lag > MAX_UNFINALIZED_BLOCKS and number < (self.backfill_end_block or 0)
+        ):
             cause = f"finality stays at block {number}, {lag} blocks below the head"
         else:
             return None

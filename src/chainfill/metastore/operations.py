@@ -236,6 +236,8 @@ class Reorg:
     branch_hash: bytes = b""
     """Of a block of the new branch, by which an operator can accept it."""
     is_accepted: bool = False
+    has_ancestor_rows: bool = False
+    """Stored events have the hash of `ancestor`, which the header chain and the records may lack."""
 
 
 @dataclass(frozen=True)

@@ -44,9 +44,12 @@ def read_header(result: CallResult, number: int) -> BlockHeader | None:
 async def send_anchored_calls(
     exchange: RequestContext, calls: Sequence[Call], anchor: Anchor | None, timeout: float
 ) -> AnchoredResults:
-    """A permit for one call has no room for `anchor`, so the answer to that call counts as anchored."""
+    """A permit for one call has no room for `anchor`, which then follows in a request of its own.
+
+    Like a batch that a gateway splits, that shows the endpoint's branch, but not that of one backend.
+    """
     call_count = exchange.permit.call_count
-    if anchor is None or (calls and call_count == 1):
+    if anchor is None:
         return AnchoredResults(await exchange.send(calls[:call_count], timeout), True)
-    *results, last = await exchange.send([*calls[: call_count - 1], anchor.build_call()], timeout)
+    *results, last = await exchange.send([*calls[: max(1, call_count - 1)], anchor.build_call()], timeout)
     return AnchoredResults(results, anchor.matches(last))

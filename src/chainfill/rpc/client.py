@@ -85,7 +85,7 @@ class ChainClient:
         return await self._head_clients[endpoint_index].get_tagged_header(block)
 
     async def get_finalized_tag(self, endpoint_index: int) -> BlockHeader | None:
-        """Return None if the endpoint has no finalized block. Raises `UnsupportedTagError`."""
+        """Return None if the endpoint has no finalized block, or does not know the tag."""
         return await self._head_clients[endpoint_index].fetch_tag("finalized")
 
     async def get_headers_by_hash(

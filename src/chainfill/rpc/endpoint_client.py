@@ -27,7 +27,7 @@ from chainfill.rpc.endpoints.permits import (
     PermitSource,
     build_release_report,
 )
-from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
+from chainfill.rpc.errors import ChainIdMismatchError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.header_refusals import HeaderRefusals
 from chainfill.rpc.headers import (
@@ -35,7 +35,6 @@ from chainfill.rpc.headers import (
     BlockReference,
     build_header_call,
     is_block_missing,
-    is_tag_rejection,
     parse_header,
 )
 from chainfill.rpc.parser.values import parse_quantity
@@ -306,11 +305,9 @@ class EndpointClient:
         return None
 
     async def fetch_tag(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
-        """Return None if the endpoint has no such block. Raises `UnsupportedTagError`."""
+        """Return None if the endpoint has no such block. Raises `RpcError`."""
         is_absent = _is_tag_absent if tag == "finalized" else is_block_missing
         [result] = await self.call([build_header_call(tag)], is_absent)
-        if result.failure is not None and is_absent(result) and is_tag_rejection(result.failure):
-            raise UnsupportedTagError(f"{self.endpoint.label}: {result.failure.message}")
         header = None if is_absent(result) else self._parse_header(result, tag)
         if header is not None:
             self.report(HeadBlock(header.number) if tag == "latest" else FinalizedBlock(header.number))

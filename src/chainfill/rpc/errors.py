@@ -11,10 +11,6 @@ class ChainIdMismatchError(RpcError):
     """An endpoint serves another chain than the configured one."""
 
 
-class UnsupportedTagError(RpcError):
-    """An endpoint rejects the `finalized` tag as an invalid parameter."""
-
-
 class RejectedLogsError(RpcError):
     """An endpoint's logs are provably wrong or incomplete. A path with fewer checks must not fetch them."""
 

@@ -2,7 +2,6 @@
 
 import binascii
 import contextlib
-import re
 from typing import Any
 
 import numpy as np
@@ -11,7 +10,6 @@ from numpy.typing import NDArray
 
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError
-from chainfill.rpc.failures import Failure
 from chainfill.rpc.parser.values import normalize_timestamp, parse_bytes, parse_quantity
 from chainfill.rpc.request_context import Call, CallResult
 
@@ -20,13 +18,6 @@ ZERO_HASH = bytes(32)
 
 _CHECKSUM_FACTORS = np.array([pow(0x9E3779B1, power, 1 << 32) for power in range(1, 9)], np.uint32)
 """Odd, so that any change within 4 aligned bytes changes the checksum."""
-_INVALID_TAG = re.compile(
-    r"code -32602|invalid.{0,20}(param|argument|block|tag|number|hex|digit|input|value|syntax|format)"
-    r"|unsupported|not supported|unrecognized|unknown.{0,10}(tag|variant)"
-    r"|(cannot|can't|could not|unable to|failed to) (parse|decode|unmarshal|convert|deserialize)"
-    r"|0x prefix|hex string|expected.{0,40}(number|hex|latest)",
-    re.IGNORECASE,
-)
 
 BlockReference = int | str | bytes
 """A number, a tag or a hash."""
@@ -64,11 +55,6 @@ def build_header_call(block: BlockReference) -> Call:
 
 def is_block_missing(result: CallResult) -> bool:
     return result.value is None if result.failure is None else result.failure.outcome is Outcome.UNKNOWN_BLOCK
-
-
-def is_tag_rejection(failure: Failure) -> bool:
-    """Tell whether a node does not know a block tag, as opposed to having no block for it."""
-    return failure.outcome is not Outcome.UNKNOWN_BLOCK and _INVALID_TAG.search(failure.message) is not None
 
 
 def parse_header(value: Any, block: BlockReference) -> BlockHeader:

@@ -9,7 +9,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from chainfill.coordinator.committer import Committer
-from chainfill.coordinator.head.block_search import ChangedBlockError
+from chainfill.coordinator.head.block_search import ChangedBlockError, confirm_ancestors
 from chainfill.coordinator.head.endpoint_reader import EndpointReader
 from chainfill.coordinator.head.finality import Finality
 from chainfill.coordinator.head.follower import HeadFollower, get_end_block
@@ -26,7 +26,7 @@ from chainfill.coordinator.head.transitions import (
     prepare_reorg,
 )
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
-from chainfill.metastore.manifest import AppendBlocks, RejectLogs, ReportHead
+from chainfill.metastore.manifest import AppendBlocks, BlockId, RejectLogs, ReportHead
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.preconditions.branch import is_deep_reorg
 from chainfill.metastore.replica import ChainReplica
@@ -38,6 +38,8 @@ from chainfill.storage import BlobStore
 
 PENDING_WAIT_SECONDS = 0.5
 """A pending definition becomes active only at the watermark of the active one, which waits for its read."""
+SHARED_ROW_SECONDS = 10.0
+"""Between two searches of the stored rows, while a rollback waits for `accept-reorg`."""
 
 
 class UnverifiedLogsError(RpcError):
@@ -67,6 +69,8 @@ class BlockAppender:
         self._on_read = on_read
         self._reads: dict[str, deque[_RunningRead]] = defaultdict(deque)
         """By version of their definition, in block order."""
+        self._shared_row: tuple[object, float, BlockId | None] | None = None
+        """The inputs of the last search, when it expires, and its result."""
 
     def close(self) -> None:
         for version in self._reads:
@@ -225,7 +229,8 @@ class BlockAppender:
         )
         is_deep, blocks = is_deep_reorg(state, target.branch.ancestor_block), list(state.blocks)
         accepted_hash = await self._replica.read_accepted_hash() if is_deep else None
-        reorg = await prepare_reorg(reader, state, target, accepted_hash, time.time())
+        shared_row = await self._find_shared_row(reader, target)
+        reorg = await prepare_reorg(reader, state, target, shared_row, accepted_hash, time.time())
         reorg = await add_reorg_prefixes(state, self._blobs, reorg)
 
         def decide_operations() -> list[Operation]:
@@ -244,13 +249,25 @@ class BlockAppender:
             follower.finality.request_check(forgets_tags=True)
         return True
 
+    async def _find_shared_row(self, reader: EndpointReader, target: Candidate) -> BlockId | None:
+        """Below the run of stored hashes, the nearest one may lie a whole segment below the fork."""
+        state, branch = self._state, target.branch
+        blocks = range(branch.ancestor_block + 1, min(state.blocks[0].number, branch.number + 1))
+        key, now = (blocks, state.branch_epoch, reader), time.monotonic()
+        if self._shared_row is None or self._shared_row[0] != key or now > self._shared_row[1]:
+            row = await reader.find_last_shared_row(blocks, target.head.header)
+            self._shared_row = key, time.monotonic() + SHARED_ROW_SECONDS, row
+        elif (row := self._shared_row[2]) is not None:
+            await confirm_ancestors(reader, [row], target.head.header)
+        return row
+
     async def _start_chain(self) -> bool:
         follower, error = self._follower, None
         heads = [head for source in follower.sources if (head := source.last_head) and head.last_poll]
         if any(source.is_awaited for source in follower.sources):
             return False  # The others may serve another history, which an empty store could never leave.
         for head in sorted(heads, key=lambda head: (head.source.is_silent, -head.header.number)):
-            if head.first_time > head.source.checked_time:
+            if head.first_time > head.source.identified_time:
                 return False
             try:
                 await check_majority(self._readers, head, heads)

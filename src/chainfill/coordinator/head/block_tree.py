@@ -6,7 +6,7 @@ read beside the head, and a *fork mark* from a search of the stored blocks.
 """
 
 from collections.abc import Iterable
-from itertools import pairwise
+from itertools import pairwise, starmap
 from typing import NamedTuple
 
 from chainfill.metastore.header_chain import HeaderChain
@@ -55,15 +55,29 @@ class Branch(NamedTuple):
         return self.hashes.get(number) if number > self.ancestor_block else stored.get_hash(number)
 
     def find_fork(self, other: "Branch") -> int:
-        """Return the highest block that both have. Where a shortcut hides blocks, they count as shared."""
+        """Return the highest block that both may have. Its cost is the depth of the fork, not the backlog.
+
+        Blocks that a shortcut hides may differ, so no block above a `linked_block` is confirmed.
+        """
         if self.ancestor != other.ancestor or self.is_stored or other.is_stored:
             return min(self.ancestor_block, other.ancestor_block)
-        top = min(self.number, other.number)
-        if self.hashes.get(top, b"") == other.hashes.get(top):
-            return top
-        shared = [number for number in self.hashes.keys() & other.hashes.keys() if number <= top]
-        equal = [number for number in shared if self.hashes[number] == other.hashes[number]]
-        return top if len(equal) == len(shared) else max(equal, default=self.ancestor_block)
+        number = top = min(self.number, other.number)
+        has_difference, ancestor_block = False, self.ancestor_block
+        while number > ancestor_block:
+            own_hash, other_hash = self.hashes.get(number), other.hashes.get(number)
+            if own_hash is None or other_hash is None:
+                number = (other if own_hash else self)._find_known_block(number)
+            elif own_hash == other_hash:
+                break
+            else:
+                has_difference, number = True, number - 1
+        return number if has_difference else top
+
+    def _find_known_block(self, number: int) -> int:
+        """Return the highest block below the hidden block `number` whose hash is known."""
+        if self.linked_block < number:
+            return self.linked_block
+        return max((item for item in self.hashes if item < number), default=self.ancestor_block)
 
 
 class BlockTree:
@@ -122,8 +136,18 @@ class BlockTree:
         self._fork_marks = {
             block: mark
             for block, mark in self._fork_marks.items()
-            if mark[0].number < branch.ancestor_block and branch.hashes.get(block.number) != block.hash
+            if mark[0].number < branch.ancestor_block
+            and block != ancestor
+            and branch.hashes.get(block.number) != block.hash
         }
+
+    def discard_branch(self, branch: Branch) -> None:
+        """Drop all that is known about the blocks of `branch`, so that it is fetched again."""
+        for block in starmap(BlockId, branch.hashes.items()):
+            for entries in self._parents, self._replaced_parents, self._shortcuts, self._fork_marks:
+                entries.pop(block, None)
+            if (headers := self._headers.get(block.number)) and headers.pop(block.hash, None) and not headers:
+                del self._headers[block.number]
 
     def discard_blocks(self, stored: HeaderChain, last_block: int) -> None:
         """Drop the headers through `last_block`, and keep only the links of blocks that are not stored."""

@@ -26,6 +26,7 @@ from chainfill.coordinator.head.poll_schedule import (
 )
 from chainfill.coordinator.head.poller import EndpointPoller
 from chainfill.coordinator.head.read_planner import MAX_RETRY_SECONDS, RETRY_SECONDS, WINDOW_READ_COUNT
+from chainfill.coordinator.head.reset_schedule import ResetSchedule
 from chainfill.coordinator.head.shown_heads import HeadSource, Poll
 from chainfill.coordinator.record_checks.network_guard import NetworkGuard
 from chainfill.coordinator.record_checks.record_verifier import RecordVerifier
@@ -55,6 +56,10 @@ REPORT_DELAY_SECONDS = 0.5
 """How long a report waits for the entry that appends the new blocks."""
 MAX_ENTRY_AGE_SECONDS = 1.0
 """Readers date a poll by the entry before it, so a poll after a longer pause starts with an entry."""
+MAX_UNPACED_SECONDS = 0.005
+PAUSE_FACTOR = 4
+MAX_PAUSE_SECONDS = 0.5
+"""A longer update is followed by a pause, so that the responses of a conflict share one choice."""
 STALL_SECONDS = 5.0
 LIVE_SILENCE_SECONDS = 10.0
 BACKFILL_SILENCE_SECONDS = 28.0
@@ -121,6 +126,7 @@ class HeadDriver:
         client.set_head_listener(lambda index, *arguments: self._pollers[index].record_head(*arguments))
         permits.head_listeners[self._name] = self._record_reported_head
         self._group = asyncio.TaskGroup()
+        self._resets = ResetSchedule()
         self._has_update, self._has_step, self._has_report = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._error: str | None = None
         """The last one since `_success_time`."""
@@ -158,6 +164,11 @@ class HeadDriver:
         """Whether an endpoint shows blocks that contradict the stored ones."""
         choice = self._follower.choice
         return bool(choice.reason) or any(head is head.source.last_head for head, _ in choice.forks)
+
+    def get_acceptance_request(self) -> str | None:
+        """Return the stall reason with the hash for `accept-reorg`, which no other reason may hide."""
+        reason = self._describe_follower_stall()
+        return reason if reason and "accept-reorg" in reason else None
 
     def get_stall_reason(self) -> str | None:
         return self._describe_follower_stall() or self.indexer.rechecker.get_stall_reason()
@@ -221,6 +232,9 @@ class HeadDriver:
             self._update_time = math.inf
             self._start_polls(now)
             self._start_work(now)
+            # Each decision makes its own choice, so a pause only delays decisions.
+            if (seconds := time.monotonic() - now) > MAX_UNPACED_SECONDS:
+                await asyncio.sleep(min(PAUSE_FACTOR * seconds, MAX_PAUSE_SECONDS))
             # A backfill ends without an event, and only a poll is due before.
             while not self._has_update.is_set() and (now := time.monotonic()) < self._update_time:
                 is_backfilling = not self._follower.is_following and not self._has_reached_end()
@@ -241,13 +255,11 @@ class HeadDriver:
         follower, state = self._follower, self._state
         if now - self._rate_time > RATE_CHECK_SECONDS or not follower.is_following:
             self._update_mode(now)
-        for index, poller in enumerate(self._pollers):
+        for poller in self._pollers:
             schedule, rate = poller.schedule, poller.source.rate
             may_overlap = follower.is_following and not poller.source.is_sampling
             poll_time = schedule.get_next_time(self._get_poll_interval(poller, now), may_overlap, rate)
-            is_starting = (
-                state.tip is None or follower.finality.is_undecided(index) or follower.is_base_disputed
-            )
+            is_starting = state.tip is None or follower.is_base_disputed
             is_due = now >= poll_time and (
                 is_starting or schedule.is_finality_due(follower.is_following, rate, now)
             )
@@ -292,7 +304,7 @@ class HeadDriver:
         choice = follower.update_choice(now)
         if self._state.tip is None:
             heads = filter(None, (source.last_head for source in follower.sources))
-            unchecked = [head for head in heads if head.first_time > head.source.checked_time]
+            unchecked = [head for head in heads if head.first_time > head.source.identified_time]
         else:
             lookahead_count = max(
                 MIN_LOOKAHEAD_BLOCKS, (WINDOW_READ_COUNT + 1) * self._appender.planner.block_count
@@ -342,11 +354,18 @@ class HeadDriver:
         except RpcError as error:
             self.record_error(error)
             self._link_planner.finish_round(link_round, True, time.monotonic())
+            if self._is_behind():
+                self._record_failure()
         else:
             self._link_planner.finish_round(link_round, False, time.monotonic())
         if (seconds := link_round.retry_time - time.monotonic()) > 0:
             self.request_update()
             await asyncio.sleep(seconds)
+
+    def _record_failure(self) -> None:
+        """Whatever has caused the failures, no header or link outlasts them for long."""
+        if self._resets.record_failure(now := time.monotonic()) and self._state.tip is not None:
+            self._follower.discard_unstored_blocks(now)
 
     async def _run_steps(self) -> None:
         failure_count = 0
@@ -357,10 +376,12 @@ class HeadDriver:
                 if not await self._appender.run_step():
                     continue
                 self._record_entry(self._state.head_report is not report, has_progressed=True)
+                self._resets.record_progress()
                 failure_count = 0
             except RpcError as error:
                 self.record_error(error)
                 self._link_planner.doubts_shortcut = True
+                self._record_failure()
                 self.request_update()
                 failure_count += 1
                 await asyncio.sleep(min(RETRY_SECONDS * failure_count, MAX_RETRY_SECONDS))

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Container, Coroutine, Sequence
 from typing import Any, TypeVar
 
 from chainfill.coordinator.head.shown_heads import HeadSource
@@ -110,9 +110,33 @@ class EndpointReader:
         source_mask = (1 << len(definition.sources)) - 1
         return bool(self._children.create_matcher(definition).match(logs, source_mask).any())
 
-    async def _read_last_row(self, blocks: range) -> ReferenceLog | None:
+    async def find_last_shared_row(self, blocks: range, head: BlockHeader) -> BlockId | None:
+        """Return the highest of `blocks` whose stored events have the hash that the branch of `head` has."""
+        shared = None
+        while blocks:
+            lower, upper = blocks[: (len(blocks) + 1) // 2], blocks[(len(blocks) + 1) // 2 :]
+            row = await self._read_last_row(lower, self._state.unverified_records)
+            hashes = await self._fetch_row_hash(row.block_number, head) if row else {}
+            if row is None or hashes == {}:  # A pruned header lies below the new branch.
+                blocks = upper
+            elif hashes and hashes[row.block_number] == row.block_hash:
+                shared, blocks = BlockId(row.block_number, row.block_hash), upper
+            else:
+                blocks = range(lower.start, row.block_number)
+        return shared
+
+    async def _fetch_row_hash(self, number: int, head: BlockHeader) -> dict[int, bytes] | None:
+        """Return None if the endpoint has `head`, but only a backend without it serves block `number`."""
+        anchor, index = Anchor(head.number, head.hash), self._source.endpoint_index
+        read = self._chain_client.fetch_anchored_hashes([number], anchor, index)
+        if (hashes := await self._wait_unless_hanging(read)) is None:
+            await self.fetch_branch_hashes([], head)
+        return hashes
+
+    async def _read_last_row(self, blocks: range, excluded_ids: Container[str] = ()) -> ReferenceLog | None:
         """Return a log of the highest of `blocks` that has a stored event."""
         row, records = None, self._state.get_records(RecordKind.EVENTS, blocks.start, blocks.stop - 1)
+        records = [record for record in records if record.id not in excluded_ids]
         for record in sorted(records, key=lambda record: record.last_block, reverse=True):
             if not blocks or record.last_block < blocks.start:
                 break

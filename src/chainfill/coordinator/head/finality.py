@@ -3,10 +3,7 @@
 Rules:
 
 - A configured `finality_depth` decides alone.
-- Once the `finalized` tag has worked, the log says so, and a depth never replaces it.
-- With neither, nothing is finalized. Only a store that an earlier release has finalized by the default depth
-  goes on with it, while every endpoint keeps rejecting the tag as an invalid parameter. A failed call, null
-  and "block not found" are no evidence: a node that knows the tag sends those too.
+- Otherwise only the `finalized` tag does. With neither, nothing is finalized, since no default depth is safe.
 - Where finality is unknown or stuck, workers still fetch all but the newest blocks, which stay unfinalized.
 """
 
@@ -17,19 +14,12 @@ from typing import NamedTuple
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS
 from chainfill.metastore.manifest import FinalityMode
-from chainfill.metastore.preconditions.branch import may_use_default_depth
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
 from chainfill.rpc.headers import BlockHeader
 
 MIN_FAILED_CHECKS = 4
-"""One backend behind a URL may lack the tag, and finality can't be taken back."""
+"""One backend behind a URL may lack the tag."""
 MAX_TAG_COUNT = 4
-
-
-class FinalityCheck(NamedTuple):
-    header: BlockHeader | None
-    """Of the `finalized` tag. None if the tag failed, or if `finality_depth` replaces it."""
-    is_unsupported: bool = False
 
 
 class FinalizedBlock(NamedTuple):
@@ -53,27 +43,21 @@ class FinalityResolver:
         self.is_requested = False
         """The last check is too old to tell which blocks go to the workers."""
         self._state = state
-        self._rejection_counts = [0] * endpoint_count
         self._tags: list[list[tuple[BlockHeader, float]]] = [[] for _ in range(endpoint_count)]
         """By endpoint, with their times. The newest may be above the head until a later poll."""
         self._failure_count = 0
-
-    def is_undecided(self, endpoint_index: int) -> bool:
-        """Whether a few more checks of this endpoint may start finality by depth."""
-        count = self._rejection_counts[endpoint_index]
-        return may_use_default_depth(self._state) and 0 < count < MIN_FAILED_CHECKS
 
     def request_check(self, forgets_tags: bool = False) -> None:
         self.is_requested = True
         if forgets_tags:
             self._tags = [[] for _ in self._tags]
 
-    def record_check(self, endpoint_index: int, check: FinalityCheck, now: float) -> None:
-        counts, tags = self._rejection_counts, self._tags[endpoint_index]
-        counts[endpoint_index] = counts[endpoint_index] + 1 if check.is_unsupported else 0
+    def record_check(self, endpoint_index: int, header: BlockHeader | None, now: float) -> None:
+        """`header` is None if the `finalized` tag has failed, or if `finality_depth` replaces it."""
+        tags = self._tags[endpoint_index]
         self.is_due, self.is_requested = True, False
-        self._failure_count += check.header is None
-        if (header := check.header) is not None and (not tags or tags[-1][0] != header):
+        self._failure_count += header is None
+        if header is not None and (not tags or tags[-1][0] != header):
             kept = [tag for tag in tags if (self._state.finalized_block or 0) < tag[0].number < header.number]
             tags[:] = [*kept[:MAX_TAG_COUNT], (header, now)]
 
@@ -102,9 +86,7 @@ class FinalityResolver:
             return FinalizedBlock(max(0, head_block - depth), None, FinalityMode.CONFIGURED_DEPTH)
         if header is not None:
             return FinalizedBlock(header.number, header.hash, FinalityMode.TAG)
-        if not may_use_default_depth(self._state) or min(self._rejection_counts) < MIN_FAILED_CHECKS:
-            return None
-        return FinalizedBlock(max(0, head_block - DEFAULT_FINALITY_DEPTH), None, FinalityMode.DEFAULT_DEPTH)
+        return None
 
     def _get_depth(self) -> int | None:
         return self._state.definitions[-1].finality_depth

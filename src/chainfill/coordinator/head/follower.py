@@ -78,6 +78,7 @@ class HeadFollower:
         self._indexable: tuple[int, list[ChainDefinition]] = -1, []
         self._lag_limit = MAX_FOLLOWER_LAG_BLOCKS
         self._confirming_poll = Poll(-math.inf, -1)
+        self._discard_time = -math.inf
         self._is_dispute_inherited = state.first_disputed_block < MAX_BLOCK
         silent_labels = state.head_report.silent_endpoints if state.head_report else ()
         for source in self.sources:
@@ -101,7 +102,7 @@ class HeadFollower:
         return source.record_head(header, request_time, now, self._is_ancestor)
 
     def _is_ancestor(self, header: BlockHeader, head: BlockHeader) -> bool:
-        """A head whose links are missing is taken to descend from any lower one."""
+        """Return True also if links are missing. `choose_head` tests that again, once they are known."""
         if header.number >= head.number or self._state.tip is None:
             return header.number < head.number
         branch = self.tree.trace_branch(get_block_id(head), self._state.header_chain)
@@ -123,7 +124,6 @@ class HeadFollower:
         for source in self.sources:
             max_time = now - CONTEST_SECONDS * source.is_gateway(now)
             stored = [head for head, branch in choice.line if head.source is source and branch.is_stored]
-            source.has_agreed |= any(not head.is_assumed for head in stored)
             low = [head for head, branch in choice.unlinked if head.source is source and not branch.missing]
             for head in stored[RETAINED_HEAD_COUNT:] + low:
                 if head.last_time < max_time and head is not source.last_head:
@@ -139,6 +139,27 @@ class HeadFollower:
         self.has_changed = True
         self.tree.record_rollback(ancestor, removed, target.branch)
         self._confirming_poll = Poll(-math.inf, -1)
+
+    def discard_unstored_blocks(self, now: float) -> None:
+        """Forget the headers and links of the heads that are to be followed, as a failover would.
+
+        The shown heads and the links of their rivals stay, since those only refuse.
+        """
+        choice, finalized_block = self.update_choice(now), self._state.finalized_block or 0
+        rivals = {head for head, _ in choice.forks}
+        # An unlinked head below finality would hold back no confirmation.
+        items = [
+            item
+            for item in (*choice.line, *choice.unlinked)
+            if item.head not in rivals and item.branch.number > finalized_block and not item.branch.is_stored
+        ]
+        for branch in {id(branch.hashes): branch for _, branch in items}.values():
+            self.tree.discard_branch(branch)
+        for head, _ in items:
+            self.tree.add_link(head.header)
+        if items:
+            self.finality.request_check(forgets_tags=True)
+            self._discard_time, self.has_changed = now, True
 
     def record_handover(self, head: BlockHeader, is_first: bool) -> None:
         """No parent hash leads to the new base, which a read beside `head` has confirmed."""
@@ -271,6 +292,8 @@ class HeadFollower:
         self._is_dispute_inherited &= state.first_disputed_block < MAX_BLOCK
         if state.first_disputed_block == MAX_BLOCK or choice.first_disputed_block < MAX_BLOCK:
             return []
+        if now - self._discard_time < CONTEST_SECONDS:
+            return []
         finalized_block = state.finalized_block or 0
         heads = [
             h for h, branch in choice.line if branch.ancestor_block >= finalized_block and not h.is_assumed
@@ -296,7 +319,8 @@ class HeadFollower:
         if lead is None or poll is None or self._is_holding() or not self._is_past_lagging_backend(lead):
             return []
         tip_block = state.blocks[-1].number
-        number = min(tip_block + len(new_hashes), lead.branch.linked_block, choice.last_shared_block)
+        hidden = (branch.linked_block for _, branch in choice.line if branch.gap)
+        number = min(tip_block + len(new_hashes), lead.branch.linked_block, choice.last_shared_block, *hidden)
         if number > tip_block and lead.branch.hashes.get(number) != new_hashes[number]:
             number = tip_block
         silent_labels = tuple(source.label for source in self.sources if source.is_silent)
@@ -457,4 +481,4 @@ class HeadFollower:
 
 
 def _is_checked(item: Candidate) -> bool:
-    return item.branch.is_stored or item.head.first_time <= item.head.source.checked_time
+    return item.branch.is_stored or item.head.first_time <= item.head.source.identified_time

@@ -17,15 +17,18 @@ then it at most disputes the blocks above it. See journal/fork-choice.md.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from heapq import nlargest
 from itertools import permutations, product
 from typing import NamedTuple
 
+from chainfill.coordinator.head.block_search import list_sparse_blocks
 from chainfill.coordinator.head.block_tree import BlockTree, Branch, get_block_id
 from chainfill.coordinator.head.shown_heads import (
     EVIDENCE_SECONDS,
     LONG_SAMPLE_FACTOR,
     HeadSource,
     Poll,
+    Regression,
     ShownHead,
 )
 from chainfill.metastore.chain_state import ChainState
@@ -45,6 +48,8 @@ SILENCE_SECONDS = 2.9
 """No endpoint that answers is polled less often."""
 ARRIVAL_SECONDS = 0.9
 """Healthy endpoints show a block at slightly different times."""
+MAX_OPPONENT_COUNT = 4
+"""A branch is compared with this many of the last shown ones. Fewer comparisons only prolong a conflict."""
 
 
 class Candidate(NamedTuple):
@@ -86,9 +91,9 @@ class ForkChoice:
 class _Side:
     """The heads on the branch of `leaf` above `fork_block`, the gone ones included."""
 
-    def __init__(self, leaf: Candidate, fork_block: int, candidates: Sequence[Candidate]) -> None:
+    def __init__(self, leaf: Candidate, fork_block: int, forks: Sequence[tuple[ShownHead, int]]) -> None:
+        """`forks` is from `_list_forks`."""
         self.leaf, self.number, self.fork_block = leaf, leaf.branch.number, fork_block
-        forks = [(head, branch.find_fork(leaf.branch)) for head, branch in candidates]
         self.heads = [head for head, number in forks if number > fork_block]
         self.tops = [head for head, number in forks if number == self.number]
         """Those of `leaf` and of its descendants."""
@@ -106,6 +111,10 @@ class _Side:
     def get_last_time(self, source: HeadSource | None = None) -> float:
         heads = (head for head in self.heads if source in (None, head.source) and not head.is_assumed)
         return max((head.last_time for head in heads), default=-math.inf)
+
+
+def _list_forks(leaf: Candidate, candidates: Sequence[Candidate]) -> list[tuple[ShownHead, int]]:
+    return [(head, branch.find_fork(leaf.branch)) for head, branch in candidates]
 
 
 def choose_head(tree: BlockTree, state: ChainState, sources: Sequence[HeadSource], now: float) -> ForkChoice:
@@ -136,6 +145,7 @@ class _Chooser:
         self._live = [item for item in self._traced if item.branch.ancestor is not None]
         self._unlinked = [head for head, branch in self._traced if branch.missing and branch.ancestor is None]
         self._history: list[Candidate] | None = None
+        self._forks: dict[ShownHead, list[tuple[ShownHead, int]]] = {}
         self._sides: dict[tuple[ShownHead, int], _Side] = {}
         self._conflict_time = math.inf
 
@@ -156,7 +166,9 @@ class _Chooser:
             gone = self._trace_heads([head for head in self._heads if head.is_gone])
             self._history = [item for item in (*self._traced, *gone) if item.branch.ancestor is not None]
         if (key := (leaf.head, fork_block)) not in self._sides:
-            self._sides[key] = _Side(leaf, fork_block, self._history)
+            if leaf.head not in self._forks:
+                self._forks[leaf.head] = _list_forks(leaf, self._history)
+            self._sides[key] = _Side(leaf, fork_block, self._forks[leaf.head])
         return self._sides[key]
 
     def _build_sides(self, leaf: Candidate, other: Candidate) -> tuple[_Side, _Side]:
@@ -179,13 +191,13 @@ class _Chooser:
     def choose(self) -> ForkChoice:
         choice = self._choice
         choice.gone_heads += [head for head, branch in self._live if self._has_fallen(head, branch)]
-        for pair in permutations(leaves := self._list_leaves(), 2):
+        for pair in _list_pairs(leaves := self._list_leaves()):
             choice.gone_heads += self._list_gone_heads(*self._build_sides(*pair))
         if choice.gone_heads:
             self._live = [item for item in self._live if self._is_live(item.head)]
             leaves = self._list_leaves()
         if leaves := self._judge_deep_forks(leaves):
-            pairs = permutations(leaves, 2)
+            pairs = _list_pairs(leaves)
             beaten = [leaf.head for leaf, other in pairs if self._is_beaten(leaf, other)]
             leaves = [leaf for leaf in leaves if leaf.head not in beaten] or leaves
             target = max(leaves, key=lambda leaf: (leaf.branch.ancestor_block, -leaf.head.first_time))
@@ -194,6 +206,7 @@ class _Chooser:
             for rival in leaves:
                 if rival is not target:
                     self._record_conflict(target, rival)
+        self._dispute_withdrawn_blocks()
         choice.barrier_time = self._find_barrier_time()
         choice.unlinked = [
             item
@@ -279,7 +292,7 @@ class _Chooser:
         switch_count = sum(
             item.is_recurrence or any(self._has_block(side, item.previous) for side in sides)
             for item in regressions
-            if not item.is_recession
+            if not self._is_recession(item, sides)
         )
         if switch_count > 1 or self._now - source.resume_time < EVIDENCE_SECONDS:
             return True
@@ -288,6 +301,15 @@ class _Chooser:
             for item, side in product(regressions, sides)
             if item.is_recession and self._has_block(side, item.previous)
             for head in side.heads
+        )
+
+    def _is_recession(self, item: Regression, sides: Sequence[_Side]) -> bool:
+        """A head that was not linked at that time may since have turned out to lack the lower one."""
+        stored, header = self._state.header_chain, item.header
+        return item.is_recession and not any(
+            side.leaf.branch.get_hash(header.number, stored) not in (None, header.hash)
+            for side in sides
+            if self._has_block(side, item.previous)
         )
 
     def _has_block(self, side: _Side, header: BlockHeader) -> bool:
@@ -362,13 +384,60 @@ class _Chooser:
             if not is_overruled:
                 self._request_samples(fork, *sides)
             if not is_overruled and self._may_dispute(fork, sides):
-                first_block = max(1, leaf.branch.ancestor_block + 1)
+                first_block = max(1, self._find_certain_ancestor(leaf) + 1)
                 choice.first_disputed_block = min(choice.first_disputed_block, first_block)
                 choice.reason = _describe_fork(leaf)
         return winners or opponents
 
+    def _dispute_withdrawn_blocks(self) -> None:
+        """All endpoints have fallen below finality, as in a reorg whose new blocks have no stored hash."""
+        state, choice = self._state, self._choice
+        finalized_block = state.finalized_block or 0
+        polled = [source for source in self._sources if not source.is_subscription]
+        heads = [item.last_head for item in polled if item.last_head and not item.is_silent]
+        if not heads or self._has_slow_source():
+            return
+        highest = max(heads, key=lambda head: head.header.number)
+        if not state.lowest_ancestor <= (number := highest.header.number) < finalized_block:
+            return
+        # Beside an endpoint that is down, one that has only stopped contradicts nothing.
+        shown = (head for head in highest.source.heads.values() if not head.is_assumed)
+        if len(heads) < len(polled) and all(head.header.number <= number for head in shown):
+            return
+        branches = dict(self._traced)
+        for head in heads:
+            source = head.source
+            times = (
+                head.last_time for head in source.heads.values() if head.header.number >= finalized_block
+            )
+            if self._now - (since := max(times, default=source.ready_time)) < SETTLE_SECONDS:
+                return
+            # A head that is known to be on a fork, or has yet to be compared, may be of another network.
+            branch = branches.get(head)
+            is_compared = branch and not (branch.ancestor or branch.missing) and source.compared_time > since
+            if not (is_compared or (branch and branch.is_stored)):
+                return
+            if not self._has_vanished(source, since, is_doubtful=True):
+                choice.request_samples(source, since)
+                return
+        if state.header_chain.get_hash(number) is None:
+            known = (block.number for block in list_sparse_blocks(state) if block.number <= number)
+            number = max([0, state.lowest_ancestor, *known])
+        choice.first_disputed_block = min(choice.first_disputed_block, number + 1)
+        fall = f"the head of {highest.source.label} has fallen to block {highest.header.number}"
+        choice.reason = choice.reason or f"{fall}, below the finalized block {finalized_block}"
+
     def _needs_acceptance(self, leaf: Candidate) -> bool:
         return leaf.branch.ancestor_block < max(0, self._state.lowest_ancestor)
+
+    def _find_certain_ancestor(self, leaf: Candidate) -> int:
+        """A stopped backend may have answered a search by number, and no parent hash may correct that."""
+        branch, source = leaf.branch, leaf.head.source
+        is_unlinked = branch.is_searched or (
+            branch.missing is not None and source.link_failure_time < math.inf
+        )
+        is_doubtful = is_unlinked and source.is_gateway(self._now)
+        return min(branch.ancestor_block, self._state.lowest_ancestor if is_doubtful else MAX_BLOCK)
 
     def _is_overruled(self, fork: _Side, side: _Side) -> bool:
         """The stored branch has grown beside `fork` for long, and still does."""
@@ -376,6 +445,8 @@ class _Chooser:
         first_time, last_time = sorted([-math.inf, *first_times.values()])[-2:]
         is_polled = not last_time - SILENCE_SECONDS <= side.get_last_time() <= first_time
         is_outpaced = is_polled and first_time > side.top_time + ARRIVAL_SECONDS
+        # One block suffices once the stored branch is shown without a further block for long enough.
+        is_outpaced |= side.top_time < last_time < side.get_last_time() - SILENCE_SECONDS
         return side.growth_time > fork.first_time + MAX_LAG_SECONDS and not is_outpaced
 
     def _may_dispute(self, fork: _Side, sides: list[_Side]) -> bool:
@@ -385,18 +456,9 @@ class _Chooser:
             return False
         if head.header.hash in state.header_chain.abandoned_hashes or not _is_identified(fork):
             return False
-        if sides and (source.has_other_genesis or self._now - source.other_id_time < EVIDENCE_SECONDS):
-            return False
-        if (
-            fork.number > (state.finalized_block or 0)
-            or state.first_disputed_block <= fork.leaf.branch.ancestor_block + 1
-        ):
-            return True
-        # A lower head may be that of a node that has stopped on a fork long ago.
-        stored = [item for side in sides for item in side.heads if item.source is source]
-        has_moved = source.has_agreed and not any(map(self._is_live, stored))
-        is_settled = self._now - fork.first_time >= SETTLE_SECONDS and (has_moved or not sides)
-        return is_settled or is_newer_than_higher_block(state, self._heads, head.header)
+        return not (
+            sides and (source.has_other_genesis or self._now - source.other_id_time < EVIDENCE_SECONDS)
+        )
 
     def _has_slow_source(self) -> bool:
         """Tell whether a first poll is due. Its endpoint may be the only one that shows a reorg."""
@@ -408,7 +470,7 @@ class _Chooser:
         unlinked = self._unlinked
         growth_time = -math.inf
         if choice.line and any(now - head.first_time > ARRIVAL_SECONDS for head in unlinked):
-            growth_time = _Side(choice.line[0], -1, choice.line).growth_time
+            growth_time = _Side(choice.line[0], -1, _list_forks(choice.line[0], choice.line)).growth_time
         if self._has_slow_source():
             barrier_time = min((head.first_time for head in self._heads), default=now)
         forked = {item.head.source for item in choice.forks if self._is_deep(item)}
@@ -502,12 +564,21 @@ class _Chooser:
         # All requests may reach a backend that has stopped on a branch that the stored one has outgrown.
         stored = [item for item in self._history or () if item.branch.ancestor_block > branch.ancestor_block]
         leaf = max(stored, key=lambda item: item.branch.number, default=None)
-        other = leaf and _Side(leaf, branch.ancestor_block, stored)
+        other = leaf and _Side(leaf, branch.ancestor_block, _list_forks(leaf, stored))
         if other and other.has_grown and other.top_time > side.top_time:
             return False
         if head.header.hash in state.header_chain.abandoned_hashes:
             return any(item.return_time > -math.inf for item in side.tops)
         return side.growth_time > -math.inf or not self._is_deep(target)
+
+
+def _list_pairs(leaves: Sequence[Candidate]) -> list[tuple[Candidate, Candidate]]:
+    """Pair each leaf with the highest one, and with those that were shown last."""
+    opponents = {leaf.head: leaf for leaf in leaves[:1]}
+    opponents |= {
+        leaf.head: leaf for leaf in nlargest(MAX_OPPONENT_COUNT, leaves, lambda leaf: leaf.head.last_time)
+    }
+    return [(leaf, other) for leaf, other in product(leaves, opponents.values()) if leaf is not other]
 
 
 def _is_ancestor(item: Candidate, leaf: Candidate) -> bool:

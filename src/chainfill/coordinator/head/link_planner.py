@@ -115,6 +115,8 @@ class LinkPlanner:
         delay = min(MIN_RETRY_SECONDS * 1.5 ** min(link_round.attempt_count, 16), MAX_RETRY_SECONDS)
         delay *= has_failed or link_round.attempt_count > 2
         is_low = branch.missing is None and branch.ancestor is None
+        if is_low and not has_failed:
+            source.compared_time = link_round.start_time
         link_round.retry_time = now + (COMPARISON_SECONDS if is_low else delay)
         if branch.missing is None and not is_low:
             is_at_tip = branch.linked_block == self._state.blocks[-1].number or not link_round.is_appending

@@ -173,7 +173,12 @@ class Linker:
         """A search comes first, since replaced blocks are readable until their dispute is committed."""
         blocks, branch = self._state.blocks, link_round.item.branch
         depth = min(branch.number, blocks[-1].number) - block.number
-        if branch.ancestor is None and (
+        # Links may have passed a stored block whose hash only a record has.
+        sparse_blocks = list_sparse_blocks(self._state) if block.number < blocks[0].number else []
+        shared = [item for item in sparse_blocks if branch.hashes.get(item.number) == item.hash]
+        if shared and (child_hash := branch.hashes.get(shared[-1].number + 1)):
+            self._tree.mark_fork(BlockId(shared[-1].number + 1, child_hash), shared[-1], is_final=False)
+        elif branch.ancestor is None and (
             depth >= SHALLOW_DEPTH or (depth and block.number < blocks[0].number)
         ):
             await self._search_fork(reader, link_round.item, block.number - 1)

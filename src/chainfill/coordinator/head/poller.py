@@ -7,7 +7,6 @@ import time
 from collections.abc import Coroutine
 from typing import Any, Protocol
 
-from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.coordinator.head.fork_choice import CONTEST_SECONDS, SETTLE_SECONDS, SILENCE_SECONDS
 from chainfill.coordinator.head.linker import MAX_LINKED_BLOCKS
@@ -18,7 +17,7 @@ from chainfill.coordinator.record_checks.network_guard import NetworkGuard
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.rpc.client import BlockHeader, ChainClient
-from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
+from chainfill.rpc.errors import ChainIdMismatchError, RpcError
 from chainfill.rpc.new_heads import subscribe_to_headers
 from chainfill.runtime.tasks import discard_task
 
@@ -99,7 +98,7 @@ class EndpointPoller:
         async for header in subscribe_to_headers(endpoint, self._client.chain.definition.chain_id):
             if self._subscription is None:
                 self._subscription = HeadSource(endpoint.label, self._index, True, is_awaited=False)
-                self._subscription.checked_time = self._subscription.identified_time = math.inf
+                self._subscription.identified_time = math.inf
                 self._follower.sources.append(self._subscription)
             now = time.monotonic()
             self._monitor.record_announcement(header.number, self._is_known(header), now)
@@ -205,15 +204,13 @@ class EndpointPoller:
             source.is_silent = True
 
     async def check_finality(self) -> None:
-        start_time, epoch, check = time.monotonic(), self._state.branch_epoch, FinalityCheck(None)
-        try:
-            if self._state.definitions[-1].finality_depth is None:
-                check = FinalityCheck(await self._client.get_finalized_tag(self._index))
-        except RpcError as error:
-            check = FinalityCheck(None, isinstance(error, UnsupportedTagError))
-        if check.header is None or not self._state.is_abandoned(epoch, check.header.number):
-            self._follower.finality.record_check(self._index, check, time.monotonic())
-            self.source.finalized_block = check.header.number if check.header else -1
+        start_time, epoch, header = time.monotonic(), self._state.branch_epoch, None
+        if self._state.definitions[-1].finality_depth is None:
+            with contextlib.suppress(RpcError):
+                header = await self._client.get_finalized_tag(self._index)
+        if header is None or not self._state.is_abandoned(epoch, header.number):
+            self._follower.finality.record_check(self._index, header, time.monotonic())
+            self.source.finalized_block = header.number if header else -1
         self.schedule.finality_time = start_time
         self._listener.request_update()
 
@@ -230,14 +227,12 @@ class EndpointPoller:
         return True
 
     async def recheck_chain_id(self, start_time: float) -> None:
-        """A failed call does not stop the head, but permits no rollback."""
+        """A head is neither appended nor rolled back to until a check after it has passed."""
         try:
             await self._check_chain_id()
         except RpcError as error:
             self._id_retry_time = time.monotonic() + MIN_BURST_SECONDS
-            self.source.checked_time = max(self.source.checked_time, start_time)
-            if isinstance(error, ChainIdMismatchError):
-                self._listener.record_error(error)
+            self._listener.record_error(error)
         self._id_check_times.remove(start_time)
 
     async def _check_chain_id(self) -> None:
@@ -253,4 +248,3 @@ class EndpointPoller:
             raise ChainIdMismatchError(reason) from None
         self.is_identified = True
         source.identified_time = max(source.identified_time, start_time)
-        source.checked_time = max(source.checked_time, start_time)

@@ -3,9 +3,10 @@
 A block passes only once every *awaited* endpoint has answered for it, also one that trails or is slow. An
 endpoint is awaited unless
 
-- its polls fail or hang, or
+- its polls fail or hang,
+- it shows another branch, on which it may have stopped, or
 - it is *overdue*: it has left a block unanswered for `MAX_WAIT_SECONDS`, or is that far behind the blocks
-  that have passed. That ends when it answers a query of recent blocks.
+  that have passed. That ends when it answers the delayed query of a block.
 """
 
 import asyncio
@@ -33,6 +34,8 @@ CHECK_SECONDS = 0.25
 """Between two checks of whether an endpoint with a running call is still awaited."""
 MIN_CALL_SECONDS = 10.0
 """A call gets this long even after the deadline of its blocks."""
+BACKGROUND_CALL_SECONDS = 5.0
+"""For an endpoint that is not awaited, unless the watermark waits."""
 MAX_CALL_SECONDS = 60.0
 """The timeout while no endpoint has answered."""
 
@@ -54,7 +57,6 @@ class _Reach(NamedTuple):
     head_timestamp: int = 0
     """Of the last requested block or, if it lacks that, of its head."""
     is_forked: bool = False
-    """It has another branch below the requested blocks."""
 
 
 class RecheckQueries:
@@ -64,25 +66,34 @@ class RecheckQueries:
         self._indexes = range(len(client.chain.endpoints))
 
     async def query_due_blocks(
-        self, definition: ChainDefinition, blocks: range, deadline: float
+        self, definition: ChainDefinition, blocks: range, deadline: float, is_urgent: bool
     ) -> RecheckResponses:
         """Query the blocks that all awaited endpoints have. At `deadline` the others are overdue."""
-        reaches = await self._call_endpoints(self._indexes, partial(self._find_reach, blocks), deadline)
+        reaches = await self._call_endpoints(
+            self._indexes, partial(self._find_reach, blocks), deadline, is_urgent
+        )
         newest_timestamp = max((reach.head_timestamp for reach in reaches.values()), default=0)
         for index, reach in reaches.items():
             is_old = newest_timestamp - reach.head_timestamp > MAX_WAIT_SECONDS
-            if reach.is_forked or (is_old and reach.last_block < blocks.start - 1):
+            if is_old and reach.last_block < blocks.start - 1:
                 self.overdue_indexes.add(index)
+        forked = [index for index, reach in reaches.items() if reach.is_forked]
         ends = {index: reach.last_block for index, reach in reaches.items() if reach.last_block in blocks}
         if not ends:
             return RecheckResponses(blocks[:0], {}, set())
-        if missing_indexes := self._find_missing_endpoints(ends, deadline):
+        if missing_indexes := self._find_missing_endpoints([*ends, *forked], deadline):
             return RecheckResponses(blocks[:0], {}, missing_indexes)
         last_block = min(map(ends.__getitem__, filter(self._is_awaited, ends)), default=max(ends.values()))
         blocks = range(blocks.start, last_block + 1)
         indexes = [index for index, end in ends.items() if end >= last_block]
-        logs = await self._call_endpoints(indexes, partial(self._query_logs, definition, blocks), deadline)
-        return RecheckResponses(blocks, logs, self._find_missing_endpoints(logs, deadline) if logs else set())
+        logs = await self._call_endpoints(
+            indexes, partial(self._query_logs, definition, blocks), deadline, is_urgent
+        )
+        if not is_urgent:
+            self.overdue_indexes -= logs.keys()
+        return RecheckResponses(
+            blocks, logs, self._find_missing_endpoints([*logs, *forked], deadline) if logs else set()
+        )
 
     async def query_passed_blocks(self, definition: ChainDefinition, blocks: range) -> RecheckResponses:
         """No answer waits for this query, so it skips the endpoints that lack a block."""
@@ -93,8 +104,7 @@ class RecheckQueries:
                 return await self._query_logs(definition, blocks, index)
             return None
 
-        logs = await self._call_endpoints(self._indexes, query_endpoint, -math.inf, waits_for_all=True)
-        self.overdue_indexes -= logs.keys()
+        logs = await self._call_endpoints(self._indexes, query_endpoint, -math.inf, is_urgent=False)
         return RecheckResponses(blocks, logs, set())
 
     def _is_awaited(self, index: int) -> bool:
@@ -111,7 +121,7 @@ class RecheckQueries:
         indexes: Iterable[int],
         call: Callable[[int], Coroutine[Any, Any, Result | None]],
         deadline: float,
-        waits_for_all: bool = False,
+        is_urgent: bool,
     ) -> dict[int, Result]:
         """Return the successful results, once there is one and no awaited endpoint's call is running."""
 
@@ -126,10 +136,12 @@ class RecheckQueries:
         deadline = max(deadline, start_time + MIN_CALL_SECONDS)
         try:
             while running := {index: task for index, task in tasks.items() if not task.done()}:
-                is_awaited = waits_for_all or any(map(self._is_awaited, running))
-                end_time = (
-                    (deadline if is_awaited else start_time) if results else start_time + MAX_CALL_SECONDS
-                )
+                if not results:
+                    end_time = start_time + MAX_CALL_SECONDS
+                elif any(map(self._is_awaited, running)):
+                    end_time = deadline
+                else:
+                    end_time = start_time + (0 if is_urgent else BACKGROUND_CALL_SECONDS)
                 if time.monotonic() >= end_time:
                     break
                 done, _ = await asyncio.wait(
@@ -147,11 +159,14 @@ class RecheckQueries:
             return _Reach(blocks[-1], headers[0].timestamp)
         if (head := await client.get_tagged_header("latest")) is None:
             return None
-        if head.number < blocks.start - 1 or head.hash == state.get_block_hash(head.number):
+        if head.number > blocks[-1] and head.hash != state.get_block_hash(head.number):
+            [header] = await client.get_headers(blocks[-1:], raises_if_pruned=False)
+            if header is None:
+                return _Reach(blocks.start - 1, head.timestamp)
+            head = header
+        if (stored_hash := state.get_block_hash(head.number)) == head.hash:
             return _Reach(min(head.number, blocks[-1]), head.timestamp)
-        [parent] = await client.get_headers([blocks.start - 1], raises_if_pruned=False)
-        is_forked = parent is not None and state.get_block_hash(parent.number) not in (None, parent.hash)
-        return _Reach(blocks.start - 1, head.timestamp, is_forked)
+        return _Reach(min(head.number, blocks.start - 1), head.timestamp, is_forked=stored_hash is not None)
 
     async def _query_logs(self, definition: ChainDefinition, blocks: range, index: int) -> LogBatch:
         client = self._client.get_head_client(index)

@@ -101,24 +101,10 @@ class RecheckSchedule:
         if self._sample is not None and self._sample.due_time <= now:
             self.watch_blocks(self._sample.blocks, False, now - DELAY_SECONDS)
             self._sample = None
-        items: list[WatchedBlocks] = []
-        for item in [item for item in self._watched.values() if item.due_time <= now]:
-            if items and _can_share_query(items[-1], item):
-                del self._watched[item.blocks], self._watched[items[-1].blocks]
-                items[-1].blocks = range(items[-1].blocks.start, item.blocks.stop)
-                self._watched[items[-1].blocks] = items[-1]
-            else:
-                items.append(item)
-        return items
+        return [item for item in self._watched.values() if item.due_time <= now]
 
     def finish_watch(self, item: WatchedBlocks, is_complete: bool, now: float) -> None:
         item.interval = min(2 * item.interval, MAX_INTERVAL_SECONDS)
         item.due_time = now + item.interval
         if is_complete:
             self._watched.pop(item.blocks, None)
-
-
-def _can_share_query(first: WatchedBlocks, second: WatchedBlocks) -> bool:
-    is_adjacent = first.blocks.stop == second.blocks.start
-    is_short = second.blocks.stop - first.blocks.start <= MAX_WINDOW_BLOCKS
-    return is_adjacent and is_short and not (first.needs_receipts or second.needs_receipts)

@@ -3,6 +3,9 @@
 Every endpoint gets one range query for many blocks. Only a block whose stored rows differ from a response is
 read from its receipts, and marked as wrong unless that refutes the difference. The workers then settle it.
 `recheck_queries` says for which endpoints a block waits.
+
+A block for which the watermark waits is read at once, and stays due. Every due block is read `DELAY_SECONDS`
+after it was saved, when a node has had time to index it.
 """
 
 import asyncio
@@ -10,6 +13,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from functools import partial
 from itertools import filterfalse, groupby, product
 
@@ -21,7 +25,7 @@ from chainfill.coordinator.head.recheck_schedule import RecheckSchedule
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.ingest.blocks.system_logs import check_system_logs
 from chainfill.ingest.head.reader import HeadLogs
-from chainfill.metastore.assurance import WRONG_MARK
+from chainfill.metastore.assurance import LEVEL_MARKS, WRONG_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import BlockId, MarkWrongBlocks, RecordKind, SetAssurance
@@ -41,7 +45,7 @@ logger = logging.getLogger(__name__)
 
 TICK_SECONDS = 0.25
 ROUND_SECONDS = 5.0
-"""Between two rounds, unless the watermark waits for them."""
+"""Between two rounds for which the watermark does not wait."""
 MAX_RETRY_SECONDS = 2.0
 STALL_SECONDS = 5.0
 """A block that has waited this long for its second read is a stall."""
@@ -53,10 +57,17 @@ FetchStoredLogs = Callable[[ChainDefinition, int, int], Awaitable[HeadLogs]]
 _FAILURES = (RpcError, ObjectStoreError, MissingObjectError, CorruptObjectError)
 
 
+class _Occasion(Enum):
+    URGENT = auto()
+    DELAYED = auto()
+    WATCHED = auto()
+
+
 @dataclass
 class _Recheck:
     definition: ChainDefinition
     blocks: range
+    occasion: _Occasion
     sequence: int
     """Of the log entry as of which the stored rows are read."""
     passed: BlockSet = field(default_factory=BlockSet)
@@ -90,14 +101,14 @@ class HeadRechecker:
         self._queries = RecheckQueries(state, client, sources)
         self._has_new_blocks = asyncio.Event()
         self._epoch = state.branch_epoch
-        self._first_due_block, self._progress_time = MAX_BLOCK, time.monotonic()
+        self._first_urgent_block, self._progress_time = MAX_BLOCK, time.monotonic()
         self._cause: str | None = None
         """Why that block did not pass in the last round."""
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._recheck_due_blocks())
-            group.create_task(self._recheck_watched_blocks())
+            group.create_task(self._recheck_urgent_blocks())
+            group.create_task(self._recheck_older_blocks())
             while True:
                 self.record_saved_blocks()
                 await asyncio.sleep(TICK_SECONDS)
@@ -107,15 +118,36 @@ class HeadRechecker:
         if (ancestor := state.get_ancestor(self._epoch)) is not None:
             self.schedule.record_saved_block(ancestor, now)
         self._epoch = state.branch_epoch
-        ranges = [blocks for item in state.definitions for blocks in state.list_due_head_ranges(item)]
-        if (first_block := min((first for first, _ in ranges), default=MAX_BLOCK)) != self._first_due_block:
-            self._first_due_block, self._progress_time = first_block, now
-        if ranges:
-            self.schedule.record_saved_block(max(last for _, last in ranges), now)
+        due_ends = [last for item in state.definitions for _, last in state.list_due_head_ranges(item)]
+        if due_ends:
+            self.schedule.record_saved_block(max(due_ends), now)
+        urgent = (
+            first for item in state.definitions if due_ends for first, _ in self._find_urgent_blocks(item)
+        )
+        if (first_block := min(urgent, default=MAX_BLOCK)) != self._first_urgent_block:
+            self._first_urgent_block, self._progress_time = first_block, now
+        if first_block < MAX_BLOCK:
             self._has_new_blocks.set()
 
+    def _find_urgent_blocks(self, definition: ChainDefinition) -> BlockSet:
+        """Return the due blocks that lack the required level."""
+        if (mark := LEVEL_MARKS.get(definition.required_level)) is None:
+            return BlockSet()
+        assured, due_ranges = (
+            self._state.assurance.get_coverage(mark),
+            self._state.list_due_head_ranges(definition),
+        )
+        keys = product(RecordKind, definition.parts.sources, due_ranges)
+        return BlockSet(
+            {
+                item
+                for kind, source, blocks in keys
+                for item in assured.list_missing_blocks(kind, source, *blocks)
+            }
+        )
+
     def get_stall_reason(self) -> str | None:
-        state, number = self._state, self._first_due_block
+        state, number = self._state, self._first_urgent_block
         if state.definition is None or time.monotonic() - self._progress_time < STALL_SECONDS:
             return None
         is_blocking = state.get_watermark(state.definition) == number - 1
@@ -129,7 +161,7 @@ class HeadRechecker:
         return self._describe_wait()
 
     def _describe_wait(self) -> str | None:
-        number, saved_time = self._first_due_block, time.monotonic() - STALL_SECONDS
+        number, saved_time = self._first_urgent_block, time.monotonic() - STALL_SECONDS
         if self._cause is None or number > self.schedule.find_saved_block(saved_time):
             return None
         return f"block {number} has no proof, and waits for its second read: {self._cause}"
@@ -137,45 +169,49 @@ class HeadRechecker:
     def _format_labels(self, indexes: Iterable[int]) -> str:
         return " and ".join(self._client.chain.endpoints[index].label for index in sorted(indexes))
 
-    async def _recheck_due_blocks(self) -> None:
+    async def _recheck_urgent_blocks(self) -> None:
         while await self._has_new_blocks.wait():
             self._has_new_blocks.clear()
-            if (first_block := self._first_due_block) == MAX_BLOCK:
+            if (first_block := self._first_urgent_block) == MAX_BLOCK:
                 continue
-            is_urgent = any(item.required_level > AssuranceLevel.FETCHED for item in self._state.definitions)
-            self._cause = await self._run_round(is_urgent)
+            causes = [
+                await self._recheck_due_blocks(item, self._find_urgent_blocks(item), _Occasion.URGENT)
+                for item in self._state.definitions
+            ]
+            self._cause = next(filter(None, causes), None)
             self.record_saved_blocks()
-            if not is_urgent:
-                await asyncio.sleep(ROUND_SECONDS)
-            elif self._cause or self._first_due_block == first_block:
+            if self._cause or self._first_urgent_block == first_block:
                 waited_seconds = time.monotonic() - self._progress_time
                 await asyncio.sleep(min(max(TICK_SECONDS, waited_seconds / 8), MAX_RETRY_SECONDS))
 
-    async def _run_round(self, is_urgent: bool) -> str | None:
-        """Return why the first block that has not passed has not."""
-        state, schedule, cause = self._state, self.schedule, None
-        for definition in state.definitions:
-            needs_proof = definition.required_level is AssuranceLevel.PROVEN
-            due_ranges = state.list_due_head_ranges(definition)
-            for window in schedule.list_windows(due_ranges, is_urgent, time.monotonic()):
-                for blocks in self._split_window(window):
-                    recheck = await self._recheck_blocks(definition, blocks, needs_proof, is_due=True)
-                    cause = cause or recheck.cause
-                    for first, last in recheck.passed if is_urgent and not needs_proof else ():
-                        schedule.watch_blocks(range(first, last + 1), False, time.monotonic())
-        return cause
-
-    async def _recheck_watched_blocks(self) -> None:
+    async def _recheck_older_blocks(self) -> None:
+        state = self._state
         while True:
             await asyncio.sleep(ROUND_SECONDS)
+            for definition in state.definitions:
+                due = BlockSet(state.list_due_head_ranges(definition))
+                for first, last in self._find_urgent_blocks(definition):
+                    due.remove(first, last)
+                await self._recheck_due_blocks(definition, due, _Occasion.DELAYED)
             for item in self.schedule.list_watched_blocks(time.monotonic()):
                 is_complete = True
-                for definition, blocks in product(self._state.definitions, self._split_window(item.blocks)):
+                for definition, blocks in product(state.definitions, self._split_window(item.blocks)):
                     recheck = await self._recheck_blocks(
-                        definition, blocks, item.needs_receipts, is_due=False
+                        definition, blocks, item.needs_receipts, _Occasion.WATCHED
                     )
                     is_complete &= not (recheck.has_defect or recheck.passed.list_gaps(blocks[0], blocks[-1]))
                 self.schedule.finish_watch(item, is_complete, time.monotonic())
+
+    async def _recheck_due_blocks(
+        self, definition: ChainDefinition, due: BlockSet, occasion: _Occasion
+    ) -> str | None:
+        """Return why the first block that has not passed has not."""
+        needs_proof, cause = definition.required_level is AssuranceLevel.PROVEN, None
+        for window in self.schedule.list_windows(due, occasion is _Occasion.URGENT, time.monotonic()):
+            for blocks in self._split_window(window):
+                recheck = await self._recheck_blocks(definition, blocks, needs_proof, occasion)
+                cause = cause or recheck.cause
+        return cause
 
     def _split_window(self, blocks: range) -> list[range]:
         """Return the stored ones of `blocks`, in parts of about `MAX_RECHECKED_ROWS` rows at most."""
@@ -186,16 +222,16 @@ class HeadRechecker:
         return [blocks] if blocks else []
 
     async def _recheck_blocks(
-        self, definition: ChainDefinition, blocks: range, needs_receipts: bool, is_due: bool = False
+        self, definition: ChainDefinition, blocks: range, needs_receipts: bool, occasion: _Occasion
     ) -> _Recheck:
         """Raise the level of those that pass, and mark the wrong ones."""
         state = self._state
-        recheck = _Recheck(definition, blocks, state.sequence)
+        recheck = _Recheck(definition, blocks, occasion, state.sequence)
         try:
             await self._children.synchronize(state.build_child_snapshot(definition))
             if self._children.coverage.get_frontier(definition, -1) >= blocks[-1]:
                 await self._read_suspects(
-                    recheck, blocks if needs_receipts else await self._find_suspects(recheck, is_due)
+                    recheck, blocks if needs_receipts else await self._find_suspects(recheck)
                 )
         except _FAILURES as error:
             recheck.cause = str(error)
@@ -225,14 +261,16 @@ class HeadRechecker:
             # Without a proof, a shown log beats an omission.
             recheck.wrong_blocks.update(extra, () if fetched.needs_recheck else lacking)
 
-    async def _find_suspects(self, recheck: _Recheck, is_due: bool) -> Iterable[int]:
+    async def _find_suspects(self, recheck: _Recheck) -> Iterable[int]:
         """Return the blocks for which an endpoint's range query differs from the stored rows."""
         definition, blocks, recheck.is_proven = recheck.definition, recheck.blocks, False
-        if is_due:
-            deadline = self.schedule.get_deadline(blocks[0], time.monotonic())
-            query = self._queries.query_due_blocks(definition, blocks, deadline)
-        else:
+        if recheck.occasion is _Occasion.WATCHED:
             query = self._queries.query_passed_blocks(definition, blocks)
+        else:
+            deadline = self.schedule.get_deadline(blocks[0], time.monotonic())
+            query = self._queries.query_due_blocks(
+                definition, blocks, deadline, recheck.occasion is _Occasion.URGENT
+            )
         blocks, responses, missing_indexes = await query
         if missing_indexes:
             recheck.lacks_endpoint = True
@@ -298,10 +336,14 @@ class HeadRechecker:
         if recheck.lacks_endpoint:
             recheck.passed = BlockSet()
         level = AssuranceLevel.PROVEN if recheck.is_proven else AssuranceLevel.RECHECKED
+        # Evidence at the level `FETCHED` makes blocks due.
+        levels = [
+            level,
+            *[AssuranceLevel.FETCHED] * (recheck.occasion is _Occasion.URGENT and not recheck.is_proven),
+        ]
         for passed in recheck.passed:
-            await self._committer.commit_operation(
-                Assure(SetAssurance(fingerprints, *passed, level), sequence)
-            )
+            operations = [Assure(SetAssurance(fingerprints, *passed, item), sequence) for item in levels]
+            await self._committer.commit(operations.copy)
 
 
 def _build_mask(keys: Sequence[str | None], selected: Sequence[str | None]) -> int:

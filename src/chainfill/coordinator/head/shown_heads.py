@@ -84,15 +84,14 @@ class HeadSource:
     """After a time without responses, several requests look for the backends behind the URL."""
     ready_time: float = -math.inf
     """When that has last ended."""
-    checked_time: float = -math.inf
     identified_time: float = -math.inf
-    """The start of the last check of its chain id that has ended, and of the last that has passed."""
+    """The start of the last check of its chain id that has passed."""
     other_id_time: float = -math.inf
     finalized_block: int = -1
     """Of its last `finalized` tag."""
     has_other_genesis: bool = False
-    has_agreed: bool = False
-    """It has shown a head of the stored branch in this term."""
+    compared_time: float = -math.inf
+    """The start of the last comparison of one of its heads that has no stored hash at its height."""
     link_failure_time: float = math.inf
     log_failure_time: float = math.inf
     """Since when all its reads of ancestors, and of logs, have failed."""

@@ -86,11 +86,15 @@ async def prepare_reorg(
     reader: EndpointReader,
     state: ChainState,
     target: Candidate,
+    shared_row: BlockId | None,
     accepted_hash: bytes | None,
     unix_time: float,
 ) -> Reorg:
-    """Raises `RpcError`, with the advice for the operator if the reorg is too deep."""
-    ancestor, head = target.branch.ancestor or NO_ANCESTOR, target.head.header
+    """Raises `RpcError`, with the advice for the operator if the reorg is too deep.
+
+    `shared_row` is a block above the ancestor of `target` that only its stored events show to be shared.
+    """
+    ancestor, head = shared_row or target.branch.ancestor or NO_ANCESTOR, target.head.header
     if not is_deep_reorg(state, ancestor.number):
         return Reorg(ancestor, REORG_REASON, unix_time)
     base_block, finalized_block = state.backfill_end_block or 0, state.finalized_block or 0
@@ -105,6 +109,7 @@ async def prepare_reorg(
         is_chain_id_checked=True,
         branch_hash=branch_hash,
         is_accepted=is_accepted,
+        has_ancestor_rows=shared_row is not None,
     )
     if rejection := check_reorg(state, reorg):
         raise RpcError(f"{target.head.source.label}: {rejection.reason}")

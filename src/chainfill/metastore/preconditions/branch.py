@@ -4,7 +4,6 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import FinalityMode
 from chainfill.metastore.operations import Finalize, Reorg
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
-from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
 
 WRONG_NETWORK_ADVICE = "Point the URL at the right network, or change rpc_urls with `chainfill apply`"
 
@@ -12,12 +11,6 @@ WRONG_NETWORK_ADVICE = "Point the URL at the right network, or change rpc_urls w
 def is_deep_reorg(state: ChainState, ancestor_block: int) -> bool:
     """Tell whether a reorg replaces finalized blocks, or blocks old enough to be fetched by range."""
     return ancestor_block < max(state.finalized_block or 0, state.backfill_end_block or 0)
-
-
-def may_use_default_depth(state: ChainState) -> bool:
-    """Tell whether an earlier release may have finalized the store's blocks by `DEFAULT_FINALITY_DEPTH`."""
-    is_unrecorded = state.finality_mode is FinalityMode.UNRECORDED and bool(state.finalized_block)
-    return is_unrecorded or state.finality_mode is FinalityMode.DEFAULT_DEPTH
 
 
 def has_declared_finality(state: ChainState) -> bool:
@@ -31,7 +24,8 @@ def check_reorg(state: ChainState, reorg: Reorg) -> Rejection | None:
     number = reorg.ancestor.number
     if state.tip is None or number >= state.tip.number:
         return Rejection(f"ancestor block {number} is not below the tip")
-    is_stored = state.get_block_hash(number) == reorg.ancestor.hash
+    stored_hash = state.get_block_hash(number)
+    is_stored = stored_hash == reorg.ancestor.hash or (stored_hash is None and reorg.has_ancestor_rows)
     if is_stored and not is_deep_reorg(state, number):
         return None
     if not is_stored and number > 0:
@@ -67,11 +61,7 @@ def check_finalize(entry: PendingEntry, finalize: Finalize) -> Rejection | None:
     if (depth is not None) != (finalize.mode is FinalityMode.CONFIGURED_DEPTH):
         return Rejection(f"finality mode {finalize.mode.name} does not fit finality_depth {depth}")
     if finalize.mode is FinalityMode.DEFAULT_DEPTH:
-        if state.finality_mode is FinalityMode.TAG:
-            return Rejection("the default depth cannot replace the finalized tag, which has worked")
-        if not may_use_default_depth(state):
-            return Rejection("this store finalizes only by the finalized tag or by finality_depth")
-        depth = DEFAULT_FINALITY_DEPTH
+        return Rejection("only the finalized tag and finality_depth finalize blocks")
     if depth is not None and number > max(finalize.head_block - depth, state.finalized_block or 0):
         return Rejection(f"block {number} is not {depth} blocks below the head {finalize.head_block}")
     return None

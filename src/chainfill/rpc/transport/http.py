@@ -37,8 +37,8 @@ from chainfill.runtime.offloading import run_kernels
 from chainfill.runtime.thread_clock import read_idle_seconds
 
 MAX_RESPONSE_BYTES = 64 << 20
-INDIVISIBLE_SIZE_FACTOR = 16
-"""The response to a request that cannot be divided may be this much larger: 1 GiB, or over 1 billion gas."""
+INDIVISIBLE_SIZE_FACTOR = 32
+"""The response to a request that cannot be divided may be this much larger: 2 GiB, or over 2 billion gas."""
 RECEIVE_BUDGET_BYTES = 48 << 20
 CHUNK_RESERVE_BYTES = 1 << 20
 """Covers the additional rows that the parser needs for one chunk."""
