@@ -19,7 +19,16 @@ from chainfill.coordinator.maintenance.verification.warnings import build_warnin
 from chainfill.metastore.assurance import RECHECKED_MARK
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
-from chainfill.metastore.manifest import BlockId, MarkWrongBlocks, ProposeDefinition, SetAssurance, SetBase
+from chainfill.metastore.manifest import (
+    BlockId,
+    MarkWrongBlocks,
+    ProposeDefinition,
+    SetAssurance,
+    SetBase,
+    SetStallReason,
+    SetSuspectRanges,
+    SuspectRange,
+)
 from chainfill.metastore.operations import Assure
 from chainfill.model.assurance import AssuranceLevel
 from chainfill.model.config import parse_config
@@ -162,6 +171,30 @@ def test_level_waits_for_a_slow_endpoint_and_the_status_names_it():
     assert world.compared_counts[0] == LAST_BLOCK + 1
     assert 0 < world.rechecked_block == world.compared_counts[1] - 1
     assert "waits for host1" in build_warning(world.state, world.planner, world.chain.endpoints)
+
+
+def test_level_waits_for_an_endpoint_that_trails_but_not_for_good():
+    def list_endpoints(_first_block, last_block, _includes_unhealthy):
+        return [0, 1] if last_block <= 50_000 + 5 * world.now else [0]
+
+    world = World([FAST, FAST], 'required_assurance = "rechecked"')
+    world.list_endpoints = list_endpoints
+    world.fail_over()
+    world.run_for(18)
+    assert world.rechecked_block == world.compared_counts[1] - 1 < 51_000
+    world.run_for(7)
+    assert world.rechecked_block == LAST_BLOCK
+    assert "rests on the other" in build_warning(world.state, world.planner, world.chain.endpoints)
+
+
+@pytest.mark.parametrize("stall_reason", [None, "the provider returns 64 events where 65 were saved"])
+def test_blocks_that_wait_for_a_repair_are_rechecked_once_that_stalls(stall_reason):
+    world = World([FAST], 'required_assurance = "rechecked"')
+    suspect = SetSuspectRanges(frozenset([SuspectRange(500, LAST_BLOCK, is_incomplete=True)]), 500)
+    world.state.apply(world.state.sequence + 1, [suspect, SetStallReason(stall_reason)])
+    world.run_for(15)
+    assert world.compared_counts == [LAST_BLOCK + 1 if stall_reason else 500]
+    assert world.state.get_watermark(world.state.definition) == 499
 
 
 def test_level_waits_for_a_short_outage_after_an_earlier_long_one():

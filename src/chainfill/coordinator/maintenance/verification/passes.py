@@ -68,6 +68,9 @@ class Pass:
     _retried: BlockSet = field(default_factory=BlockSet)
     """It has failed on these blocks, and has then compared others."""
     _stuck_seconds: float = 0.0
+    _awaited_block: tuple[int, float] = -1, -math.inf
+    """A block that its endpoint has trailed, and since when."""
+    _trailed_blocks: tuple[tuple[int, int], ...] = ()
     _next_undecided_block: int = 0
     _undecided_delay: float = 0.0
     _undecided_time: float = -math.inf
@@ -85,9 +88,13 @@ class Pass:
 
     @property
     def lacked_blocks(self) -> BlockSet:
-        """Those that have failed before and after a success. Other failures may be of one short outage."""
+        """Those that have failed before and after a success, and those that its endpoint trails for long.
+
+        Other failures may be of one short outage.
+        """
         other_blocks = BlockSet(self._retried.list_gaps(0, MAX_BLOCK))
-        return BlockSet(gap for blocks in self.deferred for gap in other_blocks.list_gaps(*blocks))
+        failed = (gap for blocks in self.deferred for gap in other_blocks.list_gaps(*blocks))
+        return BlockSet([*failed, *self._trailed_blocks])
 
     @property
     def is_silent(self) -> bool:
@@ -109,6 +116,13 @@ class Pass:
             and self.blocks_per_second
             < min(SLOW_SPEED_SHARE * highest_speed, remaining_block_count / SLOW_WAIT_SECONDS)
         )
+
+    def record_served_block(self, served_block: int, last_block: int, now: float) -> None:
+        """An endpoint that always trails by an hour makes progress too, but must not delay every block."""
+        if served_block >= min(self._awaited_block[0], last_block):
+            self._awaited_block = last_block if served_block < last_block else -1, now
+        is_overdue = now - self._awaited_block[1] > SILENCE_SECONDS
+        self._trailed_blocks = ((served_block + 1, MAX_BLOCK),) * is_overdue
 
     def end_silence(self) -> None:
         """Its endpoint has compared other blocks. That shows nothing about those that it is waiting for."""

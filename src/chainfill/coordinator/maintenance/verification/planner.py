@@ -14,6 +14,7 @@ Rules:
 
 import heapq
 import math
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -140,6 +141,9 @@ class VerificationPlanner:
         is_shared_fault = all(item.is_stuck for item in self.rechecks)
         for item in self.rechecks:
             item.record_elapsed_time(seconds, is_shared_fault)
+        for item in self.rechecks if len(self.rechecks) > 1 and self._state.definitions else ():
+            last_block = max(map(self.get_last_block, self._state.definitions))
+            item.record_served_block(self._find_served_block(item, last_block), last_block, now)
 
     @property
     def is_idle(self) -> bool:
@@ -157,7 +161,8 @@ class VerificationPlanner:
         """Return the highest block that can be verified. The head follower has those above the base."""
         blocks = self._state.get_saved_block(definition), self._state.backfill_end_block
         last_block = min(-1 if number is None else number for number in blocks)
-        return min(last_block, self._state.suspect_ranges.first_pending_block - 1)
+        first_pending_block = self._state.suspect_ranges.first_pending_block
+        return last_block if self._is_repair_stalled else min(last_block, first_pending_block - 1)
 
     def get_history_start(self, own_pass: Pass) -> int:
         endpoints = self._load.endpoints
@@ -308,6 +313,11 @@ class VerificationPlanner:
         return self._idle_seconds >= START_DELAY_SECONDS and not self._load.has_other_work
 
     @property
+    def _is_repair_stalled(self) -> bool:
+        """A refetch with fewer rows is refused. Only verification can remove the false ones among them."""
+        return bool(self._state.stall_reason) and self._state.suspect_ranges.first_pending_block < MAX_BLOCK
+
+    @property
     def _rechecks_proven_blocks(self) -> bool:
         """A proof rests on its endpoint's `receiptsRoot`, and another endpoint may have another one."""
         return len(self._endpoints) > 1
@@ -330,6 +340,16 @@ class VerificationPlanner:
             self._is_replaced(own_pass)
             and self._load.endpoints[own_pass.endpoint_index].limits.history_start == MAX_BLOCK
         )
+
+    def _find_served_block(self, own_pass: Pass, last_block: int) -> int:
+        """Return the highest block through `last_block` that the endpoint does not trail."""
+
+        def is_trailing(number: int) -> bool:
+            return own_pass.endpoint_index not in self._list_endpoints_with_range(MAX_BLOCK, number, True)
+
+        if not is_trailing(last_block) or is_trailing(-1):  # It may be left out for another reason.
+            return last_block
+        return bisect_left(range(last_block), True, key=is_trailing) - 1
 
     def _has_started(self, definition: ChainDefinition) -> bool:
         """Tell whether an earlier leader has compared blocks of each source."""
@@ -357,6 +377,8 @@ class VerificationPlanner:
         )
 
     def _is_urgent(self, own_pass: Pass, definition: ChainDefinition, last_block: int) -> bool:
+        if self._is_repair_stalled and own_pass.method is VerificationMethod.RECHECK:
+            return self._is_enabled(own_pass, definition)
         level = definition.required_level
         return self._awaits_all_blocks(own_pass, definition) or (
             level is _LEVELS[own_pass.method]
