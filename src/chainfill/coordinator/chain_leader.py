@@ -227,7 +227,10 @@ class ChainLeader:
             while True:
                 await self.committer.commit(self._decide_maintenance)
                 await self._request_source_checks()
-                if self._numbering.allows_activation() and self.derived.allows_activation():
+                if all(
+                    item.allows_activation()
+                    for item in (self._numbering, self.derived, self.verification.planner)
+                ):
                     await self.committer.commit_operation(ActivateConfig(time.time()))
                 await asyncio.sleep(MAINTENANCE_SECONDS)
 
