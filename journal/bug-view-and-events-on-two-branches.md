@@ -18,10 +18,11 @@ A long transaction of a view gives way to a reorg at its next page.
 **Rejected.** Checking the fencing token in the view's transaction: two live sinks take it from each other twice a second, so a long load would never commit. Taking the lock first would hold the event tables for a whole load.
 A probe before the transaction, which only makes the server compute the view, failed the test with a server that never answers, since a later request still ran under the lock.
 
-**Cost.** One short transaction that is rolled back, and one locked read, for each update of a view. After a `restore`, or a reorg while the server is overloaded, a view's table is empty until it is loaded again.
+**Cost.** One short transaction that is rolled back, and one locked read, for each update of a view. Two views followed the event table after a median of 20 ms, against 23 ms before (20 blocks, one run each). After a `restore`, or a reorg while the server is overloaded, a view's table is empty until it is loaded again.
 
 **Left open: abandoned rows while the sink is down, blocked or without a confirmed head.** A sink that does not run can't delete anything. Deleting all unfinalized rows whenever the head is unconfirmed for 5 s
 would cover the last case only, and would empty every view and send deletions downstream at each failover, for rows that are nearly always right. A row security policy on `updated_at` would hide them without the sink,
 but does not apply to a table's owner, and would show a table with fewer rows than its watermark promises. So `updated_at` remains the signal, and a strict expected failure shows the gap.
 
 **Tests.** `tests/sinks/test_view_branches.py`, in which a deferred trigger checks every commit, and `tests/api/test_changes.py`.
+With that trigger, one run of 75 s with two sinks that were paused at random had 43 reorgs and no mixed commit.

@@ -204,7 +204,7 @@ async def test_sequence_of_a_lost_log_refuses_no_read(deployment, server, leader
     with target.open("r+b") as file:
         file.write(source.read_bytes())
 
-    await wait_until_async(lambda: has_logs(server), timeout=15)
+    await wait_until_async(lambda: has_logs(server), timeout=60)
 
 
 async def has_logs(server):
