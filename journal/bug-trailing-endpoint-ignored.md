@@ -20,10 +20,12 @@ A worker leaves a marked block unchanged only with a proof, or once every endpoi
 | While it has the last block that passed | An endpoint that was left behind once is never awaited again, since a block passes within milliseconds |
 | 30 s for each block | A stopped node would delay every block by 30 s |
 
-So an endpoint is not awaited while its polls fail or hang, or once it has left a block unanswered for 30 s. It is awaited again when it answers the third read of a block, 10 to 15 s after the second.
+So an endpoint is not awaited while its polls fail or hang, while it shows another branch, or once it has left a block unanswered for 30 s. It is awaited again when it answers the third read of a block, 10 to 15 s after the second.
 A first version gave each call 30 s instead of each block, and held the watermark for 66 s beside hanging queries.
+Awaiting an endpoint on another branch was tried too. It refused `latest` for 30 s after each reorg that a stopped node had missed.
 
-The second read starts when the block is committed, instead of 1 to 1.5 s later. The third reads run in a task of their own and share their queries, so they delay no new block. A failed round is repeated after 0.25 to 2 s instead of 5 s.
+The second read starts when the block is committed, instead of 1 to 1.5 s later. A block stays due in the commit log until a third read, 10 s later, so a crash does not lose that read, as it did while only the leader's memory had it.
+The third reads run in a task of their own and share their queries, so they delay no new block. A failed round is repeated after 0.25 to 2 s instead of 5 s.
 A block that has waited for 5 s has a `stall_reason` that names the endpoint.
 
 **Cost.** Without roots, the watermark follows the slowest endpoint that is within 30 s. `latest` is refused while that one trails by more than about 4 s. An endpoint that stops, or whose queries fail, holds the watermark once for 30 s.

@@ -3,6 +3,8 @@
 **Problem.** A JSON-RPC response carries no weight, unlike an attestation. A node that lags, has stopped or mines alone answers like a healthy one. Five known wrong answers came from that.
 This entry separates what evidence decides from what it cannot. A *pair* is an honest provider and a faulty one that give the same responses but demand different results.
 
+Parts of cases 3 to 5 [are refused since](bug-finalized-blocks-served-in-doubt.md).
+
 ## What evidence decides
 
 | Case | Evidence | Cost for one honest node |

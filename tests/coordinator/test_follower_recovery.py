@@ -1,5 +1,7 @@
 """No header, link or mark keeps the follower from the head once its endpoint is right."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,7 +10,7 @@ from chainfill.coordinator.head.block_tree import BlockTree, Branch, get_block_i
 from chainfill.metastore.header_chain import HeaderChain
 from chainfill.metastore.manifest import BlockId
 from chainfill.model.config.model import MAX_BLOCK
-from chainfill.rpc.errors import RpcError
+from chainfill.rpc.errors import ChainIdMismatchError, RpcError
 from chainfill.rpc.headers import BlockHeader
 from tests.coordinator.head_harness import has_block
 from tests.coordinator.poller import Poller, add_backends
@@ -101,6 +103,27 @@ def test_no_block_is_saved_while_its_chain_id_is_unknown(simulation):
     simulation.run(10, has_faults=False)
     assert simulation.world.state.tip == tip
     assert "eth_chainId" in simulation.leader.driver.get_stall_reason()
+    endpoint.send_calls = send_calls
+    simulation.check_convergence()
+
+
+ONLY_RIGHT_IDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No call shows the other id")
+
+
+@pytest.mark.parametrize("wrong_ids", [[True, False, False], pytest.param([False], marks=ONLY_RIGHT_IDS)])
+def test_no_block_is_saved_of_a_fork_whose_chain_id_another_backend_answers(simulation, wrong_ids):
+    simulation.leader.run_for(2)
+    endpoint, tip = simulation.endpoints[0], simulation.world.state.tip
+    send_calls, answers = endpoint.send_calls, itertools.cycle(wrong_ids)
+
+    async def alternate_chain_ids(method, count=1):
+        await send_calls(method, count)
+        if method == "chain_id" and next(answers):
+            raise ChainIdMismatchError("it serves chain id 999")
+
+    endpoint.send_calls = alternate_chain_ids
+    simulation.run(10, has_faults=False)
+    assert simulation.world.state.tip == tip
     endpoint.send_calls = send_calls
     simulation.check_convergence()
 

@@ -15,7 +15,9 @@ from tests.scenarios.table import CASES
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 KNOWN_FAILURES = Path(__file__).with_name("known_failures.txt").read_text().split()
-KNOWN_FAILURE = pytest.mark.xfail(reason="It is listed in known_failures.txt", run=False)
+KNOWN_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It is listed in known_failures.txt"
+)
 FETCHED_ROW_INTERVAL = 8
 
 
@@ -55,3 +57,17 @@ def test_scenario_has_an_expected_outcome(runner, case):
     result = json.loads(runner.stdout.readline())
     assert result["case"] == case
     assert result["is_expected"], f"{result['outcome']}: {result['details']}"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/wrong-reads-at-the-head.md")
+@pytest.mark.parametrize(
+    "case",
+    [
+        "late_evidence/log_is_altered_while_the_other_endpoint_is_down/root",
+        "head/block_is_indexed_after_later_ones_without_receipts/no_root",
+    ],
+)
+def test_new_block_is_right_although_every_response_for_it_is_wrong(runner, case):
+    print(case, file=runner.stdin, flush=True)
+    assert not json.loads(runner.stdout.readline())["had_wrong_read"]

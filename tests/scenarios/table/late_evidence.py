@@ -165,6 +165,15 @@ ROWS = [
         max_lag_blocks=20,
     ),
     follow(
+        "first_system_log_comes_while_the_queries_of_one_endpoint_fail",
+        EXACT,
+        [Since(Stage.HEAD, Reply(INTERNAL_ERROR, Route.LOGS))],
+        replace(LONG_CHAIN, system=[345]),
+        other_endpoints=[Endpoint(Since(Stage.HEAD, Trail(1, 360)))],
+        variants=WITH_ROOT,
+        chain_options={"required_assurance": "rechecked"},
+    ),
+    follow(
         "first_system_log_of_a_known_chain_id_comes_late",
         EXACT,
         [],

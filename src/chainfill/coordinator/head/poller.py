@@ -236,9 +236,12 @@ class EndpointPoller:
         self._id_check_times.remove(start_time)
 
     async def _check_chain_id(self) -> None:
+        """After a wrong id, one right one may come from another backend of the same URL."""
         source, start_time = self.source, time.monotonic()
+        is_doubtful = not self.is_identified and source.other_id_time > -math.inf
         try:
-            await self._client.check_chain_id(self._index)
+            for _ in range(source.sample_count if is_doubtful else 1):
+                await self._client.check_chain_id(self._index)
         except ChainIdMismatchError as error:
             self.is_identified, source.other_id_time = False, time.monotonic()
             source.clear_heads()
