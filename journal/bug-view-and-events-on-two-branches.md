@@ -26,3 +26,6 @@ but does not apply to a table's owner, and would show a table with fewer rows th
 
 **Tests.** `tests/sinks/test_view_branches.py`, in which a deferred trigger checks every commit, and `tests/api/test_changes.py`.
 With that trigger, one run of 75 s with two sinks that were paused at random had 43 reorgs and no mixed commit.
+
+**What a later tester (a model) found in this fix.** A view that could not be read after a repair kept its old rows at the head's watermark. It is now emptied. After a config change its rows still stay until the reload
+commits, since they are right under the previous config and a large view may take hours. And a table that the server refused for good stopped every view, because views were told of an update only after its loads had succeeded.

@@ -10,12 +10,14 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_repair import run_repair
 from tests.harness.scripted_chain import build_address, build_log
 from tests.query.views.local_views import format_views
 
 CONTRACT = build_address(0)
 VIEW_NAMES = "first_view", "second_view"
 VIEW_SQL = "SELECT block_number, block_hash, count(*) AS event_count FROM Token_Ping GROUP BY ALL"
+REFUSAL = b'{"error": {"code": "other", "message": "No."}}'
 MONITOR_STATEMENTS = """
 CREATE TABLE mixed_blocks (block_number bigint);
 CREATE FUNCTION record_mixed_blocks() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -38,6 +40,7 @@ class ApiProxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.target_url, self.url = target_url, f"http://127.0.0.1:{self.server_port}"
         self.alter_view_response = lambda *response: response
+        self.refuses_events = False
         self.is_released = threading.Event()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -59,6 +62,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
             response = error
         with response:
             status, body = response.status, response.read()
+        if self.server.refuses_events and "/events?" in self.path:
+            status, body = 503, REFUSAL
         if "/first_view/" in self.path:
             status, body = self.server.alter_view_response(status, body)
         self.send_response(status)
@@ -152,7 +157,7 @@ def test_failing_view_holds_back_no_other_table_in_a_reorg(monitored, failure):
             proxy.is_released.wait(120)
         if proxy.is_released.is_set():
             return status, body
-        return 429 if failure == "rate limited" else 503, b'{"error": {"code": "other", "message": "No."}}'
+        return 429 if failure == "rate limited" else 503, REFUSAL
 
     proxy = monitored.proxy
     proxy.alter_view_response = fail_response
@@ -163,6 +168,28 @@ def test_failing_view_holds_back_no_other_table_in_a_reorg(monitored, failure):
     assert monitored.copy.run_query("TABLE main.first_view") == []
     proxy.is_released.set()
     monitored.check_commits()
+
+
+def test_views_go_on_beside_an_unreadable_table(monitored):
+    monitored.proxy.refuses_events = True
+    monitored.mine_blocks(1)
+    monitored.wait_for_head(VIEW_NAMES)
+    monitored.proxy.refuses_events = False
+    monitored.check_commits()
+
+
+def test_view_that_fails_after_a_repair_does_not_keep_its_rows(monitored):
+    copy = monitored.copy
+    copy.kill_sinks()
+    monitored.chain.add_log(30, build_log(CONTRACT, "Ping()"))
+    assert run_repair(monitored.indexer, "main", 30, 30).returncode == 0
+    monitored.indexer.wait_for_watermark(monitored.chain.head_block)
+    monitored.proxy.alter_view_response = lambda *response: response if response[0] == 409 else (503, REFUSAL)
+    copy.start_sink(monitored.proxy.url)
+
+    query = "SELECT 1 FROM chainfill.views WHERE view_name = 'first_view' AND watermark IS NULL"
+    wait_until(lambda: copy.run_query(query), "the removal of the void rows", timeout=90)
+    assert copy.run_query("TABLE main.first_view") == []
 
 
 @pytest.mark.xfail(strict=True, reason="Only a running sink can delete rows")

@@ -123,7 +123,11 @@ class ChainFollower:
             if is_first_update and not is_temporary_error(error.cause):
                 raise error.cause from None  # A mistake in the set-up, and there is no copy to keep current.
             raise
-        self._load_tables(schema, update)
+        try:
+            self._load_tables(schema, update)
+        except ApiRequestError:
+            self._views.follow_update(connection, update)  # A table that can't be read holds back no view.
+            raise
         self._views.follow_update(connection, update)
         schema.save_update_time(update, update_time)
         watermarks = schema.get_watermarks(update.tables)

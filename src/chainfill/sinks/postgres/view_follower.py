@@ -122,6 +122,11 @@ class _ViewCopy:
         return self._fetch_page(self._table.name, ViewUpdateRequest(to_block, cursor, keys))
 
 
+def _is_repair(outcome: ViewUpdate | ApiRequestError | None) -> bool:
+    """Rows of the previous config stay until they are replaced. `prepare_update` handles a reorg."""
+    return isinstance(outcome, ApiRequestError) and outcome.details.get("reason") == "repair"
+
+
 def _split_keys(keys: Sequence[bytes]) -> Iterator[list[bytes]]:
     if len(keys) > MAX_REQUESTED_KEYS or sum(map(len, keys)) > MAX_REQUESTED_KEY_BYTES:
         yield from _split_keys(keys[: len(keys) // 2])
@@ -171,7 +176,7 @@ class ViewFollower:
                 ) from error
 
     def follow_update(self, connection: Connection, update: ChainUpdate) -> None:
-        """Call this once the event tables have applied `update`."""
+        """Call this once the event tables have applied `update`, or as much of it as they can."""
         names = set(update.views)
         if update.config_version != self._config_version:
             names.update(list_stored_views(connection, self._client.chain))
@@ -274,8 +279,15 @@ class ViewFollower:
                 first_pages[request.cursor, request.to_block] = self._client.fetch_view_update(name, request)
             except ApiRequestError as error:
                 if error.code != "reorg":
+                    if _is_repair(first_pages.get((stored.cursor, max(to_block, stored.watermark or 0)))):
+                        self._clear_view(name, stored)
                     raise
                 first_pages[request.cursor, request.to_block] = error
+
+    def _clear_view(self, name: str, void_view: StoredView) -> None:
+        with self._open_table(name) as (table, stored):
+            if stored == void_view:
+                table.clear_view()
 
     def _lock_branch(self, table: ViewTable, page: ViewUpdate) -> None:
         """Raise unless the event tables are on the branch of `page`, and keep them there until the commit."""
