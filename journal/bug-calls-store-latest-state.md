@@ -14,8 +14,11 @@ One probe three blocks below the head tells whether the node runs calls in a new
 | `TIMESTAMP` against the header | It needs a header in each batch, and blocks share a timestamp on fast chains |
 | One probe every ten minutes | It misses one such backend behind a gateway |
 
+An independent tester (a model) broke the first version with one second of errors: they passed for the refusal of every probe, and 250 rows were wrong again. A probe now counts as refused only after four failures with a successful ordinary call between each two.
+Errors at random still pass that with a chance of at most 0.8% for each probe, by calculation, and two probes must be misjudged.
+
 **Limit.** An endpoint that executes no call without a recipient, checks that blocks exist and still reads its latest state answers like an archive node whose values never change.
 
-**Cost.** One call more in each batch of 4 to 100, so twice the calls where a new block needs one. Three or four more for each table, endpoint and process every ten minutes.
+**Cost.** One call more in each batch of 4 to 100, so twice the calls where a new block needs one. 9 to 21 more for each table, endpoint and process every ten minutes.
 
 **Test.** `test_endpoint_that_answers_from_its_latest_state_serves_only_latest` and `test_one_backend_with_only_the_latest_state_gives_no_output`. `test_block_probe_runs_on_anvil` executes the code.

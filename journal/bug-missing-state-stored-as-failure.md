@@ -12,6 +12,9 @@ An endpoint that is down is awaited only for `out of gas`, which depends on the 
 
 A sole endpoint's `out of gas ... precompiled contract execution` comes with code, so no witness refutes it. But a precompile's failure returns to the calling contract, and cannot end its call. That wording is no longer a known halt.
 
+An independent tester (a model) broke the first version twice. An endpoint that answered only 429 was awaited for ever, with no reason, so one that answers no call for 10 s is now left out.
+And any JSON-RPC error counted as "this endpoint has no value", so an outage behind a gateway let a lower gas cap win. For `out of gas`, only missing state or a missing method excuses an endpoint now.
+
 **Rejected.** The emitter's code in the previous block as a witness: a node whose execution trails its headers has that state and lacks the next. A witness in every first batch: it doubles the calls of all successes.
 
 **Cost.** A failing call costs two more calls on each endpoint. One that does not answer `eth_getCode` can confirm no failure.

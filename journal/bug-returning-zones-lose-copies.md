@@ -9,6 +9,8 @@ pass as the repairs, those in one zone first. No deletion, drain, eviction or mo
 
 **What failed.** The first version checked a drain's planned targets as a whole. The simulation's new check showed that one of two transfers can fail, and the other then displaces a zone's last copy. A drain now moves one copy of an object at a time.
 
+An independent tester (a model) then found that such a drain never ended after one failed transfer: a failed target ranks last, so the planner chose another zone and refused its own choice. It now returns to the zone that is needed.
+
 **Two zones.** Requiring both would stop all writes when the only node of one fails, and `drain` refuses below three nodes. So a write waits 3 s for the second zone instead of 0.25 s, and otherwise goes on as under-replicated.
 After such a timeout no write waits for a minute.
 

@@ -1,5 +1,6 @@
 """A call's output or failure is stored only with evidence that its backend had the block's state."""
 
+import asyncio
 import contextlib
 import itertools
 import time
@@ -212,3 +213,63 @@ async def test_gateway_that_splits_a_batch_of_calls_by_number_gives_no_output_of
         await execute_calls([SplittingGateway("error")], NUMBERS, outputs=outputs)
 
     assert outputs == VALUES[: len(outputs)]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("node_type", [Node, ExecutingNode])
+@pytest.mark.parametrize("failure_count", [1, 2, 3, 5, 9])
+async def test_errors_during_the_probes_do_not_admit_an_endpoint_with_only_the_latest_state(
+    node_type, failure_count
+):
+    class InterruptedNode(node_type):
+        call_count = 0
+
+        def _reply(self, call):
+            self.call_count += call["method"] == "eth_call"
+            if call["method"] == "eth_call" and self.call_count <= failure_count:
+                return {"id": call["id"], "error": {"code": -32_000, "message": "rate limit exceeded"}}
+            return super()._reply(call)
+
+    outputs = []
+    with pytest.raises(RpcError, match="has no result for block 100"):
+        await execute_calls([build_latest_state_node(InterruptedNode, "nothing")], NUMBERS, outputs=outputs)
+
+    assert not outputs
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "error", [(-32_011, "no backend is currently healthy"), (-32_002, "request timed out")]
+)
+async def test_out_of_gas_waits_for_an_endpoint_that_answers_with_errors(error):
+    failing = FailingNode({"error": dict(zip(("code", "message"), error, strict=True))}, "0x60")
+    pruned = Node(first_state_block=900)
+
+    with pytest.raises(RpcError, match=error[1]):
+        await execute_calls([FailingNode(OUT_OF_GAS, "0x60"), failing], [100])
+
+    assert await execute_calls([FailingNode(OUT_OF_GAS, "0x60"), pruned], [100]) == [
+        ExecutionError("out of gas")
+    ]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("hangs", [False, True])
+async def test_revert_does_not_wait_for_an_endpoint_that_refuses_or_hangs(hangs, monkeypatch):
+    class SilentNode(Node):
+        async def handle_request(self, request):
+            if b"eth_call" not in await request.read():
+                return await super().handle_request(request)
+            if hangs:
+                await has_finished.wait()
+            return web.Response(status=429)
+
+    monkeypatch.setattr(executor, "MAX_SILENT_SECONDS", 0.5, raising=False)
+    has_finished, node = asyncio.Event(), FailingNode(REVERT, "0x60")
+
+    async with asyncio.timeout(25):
+        outputs = await execute_calls(
+            [node, SilentNode()], [100], checks_health=False, on_end=has_finished.set
+        )
+
+    assert outputs == [ExecutionError("reverted")]

@@ -246,7 +246,7 @@ def get_address(number):
     return (number + 1).to_bytes(20)
 
 
-async def execute_calls(nodes, numbers, options="", outputs=None, checks_health=True):
+async def execute_calls(nodes, numbers, options="", outputs=None, checks_health=True, on_end=lambda: None):
     definition, outputs = parse_calls(options), [] if outputs is None else outputs
     requests = [CallRequest(number, compute_hash(number), get_address(number), FACTORY) for number in numbers]
     async with open_client(*nodes, definition=definition) as (client, permits):
@@ -254,6 +254,7 @@ async def execute_calls(nodes, numbers, options="", outputs=None, checks_health=
             async for run in CallExecutor(definition.calls[0]).execute_calls(client, requests, 0):
                 outputs += run
         finally:
+            on_end()
             assert not checks_health or all(
                 endpoint.is_healthy for endpoint in permits.describe_endpoints("test")
             )

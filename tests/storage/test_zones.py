@@ -82,6 +82,17 @@ async def test_drain_waits_for_the_other_node_of_its_zone(cluster):
     assert all("b2" in names and "b1" not in names for names in await cluster.run_until_stable())
 
 
+async def test_drain_returns_to_a_target_whose_last_transfer_has_failed(cluster):
+    await start_nodes(cluster, "b1")
+    await cluster.commit_objects(4)
+    await cluster.run_until_stable()
+    await start_nodes(cluster, "b2")
+    cluster.driver._failed_targets = {await cluster.get_node("b2")}
+    await set_draining(cluster.store, await cluster.get_node("b1"), True)
+
+    assert all("b2" in names and "b1" not in names for names in await cluster.run_until_stable())
+
+
 async def test_last_node_of_a_zone_can_be_drained(cluster):
     await start_nodes(cluster, "b1")
     await cluster.commit_objects(4)

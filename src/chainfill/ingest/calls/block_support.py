@@ -3,6 +3,9 @@
 Some answer every call from their latest state. An endpoint that executes the block probe shows the block
 that it has used, in each batch. Any other one must accept a block by its number, and refuse a block that
 does not exist in the form in which calls name their blocks.
+
+An error may also be an outage. So a probe counts as refused only if it fails again and again, while an
+ordinary call between each two attempts succeeds.
 """
 
 import asyncio
@@ -23,6 +26,7 @@ PROBE_LIFETIME_SECONDS, PROBE_RETRY_SECONDS = 600.0, 60.0
 TRANSIENT_OUTCOMES = Outcome.RATE_LIMITED, Outcome.BATCH_TOO_LARGE, Outcome.TIMEOUT
 _ABSENT_BLOCK_DISTANCE = 1 << 30
 _CALIBRATION_DEPTH = 3
+_REFUSAL_COUNT = 4
 
 
 class BatchFailedError(Exception):
@@ -37,6 +41,8 @@ class BlockSupport:
         """1 if calls run in a new block on top of the requested one, else 0. None without the block probe."""
         self._selector = selector
         self._uses_latest = uses_latest
+        self._control_key = b""
+        """A call to the zero address, which has no code."""
         self._lock = asyncio.Lock()
         self._expiry_time = -math.inf
         self._has_accepted_number = self._has_refused_absent_number = False
@@ -45,12 +51,13 @@ class BlockSupport:
         data = self._selector + key[ADDRESS_SIZE:]
         return Call("eth_call", ({"to": f"0x{key[:ADDRESS_SIZE].hex()}", "data": f"0x{data.hex()}"}, block))
 
-    async def refresh(self, client: EndpointClient) -> None:
+    async def refresh(self, client: EndpointClient, request: CallRequest) -> None:
         async with self._lock:
             if time.monotonic() < self._expiry_time:
                 return
             absent_hash = name_hash(secrets.token_bytes(32))
-            results = [await _send_probe(client, self.build_call(bytes(ADDRESS_SIZE), absent_hash))]
+            self._control_key = bytes(ADDRESS_SIZE) + request.key[ADDRESS_SIZE:]
+            results = [await self._send_probe(client, self.build_call(self._control_key, absent_hash))]
             # A gateway may crash on the parameter, which looks like an outage, so numbers are tried.
             self.ignores_hash = results[0].value is not None or not is_final(results[0])
             if not self._uses_latest:
@@ -66,13 +73,13 @@ class BlockSupport:
         async with self._lock:
             if uses_numbers and not self._has_refused_absent_number:
                 number = request.block_number + _ABSENT_BLOCK_DISTANCE
-                result = await _send_probe(client, self.build_call(request.key, hex(number)))
-                if result.failure is None or not is_final(result):
+                result = await self._send_probe(client, self.build_call(request.key, hex(number)))
+                if result.failure is None:
                     cause = f"it answers for block {number}, which does not exist"
-                    raise BatchFailedError(result.failure or _describe_latest_state(cause))
+                    raise BatchFailedError(_describe_latest_state(cause))
                 self._has_refused_absent_number = True
             if not (uses_numbers or self._has_accepted_number):
-                result = await _send_probe(client, self.build_call(request.key, hex(request.block_number)))
+                result = await _send_call(client, self.build_call(request.key, hex(request.block_number)))
                 if result.failure is not None:
                     raise BatchFailedError(result.failure)
                 self._has_accepted_number = True
@@ -86,17 +93,20 @@ class BlockSupport:
             cause = f"it executes a call for block {block_number} in block {shown}"
             raise BatchFailedError(_describe_latest_state(cause))
 
+    async def _send_probe(self, client: EndpointClient, call: Call) -> CallResult:
+        """Return a failure only if it is the endpoint's answer to `call`. Raises `BatchFailedError`."""
+        for _ in range(_REFUSAL_COUNT - 1):
+            if (result := await _send_without_penalty(client, call)).failure is None:
+                return result
+            if failure := (await _send_call(client, self.build_call(self._control_key, "latest"))).failure:
+                raise BatchFailedError(failure)
+        return await _send_without_penalty(client, call)
+
     async def _calibrate_probe(self, client: EndpointClient) -> CallResult:
-        client.unanswered_methods.add(
-            "eth_call"
-        )  # A gateway may block a call without a recipient in any way.
-        try:
-            result = await _send_probe(client, build_probe_call("latest"))
-        finally:
-            client.unanswered_methods.discard("eth_call")
+        result = await self._send_probe(client, build_probe_call("latest"))
         if (head := read_probed_block(result.value)) is not None:
             number = max(0, head - _CALIBRATION_DEPTH)
-            result = await _send_probe(client, build_probe_call(hex(number)))
+            result = await self._send_probe(client, build_probe_call(hex(number)))
             self.probe_offset = int(read_probed_block(result.value) == number + 1 < head)
         elif is_final(result):
             self.probe_offset = None
@@ -118,7 +128,16 @@ def is_final(result: CallResult) -> bool:
     return result.failure is None or not is_transient(result.failure)
 
 
-async def _send_probe(client: EndpointClient, call: Call) -> CallResult:
+async def _send_without_penalty(client: EndpointClient, call: Call) -> CallResult:
+    """A gateway may block a probe in any way, so its failure does not count against the endpoint."""
+    client.unanswered_methods.add(call.method)
+    try:
+        return await _send_call(client, call)
+    finally:
+        client.unanswered_methods.discard(call.method)
+
+
+async def _send_call(client: EndpointClient, call: Call) -> CallResult:
     [result] = await client.call([call], is_final)
     if result.failure is not None and result.failure.outcome in TRANSIENT_OUTCOMES:
         raise BatchFailedError(result.failure)

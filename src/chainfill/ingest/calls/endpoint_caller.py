@@ -88,7 +88,7 @@ class EndpointCaller:
         `client` sends the further calls. `anchor` is a block of the stored branch at or above all requests.
         """
         try:
-            await self._support.refresh(client)
+            await self._support.refresh(client, requests[0])
             uses_numbers = self.uses_numbers
             await self._support.check_numbers(client, requests[0], uses_numbers)
             head_hash = None

@@ -12,7 +12,13 @@ from itertools import zip_longest
 from chainfill.ingest.calls.batch_sizer import BatchSizer
 from chainfill.ingest.calls.endpoint_caller import CallOutput, EndpointCaller, Witnesses, is_contract_failure
 from chainfill.ingest.calls.requests import CallRequest
-from chainfill.ingest.calls.settlement import PACING_OUTCOMES, Answer, choose_output, collect_answers
+from chainfill.ingest.calls.settlement import (
+    PACING_OUTCOMES,
+    Answer,
+    EndpointRoute,
+    choose_output,
+    collect_answers,
+)
 from chainfill.model.abi.call_rows import ADDRESS_SIZE
 from chainfill.model.config.derived import CallDefinition
 from chainfill.rpc.anchored_calls import Anchor
@@ -29,6 +35,8 @@ MAX_WAITING_PERMITS = 4
 ATTEMPTS_PER_ENDPOINT = 4
 MIN_FAILURE_SECONDS, MAX_REFUSAL_SECONDS = 2.0, 30.0
 MAX_TIMEOUT_SECONDS = 30.0
+MAX_SILENT_SECONDS = 10.0
+"""An endpoint that has answered no call for so long is not awaited to confirm a failure."""
 
 
 @dataclass(slots=True)
@@ -51,6 +59,8 @@ class CallExecutor:
             lambda: EndpointCaller(call.function.selector, call.timing == "latest")
         )
         """By endpoint URL."""
+        self.silence_start_times: dict[str, float] = {}
+        """By endpoint URL: since when a repeated call has waited, with no answer to any call."""
         self.call = call
 
     def execute_calls(
@@ -179,9 +189,10 @@ class _Execution:
         client, report = self._select_endpoint(context.permit.endpoint_index), context.report
         caller = self._executor.callers[context.endpoint.url]
         answers = await caller.send_batch(context, client, requests, anchor, timeout, witnesses)
+        if is_answered := any(not isinstance(answer, Failure) for answer in answers):
+            self._executor.silence_start_times.pop(context.endpoint.url, None)
         if report.outcome not in (Outcome.SUCCESS, *PACING_OUTCOMES):
             # An endpoint without old state, or without this method, still serves logs.
-            is_answered = any(not isinstance(answer, Failure) for answer in answers)
             report.outcome, report.failed_count = Outcome.SUCCESS if is_answered else Outcome.CANCELLED, 0
         return answers
 
@@ -197,15 +208,28 @@ class _Execution:
                 return [Failure(Outcome.UNAVAILABLE, PAUSE_MESSAGE)] * len(requests)
             return await self._send_batch(context, requests, witnesses, failure_count)
 
+    async def _wait_for_silence(self, url: str, failure_count: int, has_just_answered: bool) -> None:
+        """A silent endpoint still gets a second, so that it can return. Each retry doubles the time."""
+        start_times = self._executor.silence_start_times
+        delay = (MAX_REFUSAL_SECONDS if has_just_answered else 1) * 2 ** min(failure_count, 5)
+        start_times.setdefault(url, time.monotonic())
+        while delay > 0:
+            await asyncio.sleep(delay)
+            delay = start_times.setdefault(url, time.monotonic()) + MAX_SILENT_SECONDS - time.monotonic()
+
     async def _settle_failures(
         self, indexes: list[int], first_endpoint_index: int, failure_count: int
     ) -> None:
         requests, endpoints = [self._requests[index] for index in indexes], self._client.chain.endpoints
-        senders = [
-            partial(self._send_witnessed_batch, number, failure_count) for number in range(len(endpoints))
+        routes = [
+            EndpointRoute(
+                partial(self._send_witnessed_batch, number, failure_count),
+                partial(self._wait_for_silence, endpoint.url, failure_count, number == first_endpoint_index),
+            )
+            for number, endpoint in enumerate(endpoints)
         ]
         client = self._select_endpoint(first_endpoint_index)
-        all_answers = await collect_answers(senders, client, requests, self._requests)
+        all_answers = await collect_answers(routes, client, requests, self._requests)
         for index in indexes:
             answers = all_answers[self._requests[index]]
             if (output := choose_output(answers)) is not None:

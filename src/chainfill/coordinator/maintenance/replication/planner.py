@@ -197,9 +197,18 @@ class ReplicationPlanner:
         draining = [node for node in confirmed if node.is_draining]
         if draining and len(kept + targets + draining) > self._copy_count:
             # Any transfer may fail, so only one displaces a draining copy, and never the last of a domain.
+            domains = {self._domains[node.disk_id] for node in kept}
+            others = (node for node in self._free_bytes if self._domains[node.disk_id] not in domains)
+            domain_count = min(self._domain_count, self._count_domains(confirmed))
+            if (
+                len(domains) < domain_count
+                and targets
+                and (target := self._choose_target(blob, kept, others))
+            ):
+                targets = [target]  # Also one whose last transfer has failed.
             targets = targets[:1]
             placement = extend_across_domains(kept + targets, draining, self._copy_count)
-            if self._count_domains(placement) < min(self._domain_count, self._count_domains(confirmed)):
+            if self._count_domains(placement) < domain_count:
                 return
             draining = [node for node in placement if node.is_draining]
         # Without a source, one node looks for the object, and tells if it is lost.
