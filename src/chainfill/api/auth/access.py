@@ -35,6 +35,8 @@ KEY_SLOT_COUNT = 1 << 17
 ADDRESS_SLOT_COUNT = 1 << 14
 CLIENT_SLOT_COUNT = KEY_SLOT_COUNT + ADDRESS_SLOT_COUNT
 MAX_STREAMS_PER_PROCESS = 20_000
+MAX_ADDRESS_STREAM_SHARE = 0.9
+"""With `public`, of the streams that the other clients leave. One address may be a proxy for all users."""
 MAX_OPEN_REQUESTS_PER_CLIENT = 1024
 """On one process, without streams. A request that waits for its range takes CPU time at every commit."""
 MAX_UNSENT_BYTES_PER_CLIENT = 64 << 20
@@ -293,10 +295,16 @@ class AccessControl:
         return OpenRequest(self, client, is_stream)
 
     def _add_stream(self, client: Client) -> None:
-        if client.key is not None and self._stream_counts[client.name] >= client.key.max_streams:
+        own_count = self._stream_counts[client.name]
+        if client.key is not None and own_count >= client.key.max_streams:
             raise RateLimitedError(f"The key's quota is {client.key.max_streams} open streams.")
         if self.stream_count >= MAX_STREAMS_PER_PROCESS:
             raise UnavailableError(f"The server has its maximum of {MAX_STREAMS_PER_PROCESS} open streams.")
+        max_count = MAX_ADDRESS_STREAM_SHARE * (MAX_STREAMS_PER_PROCESS - self.stream_count + own_count)
+        if client.key is None and self._config.public and own_count >= max_count:
+            raise UnavailableError(
+                f"Without a key, this address has its maximum of {own_count} open streams."
+            )
         self._stream_counts[client.name] += 1
         self.stream_count += 1
 

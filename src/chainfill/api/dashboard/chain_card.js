@@ -30,6 +30,8 @@ function createFigures(status) {
     Rechecked: formatCount(status.rechecked_block),
     Proven: formatCount(status.proven_block),
     "Discovery frontier": formatCount(status.discovery_frontier),
+    ...(status.transaction_frontier !== null && { "Transaction fields": formatCount(status.transaction_frontier) }),
+    ...(status.call_frontier !== null && { Calls: formatCount(status.call_frontier) }),
     Head: formatCount(status.head_block),
     "Saved events": formatCount(status.saved_event_count),
     Children: formatCount(status.child_count),
@@ -135,7 +137,7 @@ export function markStateUnknown(card) {
   Object.assign(card.querySelector(".state"), { textContent: "unknown", className: "state unknown" });
 }
 
-export function updateChainCard(card, status, activity) {
+export function updateChainCard(card, status, activity, leader) {
   card.querySelector("h2").textContent = status.chain;
   const isIncomplete = status.state === "backfilling" || (status.state === "stalled" && status.saved_fraction < 1);
   const percent = isIncomplete ? ` ${formatPercent(status.saved_fraction)}` : "";
@@ -143,10 +145,12 @@ export function updateChainCard(card, status, activity) {
   const isChanging = status.config_version && status.pending_config_version;
   card.querySelector(".identity").textContent =
     `chain id ${status.chain_id}, replication factor ${status.replication_factor}` +
+    (leader ? `, leader ${leader.node}` : "") +
     (isChanging ? ", backfilling a config change" : "") +
     (status.assurance_warning ? `. ${status.assurance_warning}` : "");
   const warnings = [status.finality_warning, status.verification_warning, status.portal_warning, status.derived_stall_reason, status.config_warning, ...status.source_warnings];
-  const problem = status.stall_reason ?? warnings.filter(Boolean).join("\n");
+  const viewErrors = status.views.filter(({ error }) => error).map(({ name, error }) => `View ${name}: ${error}`);
+  const problem = status.stall_reason ?? [...warnings, ...viewErrors].filter(Boolean).join("\n");
   Object.assign(card.querySelector(".alert"), { textContent: problem, hidden: !problem });
   showLastError(card, status);
   updateChildren(card.querySelector(".figures"), createFigures(status));

@@ -29,9 +29,13 @@ function formatNames(names) {
   return names.slice(0, MAX_LISTED_NODE_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
 }
 
-function showCluster(cluster) {
+function showCluster(cluster, chains) {
   const { leader, under_replicated_segment_count: segmentCount } = cluster;
-  const items = [createElement("li", leader ? `leader ${leader}` : "no leader", leader ? "" : "failed")];
+  const leaders = [...new Set(Object.values(cluster.chain_leaders).map(({ node }) => node))].sort();
+  const leaderText = leaders.length > 1 ? `leaders ${formatNames(leaders)}` : `leader ${leader}`;
+  const items = [createElement("li", leader ? leaderText : "no leader", leader ? "" : "failed")];
+  const stalledChains = chains.filter(({ state }) => state === "stalled").map(({ chain }) => chain);
+  if (stalledChains.length) items.push(createElement("li", `stalled: ${formatNames(stalledChains)}`, "failed"));
   if (leader) items.push(...createWorkerItems(Object.entries(cluster.worker_counts).sort()));
   const lostNodes = Object.entries(cluster.lost_worker_nodes).map(([node, time]) => `${node} since ${formatTime(time)}`);
   if (lostNodes.length) items.push(createElement("li", `no workers on ${formatNames(lostNodes.sort())}`, "failed"));
@@ -59,8 +63,8 @@ async function refreshPage() {
     for (const name of names) cards.set(name, createChainCard());
     document.getElementById("chains").replaceChildren(...cards.values());
   }
-  chains.forEach((status, index) => updateChainCard(cards.get(status.chain), status, activities[index]));
-  showCluster(cluster);
+  chains.forEach((status, index) => updateChainCard(cards.get(status.chain), status, activities[index], cluster.chain_leaders[status.chain]));
+  showCluster(cluster, chains);
   showQueryBox(names);
   connection.hidden = true;
   document.body.classList.remove("disconnected");

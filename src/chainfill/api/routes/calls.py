@@ -1,6 +1,5 @@
 """The rows of a `[calls]` table, for a consumer that keeps a copy."""
 
-import asyncio
 import logging
 import time
 from dataclasses import replace
@@ -9,14 +8,7 @@ from aiohttp import web
 
 from chainfill.api.context import CONTEXT, Chain
 from chainfill.api.parameters import CALL_PARAMETERS, Query
-from chainfill.api.responses import (
-    WRITE_TIMEOUT_SECONDS,
-    begin_body,
-    drain_connection,
-    end_body,
-    reset_connection,
-    write_chunk,
-)
+from chainfill.api.responses import begin_body, end_body, reset_connection, send_chunk
 from chainfill.metastore.manifest import DerivedPage
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.model.config.model import ChainDefinition
@@ -85,9 +77,7 @@ async def get_call_rows(request: web.Request) -> web.StreamResponse:
         if not response.prepared:
             await begin_body(request, response)
             data = bytes(COPY_SCHEMA.serialize()) + data
-        write_chunk(request, data)
-        async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
-            await drain_connection(request)
+        await send_chunk(request, data)
 
     table = selection.get_filter(pinned.snapshot.definition)
     expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2

@@ -1,0 +1,145 @@
+"""Expected failures of docs/known-issues.md in the API server."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from chainfill.api.auth import keys
+from chainfill.api.auth.access import AccessControl, Client
+from chainfill.metastore.backup import create_backup, restore_backup
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.manifest import DerivedPage, ObjectBlob, RecordKind, SetAssurance
+from chainfill.model.assurance import AssuranceLevel
+from chainfill.model.config import parse_config
+from chainfill.query.derived_tables import call_table
+from chainfill.query.errors import UnavailableError
+from chainfill.query.sql.sandbox.connection import SandboxConnection
+from chainfill.runtime.fairness import cpu_scheduler
+from chainfill.runtime.fairness.accounts import get_ticket
+from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.settings import SqliteLocation
+from tests.api import deployment as deployment_module
+from tests.api.log_clients import CallError, FilterClient
+from tests.api.scripted_leader import CONFIG_TEXT, build_config
+from tests.api.test_access import build_headers
+from tests.api.test_log_filters import SWAPS, list_logs, repair_blocks
+from tests.harness.known_issues import KnownIssueError, check_expected, mark_known_issue
+
+MAX_PROCESS_BYTES = 512 << 20
+
+
+@mark_known_issue("Unread responses are limited for each client, and not for the process")
+async def test_unread_pages_of_many_clients_stay_within_the_memory_of_a_process(tmp_path):
+    settings = SimpleNamespace(bind_host="127.0.0.1", local_api_key=None)
+    access, page_bytes, held_bytes = (
+        AccessControl(settings, build_config().api, tmp_path / "quotas"),
+        6 << 20,
+        0,
+    )
+    async with contextlib.AsyncExitStack() as requests:
+        for index in range(600):
+            with contextlib.suppress(UnavailableError, OverloadedError):
+                request = await requests.enter_async_context(access.open_request(Client(str(index)), False))
+                request.hold_response(page_bytes)
+                held_bytes += page_bytes
+
+    check_expected(0 < held_bytes <= MAX_PROCESS_BYTES, f"{held_bytes >> 20} MiB of pages were admitted")
+
+
+@mark_known_issue("A partition has 65,536 rows, whatever their size")
+def test_partition_of_a_calls_table_stays_within_the_memory_of_a_process():
+    pages = [DerivedPage(index, index, ObjectBlob(str(index), 30 << 20, 0), 1_000) for index in range(100)]
+
+    partitions = list(call_table._group_pages(pages))
+
+    assert [page for partition in partitions for page in partition] == pages
+    byte_count = max(sum(page.blob.size for page in partition) for partition in partitions)
+    check_expected(byte_count <= MAX_PROCESS_BYTES // 4, f"a partition has {byte_count >> 20} MiB")
+
+
+@pytest.mark.slow
+@mark_known_issue("A stream needs a time slice for its rollback, behind the lookups of lighter clients")
+async def test_stream_learns_of_a_reorg_while_other_clients_get_all_time_slices(server, leader, monkeypatch):
+    subscriber = await server.subscribe(from_block=100)
+    await subscriber.read_until("heartbeat", to_block=110)
+    # As after the broadcast has charged the stream for a few milliseconds.
+    for name in "TIME_SLICE_SECONDS", "SHORT_REQUEST_SECONDS":
+        monkeypatch.setattr(cpu_scheduler, name, 0)
+    monkeypatch.setattr(cpu_scheduler.CpuScheduler, "_request_slice", lambda *_, **__: asyncio.Future())
+
+    await leader.reorganize(107, length=3)
+
+    try:
+        await asyncio.wait_for(subscriber.read_until("rollback", ancestor_block=107), 5)
+    except TimeoutError:
+        raise KnownIssueError("the stream has no rollback 5 s after the reorg") from None
+
+
+@mark_known_issue("A filter without fromBlock keeps no finalized logs from before its start")
+async def test_filter_without_from_block_continues_after_a_repair_of_older_logs(server, leader):
+    client = await FilterClient.create([server], SWAPS)
+    await client.read_history(server, SWAPS | {"fromBlock": hex(90)})
+
+    await repair_blocks(leader, 95)
+    await leader.mine_blocks(1)
+
+    try:
+        await client.wait_for_logs(list_logs(leader, 90))
+    except CallError as error:
+        assert error.message == "filter not found"
+        raise KnownIssueError(error.data) from None
+
+
+@mark_known_issue("A watermark inside a segment is counted from its rows")
+async def test_status_has_the_event_count_while_a_segment_is_missing(tmp_path, monkeypatch):
+    config = parse_config(CONFIG_TEXT.replace('"fetched"', '"rechecked"'), tmp_path)
+    monkeypatch.setattr(deployment_module, "build_config", lambda: config)
+    async with deployment_module.Deployment(tmp_path) as deployment:
+        leader = deployment.leader
+        await leader.save_blocks(0, 100)
+        fingerprints = tuple(source.fingerprint for source in leader.definition.sources)
+        await leader.commit(SetAssurance(fingerprints, 0, 50, AssuranceLevel.RECHECKED))
+        [record] = leader.state.get_records(RecordKind.EVENTS)
+        (deployment.objects.path / record.logs.key).unlink()
+
+        status = await (await deployment.start_server()).wait_for_status(watermark=50)
+
+        check_expected(status["event_count"] is not None, "event_count is null")
+        assert status["event_count"] == len(leader.list_events(0, 50))
+
+
+@mark_known_issue("A restore activates every key that was active in the backup")
+async def test_key_that_was_revoked_after_a_backup_is_not_active_after_its_restore(tmp_path):
+    async with create_metadata_store(SqliteLocation(tmp_path / "original.sqlite")) as store:
+        await keys.create_key(store, "leaked", 100, 100)
+        backup = await create_backup(store)
+        await keys.revoke_key(store, "leaked")
+
+    async with create_metadata_store(SqliteLocation(tmp_path / "restored.sqlite")) as store:
+        await restore_backup(store, backup)
+        [key] = await keys.list_keys(store)
+
+    check_expected(key.revoked, "the revoked key is active again")
+
+
+@pytest.mark.slow
+@mark_known_issue("A confined process serves one key after another")
+async def test_sql_process_serves_only_one_key(deployment, server, monkeypatch):
+    clients_by_pid, initialize = {}, SandboxConnection.__init__
+
+    def record_client(connection, reader, writer, pid):
+        clients_by_pid.setdefault(pid, set()).add(get_ticket().client)
+        initialize(connection, reader, writer, pid)
+
+    tokens = [await keys.create_key(deployment.store, f"key{index}", 100, 100) for index in range(16)]
+    server = await deployment.start_server()
+    monkeypatch.setattr(SandboxConnection, "__init__", record_client)
+    for token in tokens:
+        body = {"query": "SELECT 1", "timeout": 120}
+        await server.get("/v1/sql", method="POST", body=body, headers=build_headers(token))
+
+    clients = [names - {""} for names in clients_by_pid.values()]
+    assert len(set().union(*clients)) == len(tokens)
+    check_expected(max(map(len, clients)) == 1, f"{len(clients)} processes served {len(tokens)} keys")
