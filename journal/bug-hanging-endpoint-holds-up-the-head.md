@@ -15,6 +15,6 @@ on an abandoned tip. That tip was served for up to 18 s on 4 of 6 chains. Until 
 **Open.** The follower moves on after 5 s. Blocks that it then hands to the workers can take another 20 s, during which calls still go to the hanging endpoint. Which of them they wait for was not traced.
 
 **Tests.** `test_endpoint_that_hangs_during_a_catch_up_leaves_it_to_the_other`, `test_new_leader_confirms_no_stopped_endpoint_before_a_slow_one_has_answered`.
-`test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint` is an expected failure.
+`test_hanging_endpoint_delays_a_new_term_by_at_most_a_block[False]` is an expected failure.
 
 **Later.** [The new fork choice](fork-choice.md) has replaced these rules, and a new leader waits only until the chain grows.

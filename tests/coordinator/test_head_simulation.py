@@ -238,7 +238,9 @@ def test_simulation_detects_a_head_that_is_dropped_without_samples(monkeypatch):
         pytest.param(
             False,
             marks=pytest.mark.xfail(
-                reason="journal/undecidable-branches.md#a-first-poll-that-hangs", strict=False
+                strict=True,
+                raises=AssertionError,
+                reason="journal/undecidable-branches.md#a-first-poll-that-hangs",
             ),
         ),
         True,

@@ -167,7 +167,7 @@ class RepeatedEventsError(AssertionError):
         pytest.param(
             1,
             marks=pytest.mark.xfail(
-                strict=False, raises=RepeatedEventsError, reason="A scan replaces over 16 filters"
+                strict=True, raises=RepeatedEventsError, reason="A scan replaces over 16 filters"
             ),
         ),
     ],

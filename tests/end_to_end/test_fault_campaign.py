@@ -68,7 +68,6 @@ def test_catch_up_without_blooms_waits_for_trailing_receipts(monkeypatch):
     assert campaign.run_scenario(seed, campaign.draw_head_scenario(seed), options).outcome != "wrong_digest"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-cap-shifts-shard-boundary.md")
 def test_shard_boundary_is_exact_under_a_cap_that_drops_inner_logs(monkeypatch):
     campaign, scenarios = import_campaign(monkeypatch)
     seed, options = 440192181, Namespace(runs=1, timeout=20, executable=None, output_directory=None)

@@ -1,10 +1,7 @@
 """A step of the head follower that cannot succeed does not hold up the next polls."""
 
-import contextlib
 import threading
 import time
-
-import pytest
 
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.rpc.client import ANCHOR_ATTEMPTS
@@ -48,28 +45,6 @@ def test_endpoint_that_hangs_during_a_catch_up_leaves_it_to_the_other(testbed):
     healthy.mine_through(800)
 
     indexer.wait_for_watermark(800, timeout=MAX_TAKEOVER_SECONDS)
-    assert_follows_chain(indexer, "main", healthy)
-
-
-@pytest.mark.xfail(reason="journal/undecidable-branches.md#a-first-poll-that-hangs", strict=False)
-def test_new_leader_does_not_wait_for_the_timeouts_of_a_hanging_endpoint(testbed):
-    hanging, healthy = chains = [IrregularChain(head_block=100) for _ in range(2)]
-    indexer = start_irregular_indexer(testbed, {"main": chains})
-    assert_follows_chain(indexer, "main", healthy)
-    indexer.stop()
-    has_call = block_calls(testbed, hanging, lambda _: True)
-    healthy.mine_through(105)
-
-    indexer.start(wait=False)
-
-    assert has_call.wait(40)
-
-    def is_confirmed():
-        healthy.mine_through(healthy.head_block + 1)
-        with contextlib.suppress(OSError):
-            return indexer.api.get_if_available("events", to_block=105, timeout=1)
-
-    wait_until(is_confirmed, "a confirmation", MAX_TAKEOVER_SECONDS)
     assert_follows_chain(indexer, "main", healthy)
 
 

@@ -1,12 +1,11 @@
 """The README's known issues about a backend that has stopped on an abandoned branch."""
 
 import itertools
-import random
 import time
 
 import pytest
 
-from chainfill.testbed.waiting import WaitTimeoutError, wait_until
+from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_chain_assumptions import WrongAnswerError, check_answer
 from tests.harness.balanced_chain import LoadBalancer, build_forked_history, copy_chain
 from tests.harness.irregular_chain import (
@@ -93,22 +92,7 @@ def test_latest_is_served_beside_a_stopped_backend_before_the_next_block(testbed
         raise RefusalError
 
 
-@pytest.mark.xfail(strict=False, raises=WaitTimeoutError, reason="A step needs each block's logs at once")
-def test_reorg_of_12_blocks_is_indexed_although_70_percent_of_requests_reach_a_stopped_backend(testbed):
-    chain, indexer = start_live_chain(testbed)
-    rng = random.Random(1)
-    LoadBalancer(chain, copy_chain(chain), lambda _: rng.random() < 0.7, splits_batches=True)
-    chain.replace_branch(88, 101)
-    start_time = time.monotonic()
-
-    def has_passed_fork():
-        chain.mine_through(101 + int(time.monotonic() - start_time) // 6)
-        return (indexer.api.get_status()["watermark"] or 0) > 100
-
-    wait_until(has_passed_fork, "block 101", 30)
-
-
-@pytest.mark.xfail(strict=False, raises=RefusalError, reason="The idle endpoint looks like a stopped one")
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="The idle endpoint looks like a stopped one")
 def test_idle_chain_stays_readable_beside_an_endpoint_with_another_history(testbed):
     chain, other = (IrregularChain(finalized_answer="invalid block tag") for _ in range(2))
     indexer = start_irregular_indexer(testbed, {"main": [chain, other]})
