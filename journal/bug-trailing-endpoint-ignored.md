@@ -28,7 +28,8 @@ The second read starts when the block is committed, instead of 1 to 1.5 s later.
 The third reads run in a task of their own and share their queries, so they delay no new block. A failed round is repeated after 0.25 to 2 s instead of 5 s.
 A block that has waited for 5 s has a `stall_reason` that names the endpoint.
 
-**Cost.** Without roots, the watermark follows the slowest endpoint that is within 30 s. `latest` is refused while that one trails by more than about 4 s. An endpoint that stops, or whose queries fail, holds the watermark once for 30 s.
+**Cost.** Without roots, the watermark follows the slowest endpoint that is within 30 s. `latest` is refused while that one trails by more than about 4 s. An endpoint whose queries fail holds the watermark once for 30 s.
+One that stops does so for 10 s and three blocks: with 30 s, an earlier tester's case of a stopped endpoint failed again.
 A marked block whose witness stays down is refused until it returns or is removed.
 
 **Tests.** The rows `late_evidence/new_log_is_omitted_beside_an_honest_endpoint_that_*` and `late_evidence/second_read_goes_on_beside_an_endpoint_that_*`.

@@ -93,7 +93,7 @@ ROWS = [
         for name, fault, max_lag_blocks in (
             ("fails", Reply(INTERNAL_ERROR, Route.BLOCKS), 3),
             ("hangs", Delay(1_000, Route.BLOCKS), 6),
-            ("has_stopped", Lag(305), 18),
+            ("has_stopped", Lag(305), 8),
             ("fails_all_queries", Reply(INTERNAL_ERROR, Route.LOGS), 18),
             ("hangs_in_all_queries", Delay(1_000, Route.LOGS), 24),
         )

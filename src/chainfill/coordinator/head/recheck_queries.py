@@ -5,8 +5,8 @@ endpoint is awaited unless
 
 - its polls fail or hang,
 - it shows another branch, on which it may have stopped, or
-- it is *overdue*: it has left a block unanswered for `MAX_WAIT_SECONDS`, or is that far behind the blocks
-  that have passed. That ends when it answers the delayed query of a block.
+- it is *overdue*: its head has stopped, it has left a block unanswered for `MAX_WAIT_SECONDS`, or it is that
+  far behind the blocks that have passed. That ends when it answers the delayed query of a block.
 """
 
 import asyncio
@@ -32,6 +32,9 @@ from chainfill.runtime.tasks import discard_task
 
 CHECK_SECONDS = 0.25
 """Between two checks of whether an endpoint with a running call is still awaited."""
+STOP_SECONDS = 10.0
+STOP_BLOCK_COUNT = 3
+"""A head has stopped if it stays for that time and that many new blocks. One that trails keeps moving."""
 MIN_CALL_SECONDS = 10.0
 """A call gets this long even after the deadline of its blocks."""
 BACKGROUND_CALL_SECONDS = 5.0
@@ -63,6 +66,8 @@ class RecheckQueries:
     def __init__(self, state: ChainState, client: ChainClient, sources: Sequence[HeadSource]) -> None:
         self.overdue_indexes: set[int] = set()
         self._state, self._client, self._sources = state, client, sources
+        self._waits: dict[int, tuple[int, float, int]] = {}
+        """By endpoint that lacks a block: its last block, since when, and the stored tip at that time."""
         self._indexes = range(len(client.chain.endpoints))
 
     async def query_due_blocks(
@@ -75,7 +80,7 @@ class RecheckQueries:
         newest_timestamp = max((reach.head_timestamp for reach in reaches.values()), default=0)
         for index, reach in reaches.items():
             is_old = newest_timestamp - reach.head_timestamp > MAX_WAIT_SECONDS
-            if is_old and reach.last_block < blocks.start - 1:
+            if (is_old and reach.last_block < blocks.start - 1) or self._has_stopped(index, reach, blocks):
                 self.overdue_indexes.add(index)
         forked = [index for index, reach in reaches.items() if reach.is_forked]
         ends = {index: reach.last_block for index, reach in reaches.items() if reach.last_block in blocks}
@@ -106,6 +111,15 @@ class RecheckQueries:
 
         logs = await self._call_endpoints(self._indexes, query_endpoint, -math.inf, is_urgent=False)
         return RecheckResponses(blocks, logs, set())
+
+    def _has_stopped(self, index: int, reach: _Reach, blocks: range) -> bool:
+        if reach.last_block in blocks or reach.is_forked:
+            return False
+        now, tip_block = time.monotonic(), self._state.blocks[-1].number
+        if index not in self._waits or self._waits[index][0] != reach.last_block:
+            self._waits[index] = reach.last_block, now, tip_block
+        _, start_time, start_block = self._waits[index]
+        return now - start_time >= STOP_SECONDS and tip_block - start_block >= STOP_BLOCK_COUNT
 
     def _is_awaited(self, index: int) -> bool:
         return not self._sources[index].is_silent and index not in self.overdue_indexes
