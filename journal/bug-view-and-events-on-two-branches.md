@@ -29,3 +29,4 @@ With that trigger, one run of 75 s with two sinks that were paused at random had
 
 **What a later tester (a model) found in this fix.** A view that could not be read after a repair kept its old rows at the head's watermark. It is now emptied. After a config change its rows still stay until the reload
 commits, since they are right under the previous config and a large view may take hours. And a table that the server refused for good stopped every view, because views were told of an update only after its loads had succeeded.
+It also stopped the event tables that shared its request. After two such failures in a row, the tables of a request are now retried one by one, like blocked ones.

@@ -17,7 +17,7 @@ from tests.query.views.local_views import format_views
 CONTRACT = build_address(0)
 VIEW_NAMES = "first_view", "second_view"
 VIEW_SQL = "SELECT block_number, block_hash, count(*) AS event_count FROM Token_Ping GROUP BY ALL"
-REFUSAL = b'{"error": {"code": "other", "message": "No."}}'
+REFUSAL = b'{"error": {"code": "unavailable", "message": "No."}}'
 MONITOR_STATEMENTS = """
 CREATE TABLE mixed_blocks (block_number bigint);
 CREATE FUNCTION record_mixed_blocks() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -40,7 +40,7 @@ class ApiProxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.target_url, self.url = target_url, f"http://127.0.0.1:{self.server_port}"
         self.alter_view_response = lambda *response: response
-        self.refuses_events = False
+        self.is_refused = lambda _: False
         self.is_released = threading.Event()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -62,7 +62,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
             response = error
         with response:
             status, body = response.status, response.read()
-        if self.server.refuses_events and "/events?" in self.path:
+        if "/events?" in self.path and self.server.is_refused(self.path):
             status, body = 503, REFUSAL
         if "/first_view/" in self.path:
             status, body = self.server.alter_view_response(status, body)
@@ -82,7 +82,7 @@ class MonitoredCopy:
     def __init__(self, testbed, copy):
         self.copy, self.chain = copy, testbed.start_scripted_chain(head_block=100, finality_depth=50)
         self.mine_blocks(5)
-        source = f'[sources.Token]\nevents = ["Ping()"]\nchains.main.addresses = ["{CONTRACT}"]\n'
+        source = f'[sources.Token]\nevents = ["Ping()", "Pong()"]\nchains.main.addresses = ["{CONTRACT}"]\n'
         views = format_views(**dict.fromkeys(VIEW_NAMES, VIEW_SQL))
         self.config_path = testbed.write_config(self.chain.format_config("main") + source + views)
         self.indexer = testbed.start_indexer(self.config_path)
@@ -170,12 +170,14 @@ def test_failing_view_holds_back_no_other_table_in_a_reorg(monitored, failure):
     monitored.check_commits()
 
 
-def test_views_go_on_beside_an_unreadable_table(monitored):
-    monitored.proxy.refuses_events = True
+def test_other_tables_go_on_beside_an_unreadable_table(monitored):
+    monitored.proxy.is_refused = lambda _: True
     monitored.mine_blocks(1)
     monitored.wait_for_head(VIEW_NAMES)
-    monitored.proxy.refuses_events = False
-    monitored.check_commits()
+    monitored.proxy.is_refused = lambda path: "event=Ping" not in path or "event=Pong" in path
+    for abandoned_count in 0, 2:
+        monitored.mine_blocks(3, abandoned_count)
+        monitored.check_commits()
 
 
 def test_view_that_fails_after_a_repair_does_not_keep_its_rows(monitored):

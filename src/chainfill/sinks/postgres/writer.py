@@ -19,6 +19,7 @@ from operator import attrgetter
 import psycopg
 from msgspec.structs import replace
 
+from chainfill.api_requests import ApiRequestError
 from chainfill.sinks.backoff import TableBackoff
 from chainfill.sinks.feed_client import FeedClient
 from chainfill.sinks.planner import (
@@ -35,6 +36,8 @@ from chainfill.sinks.postgres.schema import ChainSchema, convert_name
 from chainfill.table_feed import ChainUpdate, TableUpdate
 
 MAX_COPY_TIMEOUT_SECONDS = 3600.0
+_TABLE_ERROR_CODES = ("unavailable", None)
+"""A lost object of one table gives these, before and within a response. If they recur, it is isolated."""
 
 
 @dataclass(slots=True)
@@ -214,5 +217,9 @@ class TableWriter:
             yield
         except (psycopg.Error, ValueError):  # See `detect_lost_connection` for the second.
             backoff.record_interruption(names, time.monotonic() - start_time, block_count, time.monotonic())
+            raise
+        except ApiRequestError as error:
+            if error.code in _TABLE_ERROR_CODES:
+                backoff.record_interruption(names, 0, None, time.monotonic())
             raise
         backoff.record_commit(names, time.monotonic() - start_time)
