@@ -293,6 +293,17 @@ def test_config_that_requires_the_recheck_waits_for_an_endpoint_that_it_adds():
     assert build_warning(world.state, world.planner, world.chain.endpoints) is None
 
 
+@pytest.mark.xfail(strict=True, reason="The history stays readable, see journal/recheck-evidence.md")
+def test_level_of_saved_blocks_waits_for_an_added_endpoint():
+    world = World([FAST], 'required_assurance = "rechecked"')
+    world.run_for(15)
+    world.chain, world.speeds = World([FAST, FAST], 'required_assurance = "rechecked"').chain, [FAST, SLOW]
+    world.history_starts, world.compared_counts = [0, 0], [0, 0]
+    world.fail_over()
+    world.run_for(10)
+    assert (world.rechecked_block or 0) <= world.compared_counts[1]
+
+
 @pytest.mark.slow
 def test_dead_endpoint_costs_ever_fewer_tasks():
     world = World([FAST, DEAD])

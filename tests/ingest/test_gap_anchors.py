@@ -127,3 +127,8 @@ def test_sparse_filter_loses_no_log_that_a_query_can_hold_together_with_the_next
         if run.lost_blocks:
             next_block = min(number for number in (*run.blocks, HEAD_BLOCK) if number > run.lost_blocks[-1])
             assert next_block - run.lost_blocks[-1] >= MAX_RANGE - 1, seed
+
+
+@pytest.mark.xfail(strict=True, reason="Only a query that starts between the boundary and the log returns it")
+def test_isolated_log_behind_a_shard_boundary_is_found():
+    assert not any(run_cursor(seed, 600, 0, INNER_BOUNDARIES).lost_blocks for seed in range(100))
