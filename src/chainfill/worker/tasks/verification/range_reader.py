@@ -19,7 +19,7 @@ from chainfill.ingest.sources.get_logs.gap_checks import CLEAN_RISK, Check
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.anchored_calls import read_header
 from chainfill.rpc.calls import CallResult
-from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.headers import build_header_call
@@ -174,6 +174,12 @@ class RangeReader:
             report.outcome = Outcome.CANCELLED
         return _Exchange(results, has_passed)
 
+    async def _has_header(self, log: ReferenceLog) -> bool:
+        [result] = await self._client.call([build_header_call(log.block_number)], is_conclusive)
+        return (
+            header := read_header(result, log.block_number)
+        ) is not None and header.number == log.block_number
+
     async def _evaluate_check(
         self, context: RequestContext, check: Batch, target: ReferenceLog, result: CallResult
     ) -> bool | None:
@@ -182,6 +188,10 @@ class RangeReader:
             check, outcomes = await CheckTargets(self._client, context, set()).drop_void_checks(
                 check, outcomes
             )
+        # Unlike a stored log, this one may be from another network, or above a head that has fallen.
+        is_hint = target == context.limits.highest_reference_log
+        if is_hint and outcomes and not outcomes[0].has_passed and not await self._has_header(target):
+            check, outcomes = check._replace(checks=[]), []
         if outcomes:
             self._error_counts.pop(target, None)
         elif not check.checks:
