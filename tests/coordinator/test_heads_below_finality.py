@@ -66,7 +66,9 @@ def test_block_of_a_late_endpoint_right_after_the_reorg_prevents_no_dispute(poll
 
 @pytest.mark.parametrize("late_index", [0, 1], ids=["backend", "new_leader"])
 @pytest.mark.parametrize("is_newer", [False, True], ids=["stopped_node", "reorg"])
-def test_unwitnessed_fork_disputes_blocks_once(poller, late_index, is_newer):
+def test_unwitnessed_fork_disputes_blocks_once_unless_it_is_an_old_one_of_a_backend(
+    poller, late_index, is_newer
+):
     old = poller.world.chain.blocks
     for _ in range(30):
         poller.poll(0, old := poller.fork(old, 0, 1))
@@ -75,7 +77,7 @@ def test_unwitnessed_fork_disputes_blocks_once(poller, late_index, is_newer):
         poller.fail_over()
         poller.poll(1, old)
     new, first_block = poller.fork(old, 20, 4), len(old) - 20
-    for is_disputed in (True, False):
+    for is_disputed in (is_newer or bool(late_index), False):
         new = poller.fork(new, 0, 1)
         if is_newer:
             new = set_head_timestamp(new, old[-1].header.timestamp + 1)

@@ -456,8 +456,17 @@ class _Chooser:
             return False
         if head.header.hash in state.header_chain.abandoned_hashes or not _is_identified(fork):
             return False
-        return not (
-            sides and (source.has_other_genesis or self._now - source.other_id_time < EVIDENCE_SECONDS)
+        if sides and (source.has_other_genesis or self._now - source.other_id_time < EVIDENCE_SECONDS):
+            return False
+        if (
+            fork.number > (state.finalized_block or 0)
+            or state.first_disputed_block <= fork.leaf.branch.ancestor_block + 1
+        ):
+            return True
+        # A URL that also shows the stored branch may have a backend that has stopped on a fork long ago.
+        stored = (item for side in sides for item in side.heads if item.source is source)
+        return not any(map(self._is_live, stored)) or is_newer_than_higher_block(
+            state, self._heads, head.header
         )
 
     def _has_slow_source(self) -> bool:
