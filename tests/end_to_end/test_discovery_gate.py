@@ -24,7 +24,7 @@ def wait_for_idle_workers(chain):
     wait_until(is_idle, "the workers to finish all other ranges", timeout=180, interval=QUIET_SECONDS)
 
 
-def run_scenario(testbed, stall_target, provider_settings, planted_bug=None):
+def run_scenario(testbed, stall_target, provider_settings, planted_bug=None, is_rechecked=False):
     stall = {
         "first_block": CREATION_BLOCK,
         "last_block": CREATION_BLOCK,
@@ -43,7 +43,7 @@ def run_scenario(testbed, stall_target, provider_settings, planted_bug=None):
     ]
     assert expected_events[-1]["block_number"] > CREATION_BLOCK + 1_000_000
 
-    if planted_bug:  # The recheck would find the missed events.
+    if not is_rechecked:  # The recheck would find the events that a faulty gate misses.
         edit_config(simulator.config_path, set_fetched_level)
     indexer = testbed.start_cluster(simulator.config_path, planted_bug)
     wait_for_idle_workers(chain)
@@ -59,8 +59,9 @@ def run_scenario(testbed, stall_target, provider_settings, planted_bug=None):
     assert_matches_ground_truth(indexer, chain)
 
 
-def test_pool_is_complete_when_the_discovery_pass_is_late(testbed):
-    run_scenario(testbed, "discovery", {})
+@pytest.mark.parametrize("is_rechecked", [False, True])
+def test_pool_is_complete_when_the_discovery_pass_is_late(testbed, is_rechecked):
+    run_scenario(testbed, "discovery", {}, is_rechecked=is_rechecked)
 
 
 def test_pool_is_complete_when_later_ranges_of_a_combined_scan_finish_first(testbed):

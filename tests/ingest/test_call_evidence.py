@@ -96,7 +96,7 @@ async def test_one_backend_with_only_the_latest_state_gives_no_output(monkeypatc
 
 
 @pytest.mark.parametrize("hash_support", ["supported", "ignored"])
-@pytest.mark.parametrize("options", [{}, {"shift": 1}, {"is_arbitrum": True}])
+@pytest.mark.parametrize("options", [{}, {"shift": 1}, {"is_arbitrum": True}, {"shift": 6_000_000}])
 async def test_endpoint_that_shows_the_requested_block_is_used(options, hash_support):
     assert await execute_calls([ExecutingNode(hash_support=hash_support, **options)], NUMBERS) == VALUES
 

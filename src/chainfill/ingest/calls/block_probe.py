@@ -27,8 +27,8 @@ def build_probe_call(block: BlockParameter) -> Call:
 
 
 def read_probed_block(value: Any) -> int | None:
-    """Return a lower bound of the block's number, or None unless `value` is an output of the probe."""
+    """Return the block's number, or None unless `value` is an output of the probe."""
     if not isinstance(value, str) or (match := _OUTPUT.fullmatch(value.lower())) is None:
         return None
     arbitrum_number, number = (int(word, 16) for word in match.groups())
-    return min(arbitrum_number or number, number)
+    return arbitrum_number or number

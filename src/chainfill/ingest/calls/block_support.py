@@ -107,7 +107,9 @@ class BlockSupport:
         if (head := read_probed_block(result.value)) is not None:
             number = max(0, head - _CALIBRATION_DEPTH)
             result = await self._send_probe(client, build_probe_call(hex(number)))
-            self.probe_offset = int(read_probed_block(result.value) == number + 1 < head)
+            # Otherwise the number is that of a parent chain, and says nothing about this one's blocks.
+            is_own_number = (shown := read_probed_block(result.value)) is not None and shown >= number
+            self.probe_offset = int(shown == number + 1 < head) if is_own_number else None
         elif is_final(result):
             self.probe_offset = None
         return result
