@@ -9,4 +9,4 @@ The leader saves what it has kept, and the command prints those blocks and exits
 
 **What failed.** My first bisection tried each block twice, after six attempts of the first. A failing call has retries of its own, so a tester's script with 100 pruned blocks took 109 s. With one attempt it takes 61 s.
 
-**Tests.** `test_repair_replaces_all_rows_that_the_provider_serves_and_names_the_others` and `test_repair_replaces_the_rows_above_a_fallen_watermark_once_it_has_risen` in `tests/coordinator/test_derived_retention.py`.
+**Tests.** `test_repair_replaces_all_rows_that_the_provider_serves_and_names_the_others` and `test_repair_replaces_the_rows_above_a_fallen_watermark_once_it_has_risen` in `tests/coordinator/test_derived_retention.py`, and `tests/end_to_end/test_derived_repair.py`.

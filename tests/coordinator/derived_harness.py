@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock
 
 import msgspec
 
+from chainfill.cli.prune import _report_derived_rows
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.derived.driver import DerivedDriver
 from chainfill.coordinator.derived.fetchers import create_fetcher
@@ -235,11 +236,15 @@ class Leader:
             await self.wait_until(self.driver.allows_activation)
             await self.commit(ActivateConfig(0.0))
 
-    async def prune(self):
+    def build_prune_request(self):
+        """Return what `chainfill prune` would list now."""
+        fingerprints = frozenset(find_unused_fingerprints(self.state))
+        derived_ranges = _report_derived_rows(self.state, "test", is_removed=False)
+        return PruneRequest("test-1", "", fingerprints, derived_ranges=derived_ranges)
+
+    async def prune(self, request=None):
         pruner = Pruner("test-1", self.state, self.committer, self.collector, AsyncMock(), 0)
-        await pruner._drop_sources(
-            PruneRequest("test-1", "", frozenset(find_unused_fingerprints(self.state)))
-        )
+        await pruner._drop_sources(request or self.build_prune_request())
 
     async def collect_garbage(self):
         for _ in range(3):

@@ -53,8 +53,8 @@ async def test_readers_of_discarded_fields_get_a_rollback_when_those_are_added_a
     original = chain.state.query_definition
     apply_definition(chain, parse_definition(fields=()))
     await repair_blocks(chain, 20, 30)
-    [change] = find_proposal_changes(chain.state, original)
-    assert (change.ancestor_block, change.versions) == (19, {original.version})
+    changes = find_proposal_changes(chain.state, original)
+    assert [(change.ancestor_block, change.versions) for change in changes] == [(19, {original.version})] * 2
 
 
 def test_calls_of_a_chain_with_only_block_0_are_fetched():

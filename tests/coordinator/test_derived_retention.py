@@ -9,17 +9,20 @@ import pytest
 
 from chainfill.coordinator.derived import driver, refetching, runner
 from chainfill.metastore.derived import get_frontier, get_timeline, list_timeline_specs
-from chainfill.metastore.manifest import RecordKind, RemoveRecords
+from chainfill.metastore.manifest import BlockId, RecordKind, RemoveRecords, Rollback
 from chainfill.metastore.operations import (
     ChildSetChange,
     DiscardDerivedRows,
     InvalidateSources,
     InvalidateTimestamps,
     Prune,
+    Reorg,
+    build_mutations,
     find_straddling_records,
 )
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import find_unused_fingerprints
+from chainfill.model.abi import parse_signature
 from chainfill.storage import derived_pages
 from tests.coordinator.derived_harness import CONTRACTS, PAID, PINGED, Leader, build_definition
 
@@ -164,6 +167,29 @@ async def test_renumbered_transactions_keep_their_fields(leader, is_lost):
     await leader.check_rows()
 
 
+async def test_reorg_to_a_block_below_the_fork_keeps_the_rows_of_the_shared_blocks(leader):
+    await leader.index_history(build_definition(), BLOCK_COUNT)
+    state, provider = leader.state, leader.provider
+    provider.blocks[200:] = map(provider.build_logs, range(200, BLOCK_COUNT + 1))
+    state.apply(state.sequence + 1, build_mutations(state, Reorg(BlockId(50, bytes(32)), "deep", 0.0)))
+    await leader.prune()
+    await leader.collect_garbage()
+    await leader.mine_blocks(0)
+    await leader.check_rows()
+    assert len(state.derived) == len(list_timeline_specs(state.query_definition))
+
+
+async def test_reorg_leaves_no_row_of_the_abandoned_branch(filled_leader):
+    state, provider = filled_leader.state, filled_leader.provider
+    await invalidate_sources(filled_leader, 200)
+    for logs in provider.blocks[201:]:
+        logs[:] = [replace(log, block_hash=b"\1" * 32) for log in logs]
+    state.apply(state.sequence + 1, [Rollback(200, bytes(32), "reorg", 0.0)])
+    provider.refuses_old_blocks = False
+    await filled_leader.mine_blocks(0)
+    await filled_leader.check_rows()
+
+
 async def test_discarded_sources_get_their_rows_back(filled_leader):
     await invalidate_sources(filled_leader, 0)
     await filled_leader.prune()
@@ -251,23 +277,60 @@ async def test_repair_replaces_the_rows_above_a_fallen_watermark_once_it_has_ris
     assert min(change.ancestor_block for change in state.feed.list_changes(position)) == -1
 
 
-async def test_lost_page_stays_until_its_file_returns(filled_leader):
+@pytest.mark.parametrize("timeline_index", range(3))
+async def test_lost_page_lowers_the_frontier_and_stays_until_its_file_returns(filled_leader, timeline_index):
     leader = filled_leader
-    spec = list_timeline_specs(leader.state.query_definition)[2]
-    [page] = get_timeline(leader.state.derived, spec).get_pages(*[find_block(leader)] * 2)
-    data = await leader.objects.get(page.blob.key)
-    await leader.objects.delete([page.blob.key])
+    spec = list_timeline_specs(leader.state.query_definition)[timeline_index]
+    page = next(page for page in get_timeline(leader.state.derived, spec).pages if page.row_count)
+    key, data = page.blob.key, await leader.objects.get(page.blob.key)
+    await leader.objects.delete([key])
     await leader.start()
-
+    request = RepairRequest("test-1", key)
     await leader.wait_until(
-        lambda: (
-            leader.driver.update_repair(RepairRequest("test-1", page.blob.key))
-            or leader.driver.get_stall_reason()
-        )
+        lambda: leader.driver.update_repair(request) or key in (leader.driver.get_stall_reason() or "")
     )
-    is_discarded = await leader.driver.discard_lost_pages(page.blob.key)
-    await leader.collect_garbage()
-    await leader.objects.put(page.blob.key, data)
 
+    await leader.driver.retire_lost_pages(key)
+    await leader.start()
+    await leader.wait_until(leader.driver.get_stall_reason)
+    assert (get_frontier(leader.state.derived, [spec], BLOCK_COUNT) or 0) < page.last_block
+    assert key not in leader.state.objects.blobs, "a backup needs each of these"
+
+    await leader.stop()
+    await leader.prune()
+    await leader.objects.put(key, data)
+    await leader.collect_garbage()
+    await leader.start()
     await leader.check_rows()
-    assert not is_discarded and page.blob.key in leader.driver.get_stall_reason()
+    assert not leader.state.objects.history.absent_keys
+
+
+async def test_saved_prune_deletes_only_what_its_command_has_listed(filled_leader):
+    definition, request = build_definition(), filled_leader.build_prune_request()
+    await filled_leader.apply_definition(build_definition(fields=(), has_pool=False))
+    await filled_leader.prune(request)
+    await filled_leader.apply_definition(definition)
+    await filled_leader.check_rows()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_corrected_log_keeps_the_calls_of_its_block(filled_leader, is_lost):
+    logs = filled_leader.provider.blocks[number := find_block(filled_leader)]
+    known = next(
+        log for log in logs if log.address in CONTRACTS[:2] and log.topics[0] == parse_signature(PAID).topic0
+    )
+    logs.append(replace(known, transaction_index=9, log_index=9, transaction_hash=b"\1" * 32))
+    await filled_leader.repair_records(number, is_lost)
+    specs = list_timeline_specs(filled_leader.state.query_definition)[1:]
+    await filled_leader.wait_until(
+        lambda: get_frontier(filled_leader.state.derived, specs, BLOCK_COUNT) == BLOCK_COUNT
+    )
+    for spec in specs:
+        assert await filled_leader.read_rows(spec) == filled_leader.list_expected_rows(spec)
+
+
+async def test_source_that_loses_and_gains_logs_copies_its_calls(filled_leader):
+    await filled_leader.apply_definition(
+        build_definition([CONTRACTS[0], b"\x99" * 20], fields=(), has_pool=False)
+    )
+    await filled_leader.check_rows()

@@ -141,7 +141,7 @@ def test_new_fields_keep_the_logs_and_prune_drops_only_the_copied_blocks():
     assert get_frontier(state.derived, [spec], LAST_BLOCK) is None
     assert not chain.commit(late_append)
     assert not chain.commit(chain.build_append(spec, 50, LAST_BLOCK + 1))
-    prune = Prune(frozenset(), deletes_derived_rows=True)
+    prune = Prune(frozenset(), derived_ranges=dict.fromkeys([earlier.key, spec.key], ((0, LAST_BLOCK),)))
     assert chain.commit(chain.build_append(spec, 0, 20)) and chain.commit(prune)
     assert state.derived[earlier.key].ranges == ((21, 30),)
     assert chain.commit(chain.build_append(spec, 21, 30)) and chain.commit(Prune(frozenset()))

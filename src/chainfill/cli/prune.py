@@ -65,15 +65,23 @@ async def _prune_events(
                 print(
                     "Restored segments are kept for the original deployment. Add --inherited if it is gone."
                 )
-        has_derived_rows = _report_derived_rows(state, names.get(key, key), is_removed=key not in names)
+        derived_ranges = _report_derived_rows(state, names.get(key, key), is_removed=key not in names)
         if deletes_inherited and not are_inherited_owners_known(state):
             print(
                 f"{names.get(key, key)}: --inherited deletes nothing. The chain was restored more than once, "
                 "and has no record of which deployment owns each inherited segment."
             )
-        if unused or has_derived_rows or (deletes_inherited and state.objects.history.is_restored):
+        if unused or derived_ranges or (deletes_inherited and state.objects.history.is_restored):
             requests.append(
-                PruneRequest(key, secrets.token_hex(8), frozenset(unused), None, deletes_inherited)
+                PruneRequest(
+                    key,
+                    secrets.token_hex(8),
+                    frozenset(unused),
+                    None,
+                    deletes_inherited,
+                    None,
+                    derived_ranges,
+                )
             )
     if not is_confirmed:
         print("Add --yes to delete them." if requests else "Nothing to prune.")
@@ -97,28 +105,32 @@ async def _prune_events(
         print("The space is free.")
 
 
-def _report_derived_rows(state: "ChainState", chain_name: str, is_removed: bool) -> bool:
-    """Print what happens to the timelines that no config uses. Return whether any block is deleted."""
+def _report_derived_rows(
+    state: "ChainState", chain_name: str, is_removed: bool
+) -> dict[str, tuple[tuple[int, int], ...]]:
+    """Print what happens to the timelines that no config uses. Return the blocks to delete, by key."""
     from chainfill.metastore.derived import find_unused_timelines
     from chainfill.metastore.derived_retention import find_needed_blocks, list_deletable_ranges
 
-    deleted_count, kept_count, has_deletions = 0, 0, False
+    deleted_count, kept_count, deletions = 0, 0, {}
     for key in state.derived if is_removed else find_unused_timelines(state.derived, state.query_definitions):
         needed = None if is_removed else find_needed_blocks(state, key)
-        has_deletions |= not needed or bool(list_deletable_ranges(state, key))
+        ranges = list_deletable_ranges(state, key) if needed else state.derived[key].ranges
+        if ranges or not needed:
+            deletions[key] = ranges
         for page in state.derived[key].pages:
             if needed and needed.overlaps(page.first_block, page.last_block):
                 kept_count += page.row_count
             else:
                 deleted_count += page.row_count
-    if has_deletions:
+    if deletions:
         print(f"{chain_name}: {deleted_count:,} transactions and call results of an earlier config.")
     if kept_count:
         print(
             f"{chain_name}: up to {kept_count:,} transactions and call results are kept until the config has "
             "copied them. Prune again once transaction_frontier and call_frontier have caught up."
         )
-    return has_deletions
+    return deletions
 
 
 def _describe_rows(state: "ChainState", fingerprints: Set[str]) -> str:

@@ -306,7 +306,8 @@ class ChainLeader:
             self.derived.update_repair(request)
         if condition is ObjectCondition.LOST:
             await self._timestamps.discard_lost_page(key)
-            return await self.derived.discard_lost_pages(key) and await self.repairs.finish_request(request)
+            await self.derived.retire_lost_pages(key)
+            return await self.repairs.finish_request(request)
         return condition is ObjectCondition.INTACT
 
     async def _save_repair_progress(self, request: RepairRequest) -> None:

@@ -69,6 +69,7 @@ from chainfill.metastore.manifest import (
     RequireTimestamps,
     ResetChildren,
     RetireDerivedRows,
+    RetireLostPages,
     Rollback,
     SaveDerivedPages,
     SaveTimestampPage,
@@ -555,7 +556,7 @@ class ChainState:
                 first_block, last_block
             ):
                 self._set_timestamps(self.timestamps.apply_mutation(mutation), first_block, last_block)
-            case SaveDerivedPages() | RetireDerivedRows() | DropTimelines():
+            case SaveDerivedPages() | RetireDerivedRows() | RetireLostPages() | DropTimelines():
                 self.derived = derived.apply_mutation(self.derived, mutation, self.objects)
             case PublishChanges(changes, keeps_derived_rows):
                 self._publish_changes(changes, keeps_derived_rows)

@@ -3,8 +3,8 @@
 No I/O and no clock. Rules:
 
 - A timeline's pages are disjoint, and a page has the rows for all stored logs of its blocks.
-- A reorg deletes the rows of the abandoned blocks. Any other entry that may change logs *retires* their rows:
-  it moves them to a timeline that no query reads, from which the unchanged ones are copied back.
+- A reorg above the base deletes the abandoned rows. Any other entry that may change logs *retires* their
+  rows: it moves them to a timeline that no query reads, from which the unchanged ones are copied back.
 - Retired rows are deleted by the mutation that saves their blocks again.
 - A timeline's key covers the parts of its sources, so rows are never joined to logs of another fetch.
 - No timeline holds the watermark back.
@@ -27,6 +27,7 @@ from chainfill.metastore.manifest import (
     DropTimelines,
     RecordKind,
     RetireDerivedRows,
+    RetireLostPages,
     SaveDerivedPages,
     TimelineIdentity,
 )
@@ -70,7 +71,7 @@ class DerivedTimeline(Struct, frozen=True):
     revision: int = 0
     """Rises whenever blocks are removed."""
     changed_ranges: tuple[tuple[int, int], ...] = ()
-    """Logs of any source have changed in these blocks, so only rows with a checksum can be copied there."""
+    """The hashes on which rows depend may have changed there, so only rows with a checksum can be copied."""
 
     def get_pages(self, first_block: int, last_block: int) -> tuple[DerivedPage, ...]:
         return self.pages[self.find_pages(first_block, last_block)]
@@ -81,6 +82,10 @@ class DerivedTimeline(Struct, frozen=True):
 
     def list_gaps(self, first_block: int, last_block: int) -> list[tuple[int, int]]:
         return BlockSet(self.ranges).list_gaps(first_block, last_block) if first_block <= last_block else []
+
+    def list_object_ranges(self, object_key: str) -> list[tuple[int, int]]:
+        pages = (page for page in self.pages if any(blob.key == object_key for blob in page.object_blobs))
+        return [(page.first_block, page.last_block) for page in pages]
 
     def slice_blocks(self, first_block: int, last_block: int) -> "DerivedTimeline":
         """Keep only the pages that intersect the range."""
@@ -166,9 +171,11 @@ def find_changed_blocks(identity: TimelineIdentity, change: Change) -> tuple[int
 
 
 def apply_change(timelines: Timelines, change: Change, objects: ObjectCatalog) -> Timelines:
-    """Delete the rows that a reorg, or an entry of format 4, makes stale."""
+    """Delete the rows that a reorg, or an entry of format 4, makes stale. Retired ones stay."""
     updated = {
-        key: _remove_blocks(timeline, *blocks, objects)
+        key: _add_changed_ranges(timeline, [blocks])
+        if key.endswith(_RETIRED_SUFFIX)
+        else _remove_blocks(timeline, *blocks, objects)
         for key, timeline in timelines.items()
         if (blocks := find_changed_blocks(timeline.identity, change))
     }
@@ -177,11 +184,18 @@ def apply_change(timelines: Timelines, change: Change, objects: ObjectCatalog) -
 
 def apply_mutation(
     timelines: Timelines,
-    mutation: SaveDerivedPages | RetireDerivedRows | DropTimelines,
+    mutation: SaveDerivedPages | RetireDerivedRows | RetireLostPages | DropTimelines,
     objects: ObjectCatalog,
 ) -> Timelines:
     if isinstance(mutation, RetireDerivedRows):
         return _retire_rows(timelines, mutation, objects)
+    if isinstance(mutation, RetireLostPages):
+        objects.mark_absent(mutation.object_key)
+        for key, timeline in timelines.items():
+            timelines = _retire_blocks(
+                timelines, key, timeline.list_object_ranges(mutation.object_key), objects
+            )
+        return timelines
     if isinstance(mutation, DropTimelines):
         for key in timelines.keys() & mutation.keys:
             _remove_blocks(timelines[key], 0, MAX_BLOCK, objects)
@@ -199,25 +213,36 @@ def apply_mutation(
 
 
 def _retire_rows(timelines: Timelines, mutation: RetireDerivedRows, objects: ObjectCatalog) -> Timelines:
-    updated = dict(timelines)
     for key, timeline in timelines.items():
-        if key.endswith(_RETIRED_SUFFIX) or (
-            mutation.parts is not None and mutation.parts.isdisjoint(timeline.identity.parts)
-        ):
-            continue
-        ranges = [(mutation.ranges[0][0], MAX_BLOCK)] if timeline.identity.is_ordered else mutation.ranges
-        pages = [
-            replace(page, first_block=max(page.first_block, first), last_block=min(page.last_block, last))
-            for first, last in ranges
-            for page in timeline.get_pages(first, last)
-        ]
-        if pages:
-            retired = timelines.get(key + _RETIRED_SUFFIX) or DerivedTimeline(timeline.identity)
-            retired = _add_changed_ranges(_add_pages(retired, pages, objects), timeline.changed_ranges)
-            updated[key + _RETIRED_SUFFIX] = retired
-            for blocks in ranges:
-                updated[key] = _remove_blocks(updated[key], *blocks, objects)
-    return {key: _add_changed_ranges(timeline, mutation.changed_ranges) for key, timeline in updated.items()}
+        if mutation.parts is None or not mutation.parts.isdisjoint(timeline.identity.parts):
+            ranges = [(mutation.ranges[0][0], MAX_BLOCK)] if timeline.identity.is_ordered else mutation.ranges
+            timelines = _retire_blocks(timelines, key, ranges, objects)
+    # A call depends only on its block. The logs of the other sources may be of the same wrong fetch.
+    transaction_ranges = mutation.forked_ranges + mutation.replaced_ranges
+    return {
+        key: _add_changed_ranges(
+            item, mutation.forked_ranges if item.identity.function else transaction_ranges
+        )
+        for key, item in timelines.items()
+    }
+
+
+def _retire_blocks(
+    timelines: Timelines, key: str, ranges: Sequence[tuple[int, int]], objects: ObjectCatalog
+) -> Timelines:
+    timeline = timelines[key]
+    pages = [
+        replace(page, first_block=max(page.first_block, first), last_block=min(page.last_block, last))
+        for first, last in ranges
+        for page in timeline.get_pages(first, last)
+    ]
+    if not pages or key.endswith(_RETIRED_SUFFIX):
+        return timelines
+    retired = timelines.get(key + _RETIRED_SUFFIX) or DerivedTimeline(timeline.identity)
+    retired = _add_changed_ranges(_add_pages(retired, pages, objects), timeline.changed_ranges)
+    for blocks in ranges:
+        timeline = _remove_blocks(timeline, *blocks, objects)
+    return {**timelines, key: timeline, key + _RETIRED_SUFFIX: retired}
 
 
 def _add_changed_ranges(timeline: DerivedTimeline, ranges: Sequence[tuple[int, int]]) -> DerivedTimeline:

@@ -66,7 +66,10 @@ def list_deletable_ranges(
 def compute_shared_source_mask(
     state: ChainState, definition: ChainDefinition, spec: TimelineSpec, origin: DerivedTimeline
 ) -> int:
-    """Return the bits of the sources whose logs are known to be numbered like those of `origin`."""
+    """Return the bits of the sources whose logs are known to be numbered like those of `origin`.
+
+    A call does not depend on the numbering, so its mask has all sources.
+    """
 
     def is_shared(fingerprint: str, visited: frozenset[str] = frozenset()) -> bool:
         if fingerprint in origin.identity.parts:
@@ -78,6 +81,7 @@ def compute_shared_source_mask(
     return sum(
         1 << index
         for index, source in enumerate(definition.sources)
-        if origin.identity.parts <= spec.identity.parts
+        if spec.call is not None
+        or origin.identity.parts <= spec.identity.parts
         or all(is_shared(part.fingerprint) for part in definition.list_parts(source))
     )

@@ -541,8 +541,16 @@ class RetireDerivedRows(Struct, frozen=True, array_like=True, tag=102):
     """None stands for all."""
     ranges: tuple[tuple[int, int], ...]
     """Ascending."""
-    changed_ranges: tuple[tuple[int, int], ...] = ()
-    """The blocks whose logs are known to change."""
+    replaced_ranges: tuple[tuple[int, int], ...] = ()
+    """The blocks in which a transaction index may get another hash."""
+    forked_ranges: tuple[tuple[int, int], ...] = ()
+    """The blocks that may get another hash."""
+
+
+class RetireLostPages(Struct, frozen=True, array_like=True, tag=104):
+    """Move the derived pages of a lost object to retired timelines, where they wait for its return."""
+
+    object_key: str
 
 
 class DropTimelines(Struct, frozen=True, array_like=True, tag=101):
@@ -590,6 +598,7 @@ Mutation = (
     | LinkEntry
     | SaveDerivedPages
     | RetireDerivedRows
+    | RetireLostPages
     | DropTimelines
     | TimestampMutation
 )

@@ -7,6 +7,7 @@ Rules:
 - An object can be committed only in its own generation and the next, so a paused writer cannot
   commit what was collected.
 - An object that loses its last record is kept for one whole generation, for the queries that read it.
+- An *absent* object is lost, but may return with its volume. It is neither copied, backed up nor deleted.
 
 Garbage stays garbage in every later state, so even a deposed leader's catalog is safe to collect by.
 """
@@ -42,6 +43,8 @@ class ObjectHistory(Struct):
     """Inherited objects that the original had inherited itself. Their owner may still run."""
     original_namespace: str = ""
     """The namespace of the deployment that made the restored backup."""
+    absent_keys: frozenset[str] = frozenset()
+    """Of the lost objects that retired pages name. `ObjectCatalog.blobs` omits them."""
 
 
 class ObjectCatalog:
@@ -52,6 +55,7 @@ class ObjectCatalog:
         """The objects that a record names, by key."""
         self._extra_reference_counts: Counter[str] = Counter()
         """Of the few objects that several records name."""
+        self._absent_reference_counts: Counter[str] = Counter()
 
     @property
     def namespace(self) -> str:
@@ -64,6 +68,9 @@ class ObjectCatalog:
 
     def add_references(self, record: ManifestEntry | TimestampPage | DerivedPage) -> None:
         for blob in record.object_blobs:
+            if blob.key in self.history.absent_keys:
+                self._absent_reference_counts[blob.key] += 1
+                continue
             if blob.key in self.blobs:
                 self._extra_reference_counts[blob.key] += 1
             self.blobs[blob.key] = blob
@@ -71,17 +78,33 @@ class ObjectCatalog:
 
     def remove_references(self, record: ManifestEntry | TimestampPage | DerivedPage) -> None:
         for blob in record.object_blobs:
-            if (count := self._extra_reference_counts.pop(blob.key, 0)) > 1:
+            if blob.key in self.history.absent_keys:
+                self._remove_absent_reference(blob.key)
+            elif (count := self._extra_reference_counts.pop(blob.key, 0)) > 1:
                 self._extra_reference_counts[blob.key] = count - 1
             elif not count:
                 del self.blobs[blob.key]
                 self.history.release_generations[blob.key] = self.generation
 
+    def _remove_absent_reference(self, key: str) -> None:
+        self._absent_reference_counts[key] -= 1
+        if not self._absent_reference_counts[key]:
+            del self._absent_reference_counts[key]
+            self.history.absent_keys -= {key}
+            self.history.release_generations[key] = self.generation
+
+    def mark_absent(self, key: str) -> None:
+        del self.blobs[key]
+        self._absent_reference_counts[key] = 1 + self._extra_reference_counts.pop(key, 0)
+        self.history.absent_keys |= {key}
+
     def set_namespace(self, namespace: str, unix_time: float, is_store_exclusive: bool) -> None:
         history = self.history
         history.namespace, history.generation_unix_time = namespace, unix_time
         if is_store_exclusive or not history.is_restored:
-            history.adopted_keys = frozenset({*self.blobs, *history.release_generations})
+            history.adopted_keys = frozenset(
+                {*self.blobs, *history.release_generations, *history.absent_keys}
+            )
 
     def set_replication(self, copy_count: int, disk_ids: frozenset[int]) -> None:
         history = self.history
@@ -118,7 +141,8 @@ class ObjectCatalog:
         )
 
     def is_needed(self, key: str) -> bool:
-        return key in self.blobs or key in self.history.release_generations or self.can_commit(key)
+        is_named = key in self.blobs or key in self.history.absent_keys
+        return is_named or key in self.history.release_generations or self.can_commit(key)
 
     def is_garbage(self, key: str) -> bool:
         return not self.is_needed(key) and self.is_owned(key)

@@ -4,7 +4,7 @@ An operation states an intent and carries the evidence that `preconditions` chec
 that it expands to are stored.
 """
 
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 
 from msgspec import Struct
@@ -13,8 +13,8 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import FeedPosition, limit_changes
 from chainfill.metastore.copied_assurance import list_inherited_evidence
 from chainfill.metastore.coverage import BlockSet, limit_ranges
-from chainfill.metastore.derived import TimelineSpec, find_unused_timelines
-from chainfill.metastore.derived_retention import find_needed_blocks, list_deletable_ranges
+from chainfill.metastore.derived import TimelineSpec, find_unused_timelines, list_timeline_specs
+from chainfill.metastore.derived_retention import list_deletable_ranges
 from chainfill.metastore.manifest import (
     PRUNE_REASON,
     ActivateDefinition,
@@ -49,6 +49,7 @@ from chainfill.metastore.manifest import (
     RequireTimestamps,
     ResetChildren,
     RetireDerivedRows,
+    RetireLostPages,
     Rollback,
     SaveDerivedPages,
     SaveTimestampPage,
@@ -88,6 +89,8 @@ class ChildSetChange(Struct, frozen=True):
     fingerprint: str
     block_number: int
     description: str
+    is_forked: bool = False
+    """The stored creation events include some of a block with another hash."""
 
 
 class RemovedLog(Struct, frozen=True, array_like=True):
@@ -99,6 +102,8 @@ class RemovedLog(Struct, frozen=True, array_like=True):
     """Of its address, topics and data."""
     kept_count: int
     """Of the fetched logs with that content."""
+    is_in_served_history: bool
+    """The fetched record has a log in this block or an earlier one, so the endpoint has not pruned it."""
 
 
 class RecordDifference(Struct, frozen=True):
@@ -116,6 +121,10 @@ class RecordDifference(Struct, frozen=True):
     """By fingerprint, the block ranges whose logs differ in more than timestamps. None if unknown."""
     removed_logs: tuple[RemovedLog, ...] = ()
     """One for each of the lowest few blocks that have any."""
+    replaced_ranges: tuple[tuple[int, int], ...] = ()
+    """The blocks in which a stored pair of a transaction index and its hash is gone."""
+    forked_ranges: tuple[tuple[int, int], ...] = ()
+    """Those of them that have, or may have, another block hash."""
 
 
 @dataclass(frozen=True)
@@ -208,8 +217,8 @@ class Prune:
     fingerprints: frozenset[str]
     first_block: int = 0
     last_block: int = MAX_BLOCK
-    deletes_derived_rows: bool = False
-    """An operator has asked for it, so the derived rows that no definition needs are deleted too."""
+    derived_ranges: Mapping[str, Sequence[tuple[int, int]]] = field(default_factory=dict)
+    """By timeline key, the blocks that an operator's command has listed. Needed ones are kept."""
 
 
 @dataclass(frozen=True)
@@ -350,6 +359,7 @@ Operation = (
     | TimestampOperation
     | AppendDerivedRows
     | DiscardDerivedRows
+    | RetireLostPages
     | Bookkeeping
 )
 
@@ -393,6 +403,8 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [*_publish_changes(changes), SaveDerivedPages(spec.key, spec.identity, pages)]
         case DiscardDerivedRows(key, ranges):
             return [SaveDerivedPages(key, state.derived[key].identity, (), ranges)]
+        case RetireLostPages(object_key):
+            return [*_publish_changes(_list_volatile_changes(state, object_key)), operation]
         case Compact(record, replaced_ids):
             return [RemoveRecords(replaced_ids), AddRecord(record)]
         case Repair():
@@ -400,8 +412,7 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
         case InvalidateSources():
             return _build_invalidation_mutations(state, operation)
         case Prune():
-            deletions = _delete_unneeded_rows(state) if operation.deletes_derived_rows else []
-            return [*deletions, *_build_prune_mutations(state, operation)]
+            return [*_delete_unneeded_rows(state, operation), *_build_prune_mutations(state, operation)]
         case ActivateConfig():
             changes = find_row_changes(state, *state.query_definitions)
             return [ActivateDefinition(), *_publish_changes(changes)]
@@ -415,11 +426,14 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [operation, *_publish_changes([Change(ChangeReason.CONFIG, -1)])]
         case Reorg(ancestor, reason, unix_time):
             changes = _list_lost_prefixes(state, operation)
+            # Below the base, the ancestor is the nearest stored hash, which may lie far below the fork.
+            is_deep = ancestor.number < (state.backfill_end_block or 0)
+            retired_ranges = [(item.ancestor_block + 1, item.last_block) for item in changes]
             return [
+                *_retire_rows(state, None, retired_ranges + [(ancestor.number + 1, MAX_BLOCK)] * is_deep),
                 Rollback(ancestor.number, ancestor.hash, reason, unix_time),
                 *map(AddRecord, operation.prefixes),
                 *_publish_changes(changes),
-                *_retire_rows(state, None, [(item.ancestor_block + 1, item.last_block) for item in changes]),
             ]
         case Finalize(number, mode, _, block_hash):
             if block_hash and not (
@@ -459,15 +473,13 @@ def _retire_rows(
     state: ChainState,
     parts: frozenset[str] | None,
     ranges: Sequence[tuple[int, int]],
-    changed_ranges: Sequence[tuple[int, int]] = (),
+    replaced_ranges: Sequence[tuple[int, int]] = (),
+    forked_ranges: Sequence[tuple[int, int]] = (),
 ) -> list[Mutation]:
     if not (ranges and state.derived):
         return []
-    return [
-        RetireDerivedRows(
-            parts, limit_ranges(ranges, MAX_RETIRED_RANGES), limit_ranges(changed_ranges, MAX_RETIRED_RANGES)
-        )
-    ]
+    limited = (limit_ranges(item, MAX_RETIRED_RANGES) for item in (ranges, replaced_ranges, forked_ranges))
+    return [RetireDerivedRows(parts, *limited)]
 
 
 def is_change_proven(stored: ManifestEntry, repair: Repair) -> bool:
@@ -491,14 +503,29 @@ def _retire_repaired_rows(state: ChainState, repair: Repair) -> list[Mutation]:
     difference = repair.difference
     if repair.record.kind is not RecordKind.EVENTS:
         return []
+    hash_changes = difference.replaced_ranges, difference.forked_ranges
     if (blocks := difference.changed_log_blocks) is None:
+        stored = state.records[repair.replaced_id]
         ranges = tuple((change.ancestor_block + 1, change.last_block) for change in difference.changes)
         blocks = dict.fromkeys(filter(None, repair.record.sources), ranges)
-    is_proven = is_change_proven(state.records[repair.replaced_id], repair)
+        if is_change_proven(stored, repair):
+            is_on_branch = stored.last_block_hash and stored.last_block_hash == repair.record.last_block_hash
+            hash_changes = ranges, () if is_on_branch else ranges
     return [
         mutation
         for fingerprint, ranges in blocks.items()
-        for mutation in _retire_rows(state, frozenset([fingerprint]), ranges, ranges if is_proven else ())
+        for mutation in _retire_rows(state, frozenset([fingerprint]), ranges, *hash_changes)
+    ]
+
+
+def _list_volatile_changes(state: ChainState, object_key: str) -> list[Change]:
+    """A second fetch of these rows may return others, which then cannot be compared with them."""
+    return [
+        Change(ChangeReason.REPAIR, first_block - 1, last_block, spec.identity.parts)
+        for definition in state.query_definitions
+        for spec in list_timeline_specs(definition)
+        if spec.is_volatile and spec.key in state.derived
+        for first_block, last_block in state.derived[spec.key].list_object_ranges(object_key)
     ]
 
 
@@ -580,13 +607,15 @@ def _build_timestamp_mutations(state: ChainState, operation: TimestampOperation)
             ]
 
 
-def _delete_unneeded_rows(state: ChainState) -> list[Mutation]:
-    keys = find_unused_timelines(state.derived, state.query_definitions)
-    dropped = frozenset(key for key in keys if not find_needed_blocks(state, key))
-    mutations: list[Mutation] = [DropTimelines(dropped)] if dropped else []
-    for key in sorted(keys - dropped):
-        if ranges := list_deletable_ranges(state, key):
-            mutations.append(SaveDerivedPages(key, state.derived[key].identity, (), ranges))
+def _delete_unneeded_rows(state: ChainState, prune: Prune) -> list[Mutation]:
+    mutations: list[Mutation] = []
+    unused_keys = find_unused_timelines(state.derived, state.query_definitions)
+    for key in sorted(unused_keys & prune.derived_ranges.keys()):
+        timeline, ranges = state.derived[key], list_deletable_ranges(state, key, prune.derived_ranges[key])
+        if ranges == timeline.ranges:
+            mutations.append(DropTimelines(frozenset([key])))
+        elif ranges:
+            mutations.append(SaveDerivedPages(key, timeline.identity, (), ranges))
     return mutations
 
 
@@ -612,10 +641,11 @@ def _build_prune_mutations(state: ChainState, prune: Prune) -> list[Mutation]:
 
 def _build_invalidation_mutations(state: ChainState, invalidation: InvalidateSources) -> list[Mutation]:
     first_block, fingerprints = invalidation.change.block_number, invalidation.fingerprints
+    ranges = [(first_block, MAX_BLOCK)]
     return [
         DiscardSources(tuple(sorted(fingerprints)), first_block, MAX_BLOCK),
         *map(AddRecord, invalidation.prefixes),
         *_publish_changes([Change(ChangeReason.REPAIR, first_block - 1, sources=fingerprints)]),
-        *_retire_rows(state, fingerprints, [(first_block, MAX_BLOCK)], [(first_block, first_block)]),
+        *_retire_rows(state, fingerprints, ranges, (), ranges if invalidation.change.is_forked else ()),
         ResetChildren(first_block - 1, invalidation.reason, invalidation.unix_time),
     ]

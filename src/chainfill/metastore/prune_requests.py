@@ -22,6 +22,8 @@ class PruneRequest(Struct, frozen=True):
     """The operator has declared that the original of this restored deployment is gone."""
     failure_reason: str | None = None
     """Set by the leader while it cannot go on."""
+    derived_ranges: dict[str, tuple[tuple[int, int], ...]] = {}
+    """By timeline key, the blocks that the command has listed. Those that are needed again are kept."""
 
     @property
     def key(self) -> str:

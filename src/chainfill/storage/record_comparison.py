@@ -11,9 +11,10 @@ import xxhash
 from msgspec.structs import replace
 
 from chainfill.metastore.change_feed import limit_values, unite_values
-from chainfill.metastore.coverage import limit_ranges
+from chainfill.metastore.coverage import BlockSet, limit_ranges
 from chainfill.metastore.manifest import Change, ChangeReason, ManifestEntry, ObjectBlob, RecordKind
 from chainfill.metastore.operations import MAX_RETIRED_RANGES, ChildSetChange, RecordDifference, RemovedLog
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
@@ -38,6 +39,36 @@ class _Row(NamedTuple):
     data: bytes
 
 
+class _HashChanges:
+    """Where the hashes differ on which derived rows depend."""
+
+    def __init__(self) -> None:
+        self.replaced_blocks = BlockSet()
+        self._has_fork = False
+
+    def compare_logs(self, stored: LogBatch, fetched: LogBatch) -> None:
+        old, new = (
+            set(
+                zip(
+                    logs.block_number.tolist(),
+                    map(bytes, logs.block_hash),
+                    logs.transaction_index.tolist(),
+                    map(bytes, logs.transaction_hash),
+                    strict=True,
+                )
+            )
+            for logs in (stored, fetched)
+        )
+        block_hashes = {number: block_hash for number, block_hash, *_ in new}
+        for number, block_hash, *_ in sorted(old - new):
+            self.replaced_blocks.add(number, number)
+            self._has_fork |= block_hashes.get(number, block_hash) != block_hash
+
+    def list_forked_ranges(self) -> tuple[tuple[int, int], ...]:
+        """Beside a block with another hash, one that has lost all of its logs may have another too."""
+        return limit_ranges(self.replaced_blocks if self._has_fork else (), MAX_RETIRED_RANGES)
+
+
 async def compare_records(
     blobs: BlobStore, stored: ManifestEntry, fetched: ManifestEntry
 ) -> RecordDifference:
@@ -60,7 +91,10 @@ async def compare_records(
         difference = RecordDifference(changes, is_presumed=True)
     if stored.kind is RecordKind.EVENTS or not difference.changes:
         return difference
-    return replace(difference, child_set_change=await _compare_children(blobs, stored, fetched, bits))
+    change = await _compare_children(blobs, stored, fetched, bits)
+    return replace(
+        difference, child_set_change=change and replace(change, is_forked=bool(difference.forked_ranges))
+    )
 
 
 async def _compare_rows(
@@ -69,18 +103,23 @@ async def _compare_rows(
     """Return one change for each source whose rows differ."""
     changes: dict[str, Change] = {}
     log_blocks: dict[str, tuple[tuple[int, int], ...]] = {}
+    first_fetched_block = MAX_BLOCK
+    hash_changes = _HashChanges()
     removed_logs: dict[int, RemovedLog] = {}
     removed: set[tuple[int, int]] = set()
     added: set[tuple[int, int]] = set()
     async for batches in align_rows([read_record_rows(blobs, record) for record in (stored, fetched)]):
+        first_fetched_block = int(batches[1].block_number.min(initial=first_fetched_block))
         for fingerprint, source_bits in bits.items():
             old, new = map(_select_source_rows, batches, source_bits)
             removed.update(_list_own_timestamps(old, new))
             added.update(_list_own_timestamps(new, old))
             replaced, retimed = _find_changed_rows(old, new)
             if replaced:
+                hash_changes.compare_logs(old, batches[1])
                 numbers = sorted({row.block_number for row in replaced} - removed_logs.keys())
-                logs = islice(_find_removed_logs(old, new, numbers), MAX_REMOVED_LOGS - len(removed_logs))
+                logs = _find_removed_logs(old, new, numbers, first_fetched_block)
+                logs = islice(logs, MAX_REMOVED_LOGS - len(removed_logs))
                 removed_logs.update((log.block_number, log) for log in logs)
                 ranges = {(row.block_number, row.block_number) for row in replaced}
                 log_blocks[fingerprint] = limit_ranges(
@@ -103,6 +142,8 @@ async def _compare_rows(
         frozenset(added),
         changed_log_blocks=log_blocks,
         removed_logs=tuple(removed_logs.values()),
+        replaced_ranges=limit_ranges(hash_changes.replaced_blocks, MAX_RETIRED_RANGES),
+        forked_ranges=hash_changes.list_forked_ranges(),
     )
 
 
@@ -116,13 +157,16 @@ def count_log_contents(logs: LogBatch) -> Counter[int]:
     )
 
 
-def _find_removed_logs(stored: LogBatch, fetched: LogBatch, numbers: Iterable[int]) -> Iterator[RemovedLog]:
+def _find_removed_logs(
+    stored: LogBatch, fetched: LogBatch, numbers: Iterable[int], first_fetched_block: int
+) -> Iterator[RemovedLog]:
     """Yield one for each of the blocks `numbers` that has any."""
     for number in numbers:
         logs = stored.slice_blocks(number, number)
         kept_counts = count_log_contents(fetched.slice_blocks(number, number))
         for digest in islice(count_log_contents(logs) - kept_counts, 1):
-            yield RemovedLog(number, bytes(logs.block_hash[0]), digest, kept_counts[digest])
+            is_served = first_fetched_block <= number
+            yield RemovedLog(number, bytes(logs.block_hash[0]), digest, kept_counts[digest], is_served)
 
 
 def _list_own_timestamps(logs: LogBatch, other: LogBatch) -> Iterator[tuple[int, int]]:

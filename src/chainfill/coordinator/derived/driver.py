@@ -14,6 +14,7 @@ from chainfill.ingest.derived import RowFetcher
 from chainfill.metastore.coverage import BlockSet, limit_ranges
 from chainfill.metastore.derived import TimelineSpec, list_timeline_specs
 from chainfill.metastore.derived_retention import find_repairable_blocks, list_deletable_ranges
+from chainfill.metastore.manifest import RetireLostPages
 from chainfill.metastore.operations import AppendDerivedRows, DiscardDerivedRows
 from chainfill.metastore.preconditions import PendingEntry, add_operation
 from chainfill.metastore.repair_requests import RepairRequest
@@ -117,28 +118,22 @@ class DerivedDriver:
         if (task := self._repairs.pop(request, None)) is not None:
             task.cancel()
 
-    async def discard_lost_pages(self, object_key: str) -> bool:
-        """Return whether no page has the object any more. One that the config needs waits for its return."""
-        await self._discard_rows(lambda key: list(self._find_object_blocks(key, object_key)))
-        return not any(self._find_object_blocks(key, object_key) for key in self._state.derived)
+    async def retire_lost_pages(self, object_key: str) -> None:
+        """Their blocks become gaps, which are filled from an endpoint, or from the object if it returns."""
+        await self._committer.commit_operation(RetireLostPages(object_key))
 
-    async def _discard_rows(self, list_ranges: Callable[[str], Ranges]) -> None:
-        """Delete the blocks that `list_ranges` returns for a timeline's key, unless the config needs them."""
+    async def _discard_unneeded_rows(self, first_block: int, last_block: int) -> None:
         await self._committer.commit(
             lambda: [
                 DiscardDerivedRows(key, ranges)
                 for key in self._state.derived
-                if (ranges := list_deletable_ranges(self._state, key, list_ranges(key)))
+                if (ranges := list_deletable_ranges(self._state, key, [(first_block, last_block)]))
             ]
         )
 
     def _find_object_blocks(self, timeline_key: str, object_key: str) -> BlockSet:
         timeline = self._state.derived.get(timeline_key)
-        return BlockSet(
-            (page.first_block, page.last_block)
-            for page in (timeline.pages if timeline else ())
-            if any(blob.key == object_key for blob in page.object_blobs)
-        )
+        return BlockSet(timeline.list_object_ranges(object_key) if timeline else ())
 
     async def _refetch_timelines(self, find_blocks: Callable[[str], BlockSet], is_damaged: bool) -> list[str]:
         """Replace the blocks that `find_blocks` returns for each key in use, and describe those that fail."""
@@ -172,7 +167,7 @@ class DerivedDriver:
         failures = await self._refetch_timelines(
             lambda key: find_repairable_blocks(self._state, key, *blocks), is_damaged=False
         )
-        await self._discard_rows(lambda _: [blocks])
+        await self._discard_unneeded_rows(*blocks)
         for failure in failures:
             logger.warning("The repair keeps the stored %s", failure)
         while True:

@@ -107,8 +107,6 @@ class TimelineRunner:
         self._request_deadline = 0.0
         self._failures: dict[int, str] = {}
         """By the first block of the failed step."""
-        self._damaged_keys: set[str] = set()
-        """Of the objects that could not be read. Merges leave their pages out."""
 
     def get_stall_reason(self) -> str | None:
         timeline = self._get_timeline()
@@ -373,12 +371,7 @@ class TimelineRunner:
 
     async def _merge_pages(self) -> None:
         while True:
-            pages = self._get_timeline().pages
-            if damaged_keys := self._damaged_keys:
-                pages = tuple(
-                    page for page in pages if damaged_keys.isdisjoint(blob.key for blob in page.object_blobs)
-                )
-            definition, pages = self._find_definition(), tuple(choose_merge(pages))
+            definition, pages = self._find_definition(), choose_merge(self._get_timeline().pages)
             if definition is not None and pages:
                 snapshot, blocks = (
                     self._state.get_snapshot(definition),
@@ -408,7 +401,6 @@ class TimelineRunner:
                     )
                 self._failures[first_block] = str(error)
             if isinstance(error, MissingObjectError | CorruptObjectError):
-                self._damaged_keys.add(error.key)
                 await self._context.report_damage(error.key)
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -82,10 +83,9 @@ class Pruner:
     async def _drop_sources(self, request: PruneRequest) -> None:
         if self._is_chain_removed:
             await self._committer.commit(lambda: [DeactivateDefinitions()])
+        prune = partial(Prune, derived_ranges=request.derived_ranges)
         await self._committer.commit(
-            lambda: [
-                Prune(request.fingerprints - find_used_fingerprints(self._state), deletes_derived_rows=True)
-            ]
+            lambda: [prune(request.fingerprints - find_used_fingerprints(self._state))]
         )
         self._started_ids.add(request.command_id)
         self._rewrite_time = time.monotonic()

@@ -10,7 +10,7 @@ Rules:
 from collections.abc import Iterable
 
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import SetPlacements
+from chainfill.metastore.manifest import RetireLostPages, SetPlacements
 from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
@@ -101,6 +101,8 @@ def _check_operation(entry: PendingEntry, operation: Operation) -> Rejection | N
             return derived.check_append(entry, operation)
         case DiscardDerivedRows():
             return derived.check_discard(entry.state, operation)
+        case RetireLostPages():
+            return derived.check_retirement(entry.state, operation)
         case InvalidateTimestamps():
             return None  # It removes no log, and queries wait for the new values.
         case Finalize():

@@ -3,7 +3,7 @@
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.derived import find_changed_blocks, get_timeline, list_timeline_specs
 from chainfill.metastore.derived_retention import find_needed_blocks
-from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.manifest import RecordKind, RetireLostPages
 from chainfill.metastore.operations import AppendDerivedRows, DiscardDerivedRows
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 from chainfill.metastore.preconditions.records import check_object
@@ -47,3 +47,10 @@ def check_discard(state: ChainState, discard: DiscardDerivedRows) -> Rejection |
         if needed.overlaps(first_block, last_block):
             return Rejection(f"the config needs rows of blocks {first_block} to {last_block}")
     return None
+
+
+def check_retirement(state: ChainState, retirement: RetireLostPages) -> Rejection | None:
+    key = retirement.object_key
+    if key in state.objects.blobs and any(item.list_object_ranges(key) for item in state.derived.values()):
+        return None
+    return Rejection(f"no derived page has object {key}, or it is known to be absent")

@@ -1,44 +1,76 @@
-"""Keeps a repair from removing stored logs that a block's `receiptsRoot` proves."""
+"""Lets a repair remove a stored log only beside evidence that an endpoint still has the log's block.
+
+A pruned endpoint may answer `[]`, twice and to the recheck too, and can never return what that has removed.
+"""
 
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from enum import Enum, auto
+
+from msgspec import UNSET
 
 from chainfill.ingest.blocks.receipts_reader import fetch_verified_blocks
 from chainfill.metastore.operations import RemovedLog
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.storage.record_comparison import count_log_contents
-from chainfill.verification.verdicts import Proven
+from chainfill.verification.verdicts import Proven, VerifiedBlock
 
 ENDPOINT_TIMEOUT_SECONDS = 10.0
-"""Many endpoints serve no old receipts, so one that does not answer contradicts nothing."""
 
 
-async def find_proven_removal(client: ChainClient, removed_logs: Sequence[RemovedLog]) -> int | None:
-    """Return the number of a block whose receipts, from any endpoint, have a log that the repair lacks."""
-    numbers = sorted({log.block_number for log in removed_logs})
+class _Evidence(Enum):
+    NONE = auto()
+    ABSENT = auto()
+    """The block has another hash, or its complete receipts lack the log."""
+    PROVEN = auto()
+    """The block's `receiptsRoot` proves the log."""
 
-    async def find_blocks(endpoint_index: int) -> list[int]:
-        endpoint = client.select_endpoint(endpoint_index, numbers[0])
-        with contextlib.suppress(RpcError, TimeoutError):
-            async with asyncio.timeout(ENDPOINT_TIMEOUT_SECONDS):
-                headers = await endpoint.get_headers(numbers, raises_if_pruned=False)
-                blocks = await fetch_verified_blocks(
-                    endpoint, [header for header in headers if header and not header.is_skipped]
-                )
-            counts = {
-                block.header.hash: count_log_contents(block.logs)
-                for block in blocks
-                if isinstance(block.verdict, Proven)
-            }
-            return [
-                log.block_number
-                for log in removed_logs
-                if log.block_hash in counts and counts[log.block_hash][log.content_digest] > log.kept_count
-            ]
-        return []
 
-    endpoint_indexes = range(len(client.chain.endpoints)) if numbers else ()
-    results = await asyncio.gather(*map(find_blocks, endpoint_indexes))
-    return min((number for result in results for number in result), default=None)
+def _judge_block(log: RemovedLog, block: VerifiedBlock | None) -> _Evidence:
+    if block is None:
+        return _Evidence.NONE
+    if block.header.hash != log.block_hash:
+        return _Evidence.ABSENT
+    if count_log_contents(block.logs)[log.content_digest] > log.kept_count:
+        return _Evidence.PROVEN if isinstance(block.verdict, Proven) else _Evidence.NONE
+    return _Evidence.ABSENT if block.is_complete else _Evidence.NONE
+
+
+async def _fetch_blocks(client: ChainClient, index: int, numbers: Sequence[int]) -> dict[int, VerifiedBlock]:
+    """Return, by number, the blocks whose headers the endpoint `index` serves."""
+    endpoint = client.select_endpoint(index, numbers[0])
+    with contextlib.suppress(RpcError, TimeoutError):
+        async with asyncio.timeout(ENDPOINT_TIMEOUT_SECONDS):
+            headers = await endpoint.get_headers(numbers, raises_if_pruned=False)
+            served = [header for header in headers if header and not header.is_skipped]
+            return {block.header.number: block for block in await fetch_verified_blocks(endpoint, served)}
+    return {}
+
+
+async def find_removal_objection(client: ChainClient, removed_logs: Sequence[RemovedLog]) -> str | None:
+    """Return why the stored logs must stay, or None if the repair may remove `removed_logs`."""
+    if not (numbers := sorted({log.block_number for log in removed_logs})):
+        return None
+    endpoints = client.chain.endpoints
+    results = await asyncio.gather(
+        *(_fetch_blocks(client, index, numbers) for index in range(len(endpoints)))
+    )
+    for log in removed_logs:
+        number = log.block_number
+        evidence = {_judge_block(log, blocks.get(number)) for blocks in results}
+        if _Evidence.PROVEN in evidence:
+            return (
+                f"eth_getLogs omits or alters a stored log of block {number} that its receiptsRoot proves, "
+                "so the stored events are kept; apply a config with a complete endpoint"
+            )
+        is_vouched = all(
+            item.history_start_block is not UNSET and item.history_start_block <= number for item in endpoints
+        )
+        if not (_Evidence.ABSENT in evidence or log.is_in_served_history or is_vouched):
+            return (
+                f"eth_getLogs lacks a stored log of block {number}, and no endpoint shows that it has that "
+                "block, so the stored events are kept; add an archive endpoint, or set history_start_block"
+            )
+    return None

@@ -36,7 +36,7 @@ from chainfill.storage.record_content import align_rows, read_record_children, r
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
 from chainfill.worker.tasks.discovery_check import DiscoveryCheck
-from chainfill.worker.tasks.removal_check import find_proven_removal
+from chainfill.worker.tasks.removal_check import find_removal_objection
 from chainfill.worker.tasks.sinks import RecordSink, SinkPool, SinkTarget
 from chainfill.worker.tasks.spool import Spool, SpoolSpace
 
@@ -375,11 +375,8 @@ class TaskRunner:
         difference = None
         if task.is_repair:
             difference = await compare_records(self._resources.blobs, task.replaces[0], record)
-            if (number := await find_proven_removal(self._client, difference.removed_logs)) is not None:
-                raise TaskError(
-                    f"eth_getLogs omits or alters a stored log of block {number} that its receiptsRoot "
-                    "proves, so the stored events are kept; apply a config with a complete endpoint"
-                )
+            if objection := await find_removal_objection(self._client, difference.removed_logs):
+                raise TaskError(objection)
         blocks = self._client.hash_links.list_unverified_blocks(record.last_block)
         is_proven = self._fetcher is not None and not self._unproven_blocks.overlaps(
             record.first_block, record.last_block
