@@ -4,9 +4,9 @@
 
 **Cause.** After 90 s the leader dropped a page that it could not read, with no replacement.
 
-**Fix.** The precondition of `DiscardDerivedRows` refuses blocks that the config needs. The page stays until an endpoint has replaced it or its file is back, and `derived_stall_reason` names the object.
-Merges leave it out, or the small pages of new blocks would never be merged again.
+**Fix.** The page is [retired](retaining-derived-rows.md) instead. Its blocks become a gap, which the runner fills from an endpoint or, once it is back, from the file.
+The catalog marks the object as absent: the collector spares it, and backups, replication and scrubbing ignore it. It costs one key in the checkpoint for each such object.
 
-**Cost.** A page that is lost for good, and that no endpoint can replace, keeps `backup --segments` incomplete until its table is removed and pruned. No timeout can tell such a page from one whose volume is late.
+**What failed.** My first fix left the page in its timeline. A second tester showed that a page which is lost for good then kept the frontier at the head, made every `backup --segments` fail, and stopped the sink's views.
 
-**Tests.** `test_lost_page_stays_until_its_file_returns` and `test_rows_in_use_cannot_be_discarded` in `tests/coordinator/test_derived_retention.py`.
+**Tests.** `test_lost_page_lowers_the_frontier_and_stays_until_its_file_returns` and `test_rows_in_use_cannot_be_discarded` in `tests/coordinator/test_derived_retention.py`.

@@ -11,7 +11,7 @@ the stored segment stays, and `stall_reason` says why. It costs a header and rec
 
 | | Why |
 |---|---|
-| No endpoint serves the block's receipts, or all forge its header too | Their answers equal those of an honest provider that corrects false stored logs, which is the command's purpose. A strict xfail shows it |
+| The endpoints have the block but serve no receipts, or all forge its header too | Their answers equal those of an honest provider that corrects false stored logs, which is the command's purpose. A strict xfail shows it |
 | `repair` deletes removed sources' events from its range on | Marking them as unchecked would keep them. But the automatic check at their return may remove no row, so a false one would stall that config until another `repair`. Their derived rows are now kept until `prune` |
 | `prune --inherited` beside an original that is only switched off | Nothing in the bucket tells it from one that is gone. The option is the operator's statement of that |
 

@@ -13,14 +13,16 @@ so they could not be. Independent testers (models) lost saved results in five wa
 
 **Rules.**
 
-1. Publishing a change deletes nothing. Only a reorg deletes the rows of a timeline in use.
+1. Publishing a change deletes nothing. Only a reorg above the base deletes the rows of a timeline in use. A deeper one goes back to the nearest stored hash, which may lie far below the fork, so it retires them.
 2. An entry that may change logs *retires* their rows, to a timeline that no query reads. The runner copies those whose checksum matches, and fetches the others. The mutation that saves a block deletes its retired rows.
 3. A timeline that no config uses keeps a block until every timeline that can copy from it has that block (`metastore/derived_retention.py`). `Prune` is built from this rule, and `DiscardDerivedRows` has it as its precondition.
 
 The checksum also replaces the test of whether one timeline's parts contain the other's, which had refused every narrowed source.
 
-**Rows of format 4** have no checksum. They are copied by position if the source's parts are those of the old timeline or copies of them, and no repair has changed the block.
-For a lost segment whose replacement has the same row counts, that is an assumption: it fails only if the lost segment was itself of an abandoned branch or had a wrong transaction hash.
+**Rows of format 4** have no checksum, and are copied by position. A call is copied unless a comparison has found another block hash. A transaction also needs parts that are those of the old timeline
+or copies of them, and a block in which no transaction was replaced. For a lost segment, and for calls of a source that was fetched again, that is an assumption: it fails only if the stored logs were
+of an abandoned branch or had a wrong transaction hash, and nothing has noticed. My first version refused any row in a changed block. An independent tester (a model) showed that a corrected `Sync` log
+then made the calls of the same block's `Swap` unreadable in an upgraded store.
 Rewriting all old pages with checksums would remove it. I did not, since the leader would read every stored log once more.
 
 **A wrong guess.** I first matched a transaction's row only by its index, so a repair from an endpoint that numbers transactions differently needed all of them again. Retired rows are now also found by checksum alone.
