@@ -18,6 +18,7 @@ from tests.end_to_end.test_discovery_repair import (
     start_chain,
 )
 from tests.end_to_end.test_repair import run_repair
+from tests.harness.configs import disable_block_check
 
 
 def run_verify(indexer, config_path, *arguments):
@@ -34,7 +35,8 @@ def test_printed_repairs_correct_a_child_whose_creation_event_is_stored_right(te
 
     chain = start_chain(testbed)
     set_creation(not is_false_child)
-    config = chain.format_config("main") + ROOT_SOURCES
+    # The block check would correct the child before `verify` can report it.
+    config = disable_block_check(chain.format_config("main")) + ROOT_SOURCES
     indexer = testbed.start_indexer(testbed.write_config(config))
     indexer.wait_for_watermark(HEAD_BLOCK)
     set_creation(is_false_child)

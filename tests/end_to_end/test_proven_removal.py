@@ -4,11 +4,10 @@ import pytest
 
 from chainfill.testbed.timeline import strip_finalized_label
 from tests.end_to_end.test_operator_commands import start_command
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 FIRST_BLOCK, LAST_BLOCK = 9_000, 9_010
-NO_EVIDENCE = pytest.mark.xfail(
-    reason="repair believes a provider whose responses all agree", raises=AssertionError, strict=True
-)
+NO_EVIDENCE = mark_known_issue("repair believes a provider whose responses all agree")
 
 
 @pytest.mark.parametrize(
@@ -37,7 +36,7 @@ def test_repair_keeps_the_events_that_the_provider_has_lost(testbed, action, rou
     )
 
     assert any(event["source"] == "V2Pair" for event in expected)
-    assert indexer.api.count_rollbacks() == 0
+    check_expected(indexer.api.count_rollbacks() == 0, "the repair has replaced the saved events")
     assert list(map(strip_finalized_label, indexer.api.list_events(**blocks))) == expected
     chain.post("provider", log_faults=[])
     assert repair.wait(120) == 0
