@@ -145,6 +145,8 @@ class Leader:
         self.blobs = BlobStore(self.objects, directory / "cache", 1 << 20)
         self.directory = directory
         self.repair_failures = None
+        self.has_backlog = False
+        """While it is set, the history is not filled."""
         self._task = None
 
     async def start(self):
@@ -163,7 +165,7 @@ class Leader:
             self.committer,
             self.blobs,
             lambda spec, reader: create_fetcher(client, self.provider, spec, reader),
-            lambda: False,
+            lambda: self.has_backlog,
             self._save_failures,
         )
         await self.committer.commit(self.collector.decide_namespace)

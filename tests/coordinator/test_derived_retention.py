@@ -8,6 +8,7 @@ from random import Random
 import pytest
 
 from chainfill.coordinator.derived import driver, refetching, runner
+from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.derived import get_frontier, get_timeline, list_timeline_specs
 from chainfill.metastore.manifest import BlockId, RecordKind, RemoveRecords, Rollback
 from chainfill.metastore.operations import (
@@ -126,6 +127,11 @@ async def test_no_sequence_of_operations_repeats_an_old_request_or_keeps_a_stale
                 )
                 await leader.apply_definition(definition)
             await run_operation(leader, random)
+            if random.random() < 0.15:
+                first_block = random.randint(0, leader.provider.head_block)
+                await leader.repair_derived_rows(
+                    first_block, min(first_block + 40, leader.provider.head_block)
+                )
             await asyncio.sleep(random.choice([0, 0, 0.01]))
         leader.provider.refuses_old_blocks = False
         await leader.check_rows()
@@ -334,3 +340,33 @@ async def test_source_that_loses_and_gains_logs_copies_its_calls(filled_leader):
         build_definition([CONTRACTS[0], b"\x99" * 20], fields=(), has_pool=False)
     )
     await filled_leader.check_rows()
+
+
+@pytest.mark.parametrize("timing", ["first_event", "latest"])
+async def test_repair_above_a_gap_gives_no_key_a_second_row(leader, monkeypatch, timing):
+    """If the repair sends calls while the gap exists, the gap is filled before they return."""
+    await leader.index_history(build_definition(), BLOCK_COUNT)
+    provider, execute_calls = leader.provider, leader.provider.execute_calls
+    [spec] = (item for item in list_timeline_specs(leader.state.query_definition) if timing in item.label)
+
+    async def execute_calls_slowly(call, requests, priority):
+        if call.timing == timing and requests and leader.has_backlog:
+            leader.has_backlog = False
+            await leader.wait_until(lambda: get_frontier(leader.state.derived, [spec], 100) == 100)
+        async for outputs in execute_calls(call, requests, priority):
+            yield outputs
+
+    monkeypatch.setattr(provider, "execute_calls", execute_calls_slowly)
+    await leader.start()
+    leader.has_backlog, provider.refuses_old_blocks, provider.saved_values = True, False, set()
+    await leader.repair_records(20, is_lost=True, timestamp=0)
+    monkeypatch.setattr(
+        driver, "find_repairable_blocks", lambda _, key, *blocks: BlockSet([blocks] * (key == spec.key))
+    )
+
+    repair = asyncio.create_task(leader.repair_derived_rows(100, 200))
+    await asyncio.wait([repair], timeout=0.5)
+    leader.has_backlog = False
+
+    assert await repair == []
+    await leader.check_rows()

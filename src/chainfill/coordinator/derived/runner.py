@@ -143,9 +143,10 @@ class TimelineRunner:
     async def refetch_step(self, blocks: tuple[int, int], is_damaged: bool) -> RefetchResult | None:
         """Replace the rows of a prefix of `blocks`. Consumers are told if they may differ.
 
-        Return None after a wait for the watermark.
+        Return None after a wait for the watermark, or for the earlier rows of an ordered timeline.
         """
-        if (watermark := self._get_watermark()) is None or watermark < blocks[0]:
+        awaits_rows = self._lacks_earlier_rows(blocks[0]) and self.get_stall_reason() is None
+        if (watermark := self._get_watermark()) is None or watermark < blocks[0] or awaits_rows:
             await self._context.wait_for_commit()
             return None
         result = RefetchResult(blocks[1], blocks[0], blocks[0], None)
@@ -159,6 +160,11 @@ class TimelineRunner:
 
     def _get_timeline(self) -> DerivedTimeline:
         return get_timeline(self._state.derived, self.spec)
+
+    def _lacks_earlier_rows(self, first_block: int) -> bool:
+        """The keys of such a gap would look new, even if it is filled before the step's commit."""
+        is_ordered = self.spec.identity.is_ordered
+        return is_ordered and bool(self._get_timeline().list_gaps(self.spec.start_block, first_block - 1))
 
     def _find_definition(self) -> ChainDefinition | None:
         for definition in self._state.query_definitions:
@@ -242,6 +248,8 @@ class TimelineRunner:
             return None
         snapshot, fetch_epoch = self._state.get_snapshot(definition), self._state.fetch_epoch
         if snapshot.watermark is None or ranges[-1][1] > snapshot.watermark:
+            return None
+        if self._lacks_earlier_rows(ranges[0][0]):
             return None
         spec = next(item for item in list_timeline_specs(definition) if item.key == self.spec.key)
         events = [spec.call.event.signature] if spec.call else []
