@@ -26,6 +26,7 @@ from chainfill.metastore.source_dependencies import find_unused_fingerprints
 from chainfill.model.abi import parse_signature
 from chainfill.storage import derived_pages
 from tests.coordinator.derived_harness import CONTRACTS, PAID, PINGED, Leader, build_definition
+from tests.harness.known_issues import check_expected, mark_known_issue
 
 BLOCK_COUNT = 250
 
@@ -370,3 +371,14 @@ async def test_repair_above_a_gap_gives_no_key_a_second_row(leader, monkeypatch,
 
     assert await repair == []
     await leader.check_rows()
+
+
+@pytest.mark.parametrize(
+    "filled_leader",
+    [pytest.param(4, marks=mark_known_issue("Transaction fields of format 4 have no checksum")), 5],
+    indirect=True,
+)
+async def test_source_that_loses_and_gains_logs_copies_its_transaction_fields(filled_leader):
+    await filled_leader.apply_definition(build_definition([CONTRACTS[0], b"\x99" * 20]))
+    check_expected(filled_leader.driver.get_stall_reason() is None, "stored fields are requested again")
+    await filled_leader.check_rows()
