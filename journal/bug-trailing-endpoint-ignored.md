@@ -28,6 +28,20 @@ The second read starts when the block is committed, instead of 1 to 1.5 s later.
 The third reads run in a task of their own and share their queries, so they delay no new block. A failed round is repeated after 0.25 to 2 s instead of 5 s.
 A block that has waited for 5 s has a `stall_reason` that names the endpoint.
 
+## What a second tester found
+
+An independent tester (a model) broke the first version in five ways, all without roots:
+
+| Find | Cause | Fix |
+|---|---|---|
+| `latest` was refused in 40 to 70% of reads at 0.9 s of latency | The header that showed the endpoint to have the block took a round trip before the query | It shares the query's batch. An endpoint whose poll has shown the block needs no request before that |
+| The `[]` of a lagging backend counted as its endpoint's read | Those were two requests | The same anchor. A response with fewer logs also makes the block wait for all routes of each endpoint |
+| A false log, or a wrong index, passed beside an honest endpoint | Only further logs counted as a difference | The leader applies the workers' rules to fewer logs (`head/recheck_settlement.py`), and marks a block with other indexes, unless the endpoint has a numbering of its own |
+| A block above one endpoint's result cap held the watermark for 30 s | Its query was repeated until the deadline | That endpoint's receipts are read |
+| 2 s of HTTP 503 ended the wait for the honest endpoint | One failed poll made it count as down | It is awaited until it has shown no head for 6.5 s, and `assurance_warning` then names it |
+
+The new timing exposed one more: an endpoint that failed right after it had shown a log was left out of the repair task, so the worker did not miss it. The task now says that one is excluded.
+
 **Cost.** Without roots, the watermark follows the slowest endpoint that is within 30 s. `latest` is refused while that one trails by more than about 4 s. An endpoint whose queries fail holds the watermark once for 30 s.
 One that stops does so for 10 s and three blocks: with 30 s, an earlier tester's case of a stopped endpoint failed again.
 A marked block whose witness stays down is refused until it returns or is removed.

@@ -132,6 +132,8 @@ class VerificationTask(Struct, frozen=True):
     """Those with the first event of each source."""
     pruned_blocks: dict[str, list[int]] = {}
     """By source fingerprint, the last blocks whose logs only their blooms have shown."""
+    has_excluded_endpoint: bool = False
+    """`limits` lacks an endpoint that may have the blocks, and so may have caused their marks."""
 
     @property
     def last_record_block(self) -> int:

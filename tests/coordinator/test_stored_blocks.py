@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -10,6 +11,10 @@ from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.coordinator.head.stored_blocks import StoredBlockReader
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import AppendBlocks, BlockId, ProposeDefinition, SetBase
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.anchored_calls import Anchor
+from chainfill.rpc.calls import CallResult
+from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from tests.coordinator.model import DEFINITION
@@ -74,3 +79,22 @@ def test_recheck_sends_no_range_query_to_another_network(state, monkeypatch):
     queries = recheck_queries.RecheckQueries(state, Client("other", "stored"), sources)
     assert asyncio.run(queries.query_passed_blocks(DEFINITION, BLOCKS)).logs == {1: "logs"}
     assert asyncio.run(queries.query_due_blocks(DEFINITION, BLOCKS, 0, is_urgent=True)).logs == {1: "logs"}
+
+
+def test_second_read_of_the_only_endpoint_takes_one_request_with_its_anchor(state):
+    """A request for the header before it made `latest` unreadable at a latency of 0.9 s."""
+    client, source, requests = Client("stored"), HeadSource("stored", 0), []
+    anchor = state.blocks[0] if state.blocks[0].number > BLOCKS[-1] else state.blocks[5]
+    source.record_head(BlockHeader(state.tip.number, state.tip.hash, b"", 1), 0, 0, None)
+
+    async def send_calls(calls):
+        requests.append([call.method for call in calls])
+        return [CallResult(logs=LogBatch.empty())] * len(calls)
+
+    client.get_head_client = lambda _: SimpleNamespace(call=send_calls, limits=EndpointLimits())
+    queries = recheck_queries.RecheckQueries(state, client, [source])
+    with mock.patch.object(
+        Anchor, "matches", lambda self, _: (self.number, self.hash) == (anchor.number, anchor.hash)
+    ):
+        responses = asyncio.run(queries.query_due_blocks(DEFINITION, BLOCKS, 0, is_urgent=True))
+    assert (list(responses.logs), requests) == ([0], [["eth_getBlockByNumber", "eth_getLogs"]])

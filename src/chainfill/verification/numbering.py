@@ -22,6 +22,10 @@ from chainfill.rpc.log_comparison import find_renumbered, match_any_hash
 from chainfill.verification.comparison import have_same_logs
 from chainfill.verification.settlement import Reading
 
+SYSTEMATIC_BLOCK_COUNT = 8
+SYSTEMATIC_SHARE = 1 / 4
+"""An endpoint that differs in the indexes of this many blocks, and this share, has a numbering of its own."""
+
 
 class _Support(IntEnum):
     NONE = auto()
@@ -93,3 +97,8 @@ def _has_positions(reference: LogBatch | None, parts: Sequence[LogBatch]) -> boo
 def _restart_in_transactions(logs: LogBatch) -> LogBatch:
     first_rows = logs.transaction_index.searchsorted(logs.transaction_index)
     return replace(logs, log_index=(np.arange(len(logs)) - first_rows).astype(np.uint32))
+
+
+def has_own_numbering(renumbered_count: int, block_count: int) -> bool:
+    """Of `block_count` compared blocks with events, an endpoint has other indexes in `renumbered_count`."""
+    return renumbered_count >= max(SYSTEMATIC_BLOCK_COUNT, SYSTEMATIC_SHARE * block_count)

@@ -7,7 +7,9 @@ from tests.scenarios.faults import (
     INTERNAL_ERROR,
     NO_RECEIPTS,
     Alter,
+    Backend,
     Delay,
+    EditLogs,
     Lag,
     Omit,
     Reply,
@@ -16,6 +18,7 @@ from tests.scenarios.faults import (
     Stage,
     Trail,
     When,
+    cap_results,
 )
 from tests.scenarios.scenario import EXACT, RECHECKED, STALLED, WITH_ROOT, WITHOUT_ROOT, Endpoint
 from tests.scenarios.table.common import LATE_BLOCK, until_block
@@ -43,6 +46,17 @@ def fail_after_range_query(number, end_block):
     return When(has_failed, Reply(INTERNAL_ERROR, Route.BLOCKS))
 
 
+def add_false_log(logs, call):
+    return [
+        item
+        for log in logs
+        for item in [
+            log,
+            *[replace(log, index=3).change(data=ZERO_HASH)] * ((log.block, log.index) == (325, 2)),
+        ]
+    ]
+
+
 def is_late_log(log, _):
     """Its block arrives after 50 s of late receipts."""
     return (log.block, log.index) == (325, 1)
@@ -63,6 +77,32 @@ LATE_RECEIPTS = {
 SECOND_READ = {"variants": WITHOUT_ROOT, "chain_options": {"required_assurance": "rechecked"}}
 
 ROWS = [
+    follow(
+        "new_log_has_a_wrong_index_beside_an_honest_endpoint",
+        EXACT,
+        [Alter(lambda log, _: log.block == 325, lambda log: {"logIndex": hex(log.index + 40)})],
+        MEDIUM_CHAIN,
+        other_endpoints=[Endpoint(Since(Stage.HEAD, Trail(1, 330)))],
+        compares_indexes=True,
+        **SECOND_READ,
+    ),
+    follow(
+        "new_block_has_a_false_log_beside_an_honest_endpoint",
+        EXACT,
+        [EditLogs(add_false_log, Route.LOGS)],
+        MEDIUM_CHAIN,
+        other_endpoints=[Endpoint(Since(Stage.HEAD, Trail(1, 330)))],
+        **SECOND_READ,
+    ),
+    follow(
+        "second_read_goes_on_at_a_block_above_the_result_cap_of_one_endpoint",
+        EXACT,
+        [],
+        replace(LONG_CHAIN, last_block=340, own=[*range(1, 341), *[310] * 150]),
+        other_endpoints=[Endpoint(cap_results(100))],
+        max_lag_blocks=3,
+        **SECOND_READ,
+    ),
     *(
         follow(
             f"new_log_is_omitted_beside_an_honest_endpoint_that_{name}",
@@ -76,6 +116,8 @@ ROWS = [
             ("trails_by_1_block", Trail(1, 340)),
             ("trails_by_10_blocks", Trail(10, 340)),
             ("fails_once_it_has_shown_the_log", fail_after_range_query(325, 338)),
+            ("fails_for_4_seconds", fail_between(324, 326, Route.BLOCKS)),
+            ("has_lagging_backends", Backend(0.75, Trail(2, 340))),
             ("answers_in_4_seconds", Delay(4, Route.BLOCKS)),
             ("fails_queries_for_12_seconds", fail_between(325, 331, Route.DATA)),
         )
@@ -91,7 +133,7 @@ ROWS = [
             **SECOND_READ,
         )
         for name, fault, max_lag_blocks in (
-            ("fails", Reply(INTERNAL_ERROR, Route.BLOCKS), 3),
+            ("fails", Reply(INTERNAL_ERROR, Route.BLOCKS), 4),
             ("hangs", Delay(1_000, Route.BLOCKS), 6),
             ("has_stopped", Lag(305), 8),
             ("fails_all_queries", Reply(INTERNAL_ERROR, Route.LOGS), 18),

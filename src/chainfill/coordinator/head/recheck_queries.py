@@ -3,7 +3,7 @@
 A block passes only once every *awaited* endpoint has answered for it, also one that trails or is slow. An
 endpoint is awaited unless
 
-- its polls fail or hang,
+- its polls fail or hang, and it has shown no head for `SILENCE_SECONDS`,
 - it shows another branch, on which it may have stopped, or
 - it is *overdue*: its head has stopped, it has left a block unanswered for `MAX_WAIT_SECONDS`, or it is that
   far behind the blocks that have passed. That ends when it answers the delayed query of a block.
@@ -20,10 +20,12 @@ from typing import Any, NamedTuple, TypeVar
 from chainfill.coordinator.head.recheck_schedule import MAX_WAIT_SECONDS
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.coordinator.head.stored_blocks import fetch_stored_headers
+from chainfill.ingest.head.fallback import SILENCE_SECONDS
 from chainfill.ingest.head.plain_queries import query_range
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
@@ -112,6 +114,9 @@ class RecheckQueries:
         logs = await self._call_endpoints(self._indexes, query_endpoint, -math.inf, is_urgent=False)
         return RecheckResponses(blocks, logs, set())
 
+    def list_unawaited_indexes(self) -> list[int]:
+        return [index for index in self._indexes if not self._is_awaited(index)]
+
     def _has_stopped(self, index: int, reach: _Reach, blocks: range) -> bool:
         if reach.last_block in blocks or reach.is_forked:
             return False
@@ -122,7 +127,10 @@ class RecheckQueries:
         return now - start_time >= STOP_SECONDS and tip_block - start_block >= STOP_BLOCK_COUNT
 
     def _is_awaited(self, index: int) -> bool:
-        return not self._sources[index].is_silent and index not in self.overdue_indexes
+        source = self._sources[index]
+        shown_time = source.last_head.last_time if source.last_head else -math.inf
+        is_down = source.is_silent and time.monotonic() - shown_time > SILENCE_SECONDS
+        return not is_down and index not in self.overdue_indexes
 
     def _find_missing_endpoints(self, answered_indexes: Iterable[int], deadline: float) -> set[int]:
         missing_indexes = set(filter(self._is_awaited, self._indexes)).difference(answered_indexes)
@@ -169,6 +177,11 @@ class RecheckQueries:
 
     async def _find_reach(self, blocks: range, index: int) -> _Reach | None:
         client, state = self._client.get_head_client(index), self._state
+        # The query is anchored, so a poll's word suffices here. The only endpoint has served the blocks.
+        last = (shown := self._sources[index].last_head) and shown.header
+        is_shown = last and last.number >= blocks[-1] and last.hash == state.get_block_hash(last.number)
+        if last and (is_shown or len(self._indexes) == 1):
+            return _Reach(blocks[-1], last.timestamp)
         if headers := await fetch_stored_headers(state, client.get_headers, blocks[-1:]):
             return _Reach(blocks[-1], headers[0].timestamp)
         if (head := await client.get_tagged_header("latest")) is None:
@@ -185,4 +198,16 @@ class RecheckQueries:
     async def _query_logs(self, definition: ChainDefinition, blocks: range, index: int) -> LogBatch:
         client = self._client.get_head_client(index)
         with InvalidLogScope(definition.sources, {}).activate():
-            return await query_range(client, blocks, build_head_filter(definition.sources))
+            return await query_range(
+                client, blocks, build_head_filter(definition.sources), self._get_anchor(blocks)
+            )
+
+    def _get_anchor(self, blocks: range) -> Anchor:
+        """A handover drops the hashes below the new base, which then stands for them."""
+        stored = self._state.header_chain
+        first = stored.blocks[0]
+        if (number := blocks[-1]) <= first.number:
+            return Anchor(first.number, first.hash, stored.may_start_with_skip)
+        if (block_hash := stored.get_hash(number)) is None:
+            raise RpcError(f"block {number} was rolled back")
+        return Anchor(number, block_hash, is_skipped=block_hash == stored.get_hash(number - 1))

@@ -11,17 +11,20 @@ after it was saved, when a node has had time to index it.
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
 from itertools import filterfalse, groupby, product
+from typing import NamedTuple
 
 import numpy as np
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.head.recheck_queries import RecheckQueries
 from chainfill.coordinator.head.recheck_schedule import RecheckSchedule
+from chainfill.coordinator.head.recheck_settlement import fetch_settled_logs
 from chainfill.coordinator.head.shown_heads import HeadSource
 from chainfill.ingest.blocks.system_logs import check_system_logs
 from chainfill.ingest.head.reader import HeadLogs
@@ -35,11 +38,13 @@ from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.log_filter import build_head_filter
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_content import read_block_rows
-from chainfill.verification.comparison import BlockDifferences, find_differing_blocks
+from chainfill.verification.comparison import compare_hashes, find_renumbered_blocks, hash_logs
+from chainfill.verification.numbering import has_own_numbering
 
 logger = logging.getLogger(__name__)
 
@@ -57,6 +62,12 @@ FetchStoredLogs = Callable[[ChainDefinition, int, int], Awaitable[HeadLogs]]
 _FAILURES = (RpcError, ObjectStoreError, MissingObjectError, CorruptObjectError)
 
 
+class _Differences(NamedTuple):
+    lacking_blocks: list[int]
+    extra_blocks: list[int]
+    renumbered_blocks: list[int]
+
+
 class _Occasion(Enum):
     URGENT = auto()
     DELAYED = auto()
@@ -72,6 +83,11 @@ class _Recheck:
     """Of the log entry as of which the stored rows are read."""
     passed: BlockSet = field(default_factory=BlockSet)
     wrong_blocks: set[int] = field(default_factory=set)
+    lacking_blocks: set[int] = field(default_factory=set)
+    """A range query has lacked some of their stored rows."""
+    renumbered_blocks: set[int] = field(default_factory=set)
+    """A range query has had their rows at other indexes, which no root covers."""
+    answered_indexes: list[int] = field(default_factory=list)
     is_proven: bool = True
     has_defect: bool = False
     lacks_endpoint: bool = False
@@ -100,6 +116,8 @@ class HeadRechecker:
         self._fetch_stored_logs = fetch_stored_logs
         self._queries = RecheckQueries(state, client, sources)
         self._has_new_blocks = asyncio.Event()
+        self._block_counts, self._renumbered_counts = Counter[int](), Counter[int]()
+        """By endpoint index."""
         self._epoch = state.branch_epoch
         self._first_urgent_block, self._progress_time = MAX_BLOCK, time.monotonic()
         self._cause: str | None = None
@@ -155,9 +173,9 @@ class HeadRechecker:
         return self._describe_wait() if is_blocking and not is_marked else None
 
     def get_warning(self) -> str | None:
-        if indexes := self._queries.overdue_indexes:
+        if len(self._client.chain.endpoints) > 1 and (indexes := self._queries.list_unawaited_indexes()):
             labels = self._format_labels(indexes)
-            return f"their second read does not wait for {labels}, which has not served them in time"
+            return f"their second read does not wait for {labels}, which is down or too far behind"
         return self._describe_wait()
 
     def _describe_wait(self) -> str | None:
@@ -253,13 +271,39 @@ class HeadRechecker:
             fetched = await self._fetch_stored_logs(recheck.definition, run[0], run[-1])
             recheck.is_proven &= fetched.level is AssuranceLevel.PROVEN
             recheck.has_defect |= bool(fetched.defective_blocks)
-            lacking, extra = await self._compare_rows(recheck.definition, run, fetched.logs)
-            recheck.passed.add(run[0], run[-1])
+            lacking, extra, _ = await self._compare_rows(recheck.definition, run, fetched.logs)
             # Without a proof, the read may have left out the endpoint that has shown the difference.
-            if fetched.level is AssuranceLevel.PROVEN or len(self._client.chain.endpoints) == 1:
+            is_decided = fetched.level is AssuranceLevel.PROVEN or len(self._client.chain.endpoints) == 1
+            if is_decided:
                 recheck.wrong_blocks -= set(run)
             # Without a proof, a shown log beats an omission.
             recheck.wrong_blocks.update(extra, () if fetched.needs_recheck else lacking)
+            if not is_decided and len(recheck.answered_indexes) > 1:
+                numbers = recheck.lacking_blocks.intersection(run) - recheck.wrong_blocks - set(lacking)
+                await self._settle_blocks(recheck, sorted(numbers), fetched.logs)
+            recheck.passed.add(run[0], run[-1])
+
+    async def _settle_blocks(self, recheck: _Recheck, numbers: list[int], shown: LogBatch) -> None:
+        """Raises `RpcError` while the blocks wait for an endpoint."""
+        definition = recheck.definition
+        fetch_logs = partial(
+            fetch_settled_logs, self._client, recheck.answered_indexes, build_head_filter(definition.sources)
+        )
+        with InvalidLogScope(definition.sources, {}).activate():
+            reads = (
+                fetch_logs(number, self._state.get_block_hash(number), shown.slice_blocks(number, number))
+                for number in numbers
+            )
+            results = await asyncio.gather(*reads, return_exceptions=True)
+        for number, result in zip(numbers, results, strict=True):
+            if isinstance(result, BaseException):
+                now = time.monotonic()
+                if not isinstance(result, RpcError) or now < self.schedule.get_deadline(number, now):
+                    raise result
+                continue
+            blocks = range(number, number + 1)
+            if result is None or any((await self._compare_rows(definition, blocks, result))[:2]):
+                recheck.wrong_blocks.add(number)
 
     async def _find_suspects(self, recheck: _Recheck) -> Iterable[int]:
         """Return the blocks for which an endpoint's range query differs from the stored rows."""
@@ -282,8 +326,12 @@ class HeadRechecker:
             return blocks
         suspects: set[int] = set()
         for index, logs in responses.items():
-            lacking, extra = await self._compare_rows(definition, blocks, logs)
+            lacking, extra, renumbered = await self._compare_rows(definition, blocks, logs)
             suspects.update(lacking, extra)
+            recheck.lacking_blocks.update(lacking)
+            recheck.answered_indexes.append(index)
+            if recheck.occasion is _Occasion.URGENT and len(responses) > 1:
+                recheck.renumbered_blocks.update(self._select_renumbered_blocks(index, logs, renumbered))
             # These stay wrong if their receipts cannot be read.
             recheck.wrong_blocks.update(
                 number
@@ -299,10 +347,15 @@ class HeadRechecker:
             recheck.passed.remove(number, number)
         return sorted(suspects)
 
-    async def _compare_rows(
-        self, definition: ChainDefinition, blocks: range, logs: LogBatch
-    ) -> BlockDifferences:
-        matcher, differences = self._children.create_matcher(definition), BlockDifferences([], [])
+    def _select_renumbered_blocks(self, endpoint_index: int, logs: LogBatch, numbers: list[int]) -> list[int]:
+        """Return those of `numbers` that a worker has to settle: none for a numbering of its own."""
+        self._block_counts[endpoint_index] += len(np.unique(logs.block_number))
+        self._renumbered_counts[endpoint_index] += len(numbers)
+        counts = self._renumbered_counts[endpoint_index], self._block_counts[endpoint_index]
+        return [] if has_own_numbering(*counts) else numbers
+
+    async def _compare_rows(self, definition: ChainDefinition, blocks: range, logs: LogBatch) -> _Differences:
+        matcher, differences = self._children.create_matcher(definition), _Differences([], [], [])
         fingerprints = [source.fingerprint for source in definition.sources]
         expected = []  # The matcher is valid only until the next `await`.
         for record in self._state.get_records(RecordKind.EVENTS, blocks[0], blocks[-1]):
@@ -312,7 +365,9 @@ class HeadRechecker:
         for record, fetched in expected:
             rows = await read_block_rows(self._blobs, record, blocks)
             stored = rows.select(rows.source_mask & np.uint64(_build_mask(record.sources, fingerprints)))
-            lacking, extra = find_differing_blocks(stored, fetched)
+            hashes = hash_logs(stored, includes_position=True), hash_logs(fetched, includes_position=True)
+            lacking, extra = compare_hashes(*hashes)
+            differences.renumbered_blocks.extend(find_renumbered_blocks(*hashes))
             differences.lacking_blocks.extend(lacking)
             differences.extra_blocks.extend(extra)
         return differences
@@ -321,9 +376,8 @@ class HeadRechecker:
         state, blocks, sequence = self._state, recheck.blocks, recheck.sequence
         fingerprints = tuple(source.fingerprint for source in recheck.definition.sources)
         marked = state.assurance.collect_blocks(WRONG_MARK, recheck.definition.sources)
-        wrong = [
-            BlockId(number, state.get_block_hash(number) or b"") for number in sorted(recheck.wrong_blocks)
-        ]
+        numbers = sorted(recheck.wrong_blocks | recheck.renumbered_blocks)
+        wrong = [BlockId(number, state.get_block_hash(number) or b"") for number in numbers]
         wrong = list(filterfalse(self.schedule.is_settled, wrong))
         if unmarked := [block for block in wrong if marked.list_gaps(block.number, block.number)]:
             has_changed = partial(state.assurance.has_changed_since, sequence, blocks[0], blocks[-1])

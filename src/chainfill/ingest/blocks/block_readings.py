@@ -13,7 +13,8 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
-from chainfill.verification.verdicts import Mismatch
+from chainfill.verification.settlement import Reading
+from chainfill.verification.verdicts import Mismatch, Unavailable
 
 RECEIPT_ATTEMPTS = 4
 """Only some of the backends behind a URL may damage them."""
@@ -43,6 +44,14 @@ async def read_routes(client: EndpointClient, filters: Sequence[LogFilter], numb
         if not isinstance(receipts.verdict, Mismatch):
             break
     return BlockRoutes(header, by_range, by_hash, receipts)
+
+
+def list_readings(endpoint_index: int, routes: BlockRoutes) -> list[Reading]:
+    queries = (item for item in (routes.by_range, routes.by_hash) if item is not None)
+    readings = [Reading(endpoint_index, item.logs) for item in queries]
+    if (receipts := routes.receipts) and (receipts.logs or not isinstance(receipts.verdict, Unavailable)):
+        readings.append(Reading(endpoint_index, receipts.logs, receipts.verdict))
+    return readings
 
 
 async def query_by_range(

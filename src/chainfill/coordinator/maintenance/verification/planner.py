@@ -607,6 +607,11 @@ class VerificationPlanner:
             child_mask=gap.child_mask,
             records=records,
             limits={index: self._load.endpoints[index].limits for index in indexes},
+            has_excluded_endpoint=any(
+                status.limits.history_start <= gap.first_block and not status.limits.admission.is_last_resort
+                for index, status in enumerate(self._load.endpoints)
+                if index not in indexes
+            ),
             is_background=is_background,
             disputed_blocks={
                 key: count for key, count in disputed.items() if gap.first_block <= key <= last_block

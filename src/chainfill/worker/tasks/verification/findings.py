@@ -8,13 +8,11 @@ from chainfill.metastore.coverage import BlockSet
 from chainfill.protocol import VerificationReport, VerificationTask, WrongBlock
 from chainfill.rpc.endpoints.findings import Contradiction
 from chainfill.storage.record_builder import create_id
+from chainfill.verification.numbering import SYSTEMATIC_BLOCK_COUNT, has_own_numbering
 from chainfill.verification.settlement import Reading, Undecided
 from chainfill.worker.tasks.verification.settler import BlockSettler, Outcome
 
 MAX_CONCURRENT_SETTLEMENTS = 8
-SYSTEMATIC_BLOCK_COUNT = 8
-SYSTEMATIC_SHARE = 1 / 4
-"""An endpoint that differs in the indexes of this many blocks, and this share, has a numbering of its own."""
 
 
 class Findings:
@@ -49,9 +47,7 @@ class Findings:
         self._numbered_count += block_count
         self._renumbered_count += len(renumbered_blocks)
         self._renumbered_blocks += renumbered_blocks
-        self.settler.has_other_numbering = self._renumbered_count >= max(
-            SYSTEMATIC_BLOCK_COUNT, SYSTEMATIC_SHARE * self._numbered_count
-        )
+        self.settler.has_other_numbering = has_own_numbering(self._renumbered_count, self._numbered_count)
 
     async def settle_renumbered_blocks(self) -> None:
         """Once the stored numbering has prevailed over the endpoint's own, only shared blocks are settled."""

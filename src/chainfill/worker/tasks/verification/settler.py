@@ -11,6 +11,7 @@ import numpy as np
 from chainfill.ingest.blocks.block_readings import (
     BlockRoutes,
     QueriedLogs,
+    list_readings,
     query_by_range,
     read_routes,
 )
@@ -117,7 +118,7 @@ class BlockSettler:
         routes = {
             key: item for key, item in routes.items() if not item.header or _is_same(item.header, header)
         }
-        readings = [reading for item in routes.items() for reading in _list_readings(*item)]
+        readings = [reading for item in routes.items() for reading in list_readings(*item)]
         readings = [item._replace(logs=self._select_logs(item.logs)) for item in (*readings, *shown)]
         if len({item.header.receipts_root for item in routes.values() if item.header} - {None}) > 1:
             readings = [
@@ -219,7 +220,9 @@ class BlockSettler:
         """Tell whether an endpoint has not answered whose logs may have caused the block's mark."""
         if number not in self._task.settled_logs or self._task.settled_logs[number] is not None:
             return False
-        answered = {index for index, item in routes.items() if item.header and _list_readings(index, item)}
+        if self._task.has_excluded_endpoint:
+            return True
+        answered = {index for index, item in routes.items() if item.header and list_readings(index, item)}
         return len(self._task.limits) > 1 and any(
             index not in answered and limits.history_start <= number and not self._is_on_fork(index, number)
             for index, limits in self._task.limits.items()
@@ -365,13 +368,6 @@ def _choose_log_hash(
     if header is not None and (header.hash in hashes or (proven is not None and not proven)):
         return header.hash
     return _get_block_hash(proven or stored) or next(iter(hashes), None)
-
-
-def _list_readings(index: int, routes: BlockRoutes) -> list[Reading]:
-    readings = [Reading(index, item.logs) for item in (routes.by_range, routes.by_hash) if item is not None]
-    if (receipts := routes.receipts) and (receipts.logs or not isinstance(receipts.verdict, Unavailable)):
-        readings.append(Reading(index, receipts.logs, receipts.verdict))
-    return readings
 
 
 def _build_wrong_block(number: int, header: BlockHeader | None, logs: LogBatch) -> WrongBlock:
