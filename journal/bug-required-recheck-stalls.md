@@ -6,6 +6,8 @@
 |---|---|---|
 | After an archive endpoint was replaced by a pruned one, a catch-up stalled without a reason | The new endpoint's pass began at its lowest unread block, which had the level already, and kept failing there | Blocks that have the level belong to a *late* pass with its own backoff |
 | An endpoint both omits and invents logs: "the provider returns 64 events where 65 were saved", for good | The refetch may not have fewer rows, and the recheck, which would remove the false log, waited for the refetch | While the chain is stalled, the recheck also reads the blocks that wait for a repair |
+| On a chain whose logs never have their header's hash, the watermark fell to the first event, in some runs of a test | The profile's sample had too few logs to show the trait, so the block check took all receipts for damaged. That removes the level, which used to be only a warning | A mismatch first tests a known log for the trait. On such a chain, receipts that fail only by their hash are no evidence |
+| One of an endpoint's two backends has stopped, and refuses later blocks: 41,000 recheck calls instead of 72. A regression of the repeated checks | A query failed if any of its repetitions did, and each failure narrowed the ranges | Passes count for each query. One that lacks a block, or has had a response, is repeated as it is: 657 calls |
 | 15% of the requests hang: block 1,922 of 20,000 after 60 s | No hedges, and a timeout of 30 s | Hedges. It ends after 24 s |
 | 100 blocks in a row exceed the result cap: 30 s | Every eighth block failed the task | They count if the endpoint's other routes have them: 8 s |
 | Only the queries have the system logs, and only the receipts half of the others: stalled for good without a root | One route had to have all stored logs | An endpoint's routes together confirm a block |

@@ -16,6 +16,7 @@ from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.rpc.endpoints.findings import Admission, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.reference_logs import build_reference_log
+from tests.harness.known_issues import check_expected, mark_known_issue
 from tests.model.logs.builders import Log, build_batch
 
 MAX_RANGE, FIRST_BLOCK, LAST_BLOCK, HEAD_BLOCK = 500, 500, 3_499, 5_000
@@ -129,6 +130,7 @@ def test_sparse_filter_loses_no_log_that_a_query_can_hold_together_with_the_next
             assert next_block - run.lost_blocks[-1] >= MAX_RANGE - 1, seed
 
 
-@pytest.mark.xfail(strict=True, reason="Only a query that starts between the boundary and the log returns it")
+@mark_known_issue("Only a query that starts between the boundary and the log returns it")
 def test_isolated_log_behind_a_shard_boundary_is_found():
-    assert not any(run_cursor(seed, 600, 0, INNER_BOUNDARIES).lost_blocks for seed in range(100))
+    runs = (run_cursor(seed, 600, 0, INNER_BOUNDARIES) for seed in range(100))
+    check_expected(not any(run.lost_blocks for run in runs), "a log is lost")

@@ -3,7 +3,7 @@
 import math
 from dataclasses import replace
 
-from tests.scenarios.chain import Chain, Scattered
+from tests.scenarios.chain import Chain, Scattered, format_block_hash
 from tests.scenarios.faults import (
     INTERNAL_ERROR,
     ZERO_BLOOMS,
@@ -12,6 +12,7 @@ from tests.scenarios.faults import (
     Backend,
     Delay,
     During,
+    EditReceipts,
     Error,
     Lag,
     Omit,
@@ -24,11 +25,12 @@ from tests.scenarios.faults import (
     match_all,
 )
 from tests.scenarios.scenario import EXACT, RECHECKED, WITH_ROOT, WITHOUT_ROOT, Endpoint, Scenario
-from tests.scenarios.table.common import omit_across, omit_blocks
+from tests.scenarios.table.common import format_foreign_hash, omit_across, omit_blocks
 
 RARE_BLOCKS = [1_450]
 QUIET_CHAIN = Chain(3_000, own=[20, *RARE_BLOCKS, 2_800], other=Scattered(50), has_state_roots=False)
 RANGE_CAP = cap_range(100)
+BEYOND_HEAD = Error("block range extends beyond current head block")
 NO_BLOCK_CHECK = {"block_check_calls_per_second": 0}
 RECHECK_REQUIRED = {"required_assurance": "rechecked"}
 
@@ -122,6 +124,39 @@ ROWS = [
                 [Endpoint(Alter(match_all, {"blockTimestamp": None}), is_added=True)],
             ),
         )
+    ),
+    *(
+        Scenario(
+            f"only_old_blocks_have_logs_and_no_{name}_has_the_hash_of_its_header",
+            EXACT,
+            [Alter(match_all, format_foreign_hash, Route.DATA), *faults],
+            Chain(1_500, own=range(7, 500, 7), other=()),
+            endpoint_options={"block_check_calls_per_second": 2_000},
+            new_block_count=10,
+            timeout_seconds=60,
+        )
+        for name, faults in (
+            ("log", []),
+            ("receipt", [EditReceipts({"blockHash": format_block_hash(2**40)})]),
+        )
+    ),
+    Scenario(
+        "second_endpoint_has_a_stopped_backend_that_refuses_later_blocks",
+        EXACT,
+        [],
+        Chain(60_000, own=Scattered(800), other=()),
+        variants=WITH_ROOT,
+        endpoint_options=NO_BLOCK_CHECK,
+        other_endpoints=[
+            Endpoint(
+                cap_range(2_000),
+                Backend(
+                    0.5, Lag(30_000), Reply(BEYOND_HEAD, Route.RANGE, lambda call: call.blocks[-1] > 30_000)
+                ),
+                **NO_BLOCK_CHECK,
+            )
+        ],
+        max_call_count=8_000,
     ),
     Scenario(
         "many_blocks_in_a_row_exceed_the_result_cap",

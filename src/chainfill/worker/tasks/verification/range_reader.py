@@ -30,7 +30,7 @@ from chainfill.runtime.hedging import HedgedAttempts
 REQUEST_TIMEOUT = 30.0
 MAX_CONCURRENT_ATTEMPTS = 3
 MAX_PASS_COUNT = 20
-MAX_PROMPT_FAILURES, MAX_CHECK_FAILURES = 8, 16
+MAX_QUERY_ERRORS, MAX_PROMPT_FAILURES, MAX_CHECK_FAILURES = 8, 8, 16
 """In a row."""
 MAX_TARGET_ERRORS = 3
 OVERLOAD_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.BATCH_TOO_LARGE)
@@ -67,7 +67,11 @@ class RangeReader:
 
     async def read_anchored_range(self, log_filter: LogFilter, query: BlockRange) -> CallResult:
         """A stored log in its last block is the evidence. Raises `RefusedFilterError`."""
-        return (await self._send_hedged(log_filter, [query], None)).results[0]
+        for _ in range(MAX_QUERY_ERRORS):
+            [result] = (await self._send_hedged(log_filter, [query], None)).results
+            if not _lacks_block(result):
+                break
+        return result
 
     async def read_ranges(
         self, log_filter: LogFilter, queries: Sequence[BlockRange], later_logs: Sequence[ReferenceLog]
@@ -76,25 +80,42 @@ class RangeReader:
 
         `later_logs` are stored at or above their blocks. Raises `RefusedFilterError` and `MissingRangeError`.
         """
-        last_block, pass_count, failure_count = max(last for _, last in queries), 0, 0
-        best: list[CallResult] = []
-        while pass_count < self._count_required_passes(last_block):
+        last_block, failure_count = max(last for _, last in queries), 0
+        best: dict[BlockRange, CallResult] = {}
+        pass_counts: Counter[BlockRange] = Counter()
+        error_counts: Counter[BlockRange] = Counter()
+        pending = list(queries)
+        while pending:
             targets = self._list_targets(last_block, later_logs)
-            exchange = await self._send_hedged(log_filter, queries, targets[failure_count % len(targets)])
-            queries = queries[: len(exchange.results)]
-            if all(result.logs is None for result in exchange.results):
-                return exchange.results
-            pairs = zip(best or exchange.results, exchange.results, strict=False)
-            best = [_choose_result(*pair) for pair in pairs]
+            exchange = await self._send_hedged(log_filter, pending, targets[failure_count % len(targets)])
+            queries = queries if best else queries[: len(exchange.results)]
+            ended = set()
+            for query, result in zip(pending, exchange.results, strict=False):
+                earlier = best.setdefault(query, result)
+                error_counts[query] = error_counts[query] + 1 if result.logs is None else 0
+                if result.logs is not None:
+                    pass_counts[query] += bool(exchange.has_passed)
+                    best[query] = max(result, earlier, key=lambda item: item.raw_log_count)
+                # After a response, the size of the query is not the cause of a failure.
+                elif error_counts[query] >= MAX_QUERY_ERRORS or (
+                    earlier.logs is None and not _lacks_block(result)
+                ):
+                    best[query] = result
+                    ended.add(query)
             self._check_count += exchange.has_passed is not None
             self._failed_count += exchange.has_passed is False
-            pass_count += bool(exchange.has_passed)
             failure_count = 0 if exchange.has_passed else failure_count + 1
-            if failure_count >= MAX_CHECK_FAILURES:
+            required_count = self._count_required_passes(last_block)
+            pending = [
+                query
+                for query in pending
+                if query in best and query not in ended and pass_counts[query] < required_count
+            ]
+            if pending and failure_count >= MAX_CHECK_FAILURES:
                 raise MissingRangeError(f"nothing shows that it has the logs through block {last_block}")
-            if failure_count > MAX_PROMPT_FAILURES:
+            if pending and failure_count > MAX_PROMPT_FAILURES:
                 await wait_before_retry(failure_count - MAX_PROMPT_FAILURES)
-        return best
+        return [best[query] for query in queries]
 
     async def examine_query(self, query: Query, known: LogBatch) -> bool:
         """Return whether admission finds a persistent cause why `query` lacks the `known` logs."""
@@ -201,11 +222,9 @@ class RangeReader:
         return outcomes[0].has_passed if outcomes else None
 
 
-def _choose_result(earlier: CallResult, later: CallResult) -> CallResult:
-    """A query that fails in any repetition has not had them all."""
-    if earlier.logs is None or later.logs is None:
-        return earlier if earlier.logs is None else later
-    return max(earlier, later, key=lambda result: result.raw_log_count)
+def _lacks_block(result: CallResult) -> bool:
+    """Another backend may have it, whereas a narrower query would fail as often."""
+    return result.failure is not None and result.failure.outcome is Outcome.UNKNOWN_BLOCK
 
 
 def count_batch_queries(log_filter: LogFilter, limits: EndpointLimits) -> int:

@@ -1,6 +1,7 @@
 """Reads a block that differs from its stored rows on every endpoint, and finds out which side is wrong."""
 
 import asyncio
+import contextlib
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import reduce
@@ -17,13 +18,16 @@ from chainfill.ingest.blocks.block_readings import (
 )
 from chainfill.ingest.blocks.linked_branch import find_linked_hash
 from chainfill.ingest.blocks.old_forks import FORK_REASON, find_abandoned_blocks, read_header
+from chainfill.ingest.blocks.other_log_hashes import detect_other_log_hashes
 from chainfill.ingest.recheck.filter_choice import build_block_filters
 from chainfill.ingest.source_filters import build_source_filters
 from chainfill.metastore.coverage import BlockSet
+from chainfill.model.chain_profile import ChainProfile
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import VerificationTask, WrongBlock
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.findings import Contradiction, ReferenceLog
+from chainfill.rpc.endpoints.observations import ObservedProfile
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
@@ -113,6 +117,7 @@ class BlockSettler:
         }
         if not routes:
             raise TaskError(f"no endpoint serves block {number}")
+        routes = {index: await self._check_log_hashes(index, item) for index, item in routes.items()}
         lacks_witness = self._lacks_witness(number, routes)
         header = await self._choose_header(number, stored, routes)
         routes = {
@@ -205,6 +210,22 @@ class BlockSettler:
         return self.has_header_timestamps or not all(
             has_other_timestamp(logs, header.timestamp) for logs in queried
         )
+
+    async def _check_log_hashes(self, index: int, routes: BlockRoutes) -> BlockRoutes:
+        """Return `routes` without receipts that fail only by their hash, on a chain whose logs have another.
+
+        The profile's sample may have had too few logs to show that. Raises `TaskError` once it is found.
+        """
+        client, receipts = self._clients.get(index), routes.receipts
+        if client is None or receipts is None or not isinstance(receipts.verdict, Mismatch):
+            return routes
+        if client.limits.profile is not None and client.limits.profile.has_other_log_hashes:
+            return routes if receipts.transaction_hashes else routes._replace(receipts=None)
+        with contextlib.suppress(RpcError):
+            if await detect_other_log_hashes(client):
+                client.report(ObservedProfile(ChainProfile(has_other_log_hashes=True)))
+                raise TaskError("the logs of the chain never have the hash of their header")
+        return routes
 
     def _is_on_fork(self, index: int, number: int) -> bool:
         return self._abandoned_blocks[index].overlaps(number, number)
