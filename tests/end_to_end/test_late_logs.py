@@ -1,8 +1,11 @@
 """A provider whose `eth_getLogs` has only the first transaction of a new block."""
 
+import time
+
 import pytest
 
 from chainfill.testbed.waiting import wait_until
+from tests.harness.irregular_chain import IrregularChain, assert_follows_chain, start_irregular_indexer
 from tests.harness.scripted_chain import build_address, build_log
 
 CONTRACT = build_address("contract")
@@ -58,3 +61,22 @@ def test_status_says_why_new_blocks_are_not_proven(testbed, chain):
     indexer.wait_for_status(
         lambda status: "receiptsRoot" in (status["assurance_warning"] or ""), "a warning", 20
     )
+
+
+def test_stall_reason_names_an_endpoint_that_keeps_trailing(testbed):
+    """The watermark advances with it, but `latest` is refused."""
+    prompt, trailing = chains = [IrregularChain(head_block=100, log_interval=1) for _ in range(2)]
+    indexer = start_irregular_indexer(testbed, {"main": chains})
+    assert_follows_chain(indexer, "main", prompt)
+
+    def is_named():
+        for chain, lag in (prompt, 0), (trailing, 6):
+            chain.mine_through(max(chain.head_block, 100 + int(time.monotonic() - start_time) - lag))
+        status = indexer.api.get_status()
+        label = trailing.url.removeprefix("http://")
+        return status["watermark"] > 101 and f"{label} has not served it yet" in (
+            status["stall_reason"] or ""
+        )
+
+    start_time = time.monotonic()
+    wait_until(is_named, "the trailing endpoint in stall_reason", 60)

@@ -216,6 +216,22 @@ ROWS = [
         chain_options={"required_assurance": "rechecked"},
     ),
     follow(
+        "proven_blocks_go_on_while_the_queries_of_one_endpoint_fail",
+        EXACT,
+        [Since(Stage.HEAD, Reply(INTERNAL_ERROR, Route.LOGS))],
+        LONG_CHAIN,
+        other_endpoints=[Endpoint(Since(Stage.HEAD, Trail(1, 360)))],
+        variants=WITH_ROOT,
+        max_lag_blocks=6,
+    ),
+    follow(
+        "second_read_keeps_latest_readable_at_a_latency_of_1_5_seconds",
+        EXACT,
+        [Since(Stage.HEAD, Delay(1.5, Route.BLOCKS))],
+        max_lag_blocks=2,
+        **SECOND_READ,
+    ),
+    follow(
         "first_system_log_of_a_known_chain_id_comes_late",
         EXACT,
         [],

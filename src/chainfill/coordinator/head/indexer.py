@@ -139,10 +139,6 @@ class BlockIndexer:
         self.rechecker.schedule.sample_blocks(blocks, len(logs.logs), needs_sample, time.monotonic())
         self._unproven_reason = next(filter(None, (read.unproven_reason for read in logs.reads)), None)
         level = min(read.level for read in logs.reads)
-        if definition.required_level is AssuranceLevel.RECHECKED and any(
-            read.lacks_query for read in logs.reads
-        ):
-            level = AssuranceLevel.FETCHED  # The second read queries every endpoint.
         operations: list[Operation] = [Append(item, context, is_head=True, level=level) for item in records]
         if level > AssuranceLevel.FETCHED and any(read.needs_recheck for read in logs.reads):
             for record in records:

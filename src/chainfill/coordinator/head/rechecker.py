@@ -10,6 +10,7 @@ after it was saved, when a node has had time to index it.
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -52,8 +53,10 @@ TICK_SECONDS = 0.25
 ROUND_SECONDS = 5.0
 """Between two rounds for which the watermark does not wait."""
 MAX_RETRY_SECONDS = 2.0
-STALL_SECONDS = 5.0
+STALL_SECONDS = 3.0
 """A block that has waited this long for its second read is a stall."""
+CAUSE_SECONDS = 30.0
+"""Its cause is reported for this long, unless all blocks pass, since single rounds succeed in between."""
 MAX_BLOCKS_PER_READ = 32
 MAX_RECHECKED_ROWS = 30_000
 """The stored rows and each endpoint's response are in memory together."""
@@ -121,7 +124,8 @@ class HeadRechecker:
         self._epoch = state.branch_epoch
         self._first_urgent_block, self._progress_time = MAX_BLOCK, time.monotonic()
         self._cause: str | None = None
-        """Why that block did not pass in the last round."""
+        self._cause_time = -math.inf
+        """Why, and when, a block has last failed to pass after `STALL_SECONDS`."""
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -165,24 +169,20 @@ class HeadRechecker:
         )
 
     def get_stall_reason(self) -> str | None:
-        state, number = self._state, self._first_urgent_block
-        if state.definition is None or time.monotonic() - self._progress_time < STALL_SECONDS:
+        """A wait of `STALL_SECONDS` refuses `latest`, also if the watermark follows a trailing endpoint."""
+        state, number, now = self._state, self._first_urgent_block, time.monotonic()
+        if self._cause is None or state.definition is None or now - self._cause_time > CAUSE_SECONDS:
             return None
         is_blocking = state.get_watermark(state.definition) == number - 1
-        is_marked = state.assurance.has_wrong_block(number, number)
-        return self._describe_wait() if is_blocking and not is_marked else None
+        if not is_blocking or state.assurance.has_wrong_block(number, number):
+            return None
+        return f"block {number} has no proof, and waits for its second read: {self._cause}"
 
     def get_warning(self) -> str | None:
         if len(self._client.chain.endpoints) > 1 and (indexes := self._queries.list_unawaited_indexes()):
             labels = self._format_labels(indexes)
             return f"their second read does not wait for {labels}, which is down or too far behind"
-        return self._describe_wait()
-
-    def _describe_wait(self) -> str | None:
-        number, saved_time = self._first_urgent_block, time.monotonic() - STALL_SECONDS
-        if self._cause is None or number > self.schedule.find_saved_block(saved_time):
-            return None
-        return f"block {number} has no proof, and waits for its second read: {self._cause}"
+        return None
 
     def _format_labels(self, indexes: Iterable[int]) -> str:
         return " and ".join(self._client.chain.endpoints[index].label for index in sorted(indexes))
@@ -196,9 +196,13 @@ class HeadRechecker:
                 await self._recheck_due_blocks(item, self._find_urgent_blocks(item), _Occasion.URGENT)
                 for item in self._state.definitions
             ]
-            self._cause = next(filter(None, causes), None)
+            cause, now = next(filter(None, causes), None), time.monotonic()
             self.record_saved_blocks()
-            if self._cause or self._first_urgent_block == first_block:
+            if self._first_urgent_block == MAX_BLOCK:
+                self._cause = None
+            elif cause and self._first_urgent_block <= self.schedule.find_saved_block(now - STALL_SECONDS):
+                self._cause, self._cause_time = cause, now
+            if cause or self._first_urgent_block == first_block:
                 waited_seconds = time.monotonic() - self._progress_time
                 await asyncio.sleep(min(max(TICK_SECONDS, waited_seconds / 8), MAX_RETRY_SECONDS))
 

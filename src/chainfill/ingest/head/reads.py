@@ -46,8 +46,6 @@ class HeadLogs:
     """No response of `eth_getLogs` has shown that the last block has no logs outside its root."""
     has_skipped_receipts: bool = False
     """The endpoint supplies them more slowly than the chain grows."""
-    lacks_query: bool = False
-    """`eth_getLogs` is failing, so nothing shows whether the blocks have logs outside their root."""
 
     @property
     def level(self) -> AssuranceLevel:
@@ -64,7 +62,6 @@ class HeadLogs:
             any(part.lacks_receipts for part in parts),
             any(part.needs_sample for part in parts),
             any(part.has_skipped_receipts for part in parts),
-            any(part.lacks_query for part in parts),
         )
 
 
