@@ -23,5 +23,6 @@ changes nothing. So a gap in the rewriter is now a refusal.
 - A comparison with `NULL`, as in `$minimum IS NULL OR a / 1e18 > $minimum`, was refused. The rewriter had misspelled the kind of that literal, so
   `IN (1, NULL)` had always rounded. 900 random queries on both releases showed it.
 - `> ALL (SELECT 1e0)` passed, since DuckDB plans it as a comparison with `max`.
+- The check first refused every `DOUBLE` with exact sources, which is much ordinary SQL: [bug-sql-refuses-double-operand.md](bug-sql-refuses-double-operand.md).
 - The rewriter took any arithmetic in the select list for a group key unless it had one of five aggregates, and left its copies
   alone. The new check turned that silent rounding into refusals, which is how it was found.

@@ -147,6 +147,20 @@ def test_inherited_end_block_is_refused_or_named(run_init, tmp_path, key):
     assert "has end_block 199" in run_init("--address", OTHER_ADDRESS, abi="Pool.json")
 
 
+def test_joining_contract_never_raises_the_start_block_of_children(run_init, tmp_path):
+    def get_start_blocks():
+        sources = load_config(tmp_path / "chainfill.toml").chains["base"].definition.sources
+        return [source.start_block for source in sources]
+
+    run_init("--child-abi", "Pool.json", "--start-block", "100")
+    run_init("--address", OTHER_ADDRESS, "--start-block", "150", abi="Pool.json")
+    assert get_start_blocks() == [100, 100]
+    output = run_init("--address", "0x" + "1" * 40, "--start-block", "50")
+    assert "sources.Pool has start_block 100" in output and get_start_blocks() == [50, 100]
+    output = run_init("--address", "0x" + "2" * 40, "--start-block", "20", "--child-abi", "Pool.json")
+    assert "has start_block" not in output and get_start_blocks() == [20, 20]
+
+
 def test_path_that_a_terminal_quoted_is_accepted(run_init):
     assert "2 events of Pool_Factory" in run_init(abi="'Pool Factory.json' ")
 

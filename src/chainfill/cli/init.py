@@ -108,10 +108,12 @@ def write_config(
         output.parent.mkdir(parents=True, exist_ok=True)
         text, mode = template.format_toml(), 0o600  # The URL usually holds an API key.
         if is_extension:
-            text = add_contract(output.read_text("utf-8-sig"), template, output.parent)
+            sources = chains[chain].definition.sources if chain in chains else ()
+            start_blocks = {item.name: item.start_block for item in sources}
+            text = add_contract(output.read_text("utf-8-sig"), template, output.parent, start_blocks)
             mode = output.stat().st_mode
         definition = parse_config(text, output.parent, reads_endpoints=False).chains[chain].definition
-        warnings = _check_end_blocks(definition, template)
+        warnings = _check_end_blocks(definition, template) + _list_start_block_warnings(definition, template)
         write_file(output.resolve(), text.encode())
         output.chmod(mode)
         for path in (output, *(directory.parent for directory in new_directories)):
@@ -161,6 +163,20 @@ def _check_end_blocks(definition: "ChainDefinition", template: "ConfigTemplate")
             )
         if end_block not in (None, MAX_BLOCK):
             warnings.append(f"{key} has end_block {end_block}, so it indexes no later event.")
+    return warnings
+
+
+def _list_start_block_warnings(definition: "ChainDefinition", template: "ConfigTemplate") -> list[str]:
+    """Name each source whose `start_block` omits events of the contract's descendants."""
+    names, warnings = {template.source}, []
+    for source in sorted(definition.sources, key=lambda source: source.depth):
+        if any(definition.sources[rule.parent_index].name in names for rule in source.factories):
+            names.add(source.name)
+            if source.child_start_block > template.start_block:
+                warnings.append(
+                    f"sources.{source.name} has start_block {source.start_block}, so it indexes no earlier "
+                    "event of the contracts that this one creates."
+                )
     return warnings
 
 

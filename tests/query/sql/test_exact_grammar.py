@@ -3,6 +3,7 @@
 import json
 import os
 from contextlib import closing
+from fractions import Fraction
 from operator import itemgetter
 from random import Random
 
@@ -10,7 +11,7 @@ import duckdb
 import pytest
 
 from chainfill.query.errors import InvalidRequestError
-from tests.query.sql.exact_grammar import Expression, Grammar
+from tests.query.sql.exact_grammar import COMPARISONS, Expression, Grammar
 from tests.query.sql.local_engine import LocalEngine
 
 pytestmark = pytest.mark.xdist_group("sql_grammar")
@@ -77,10 +78,8 @@ def generate_query(random, rows, parameters):
             ]
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_generated_queries_equal_exact_arithmetic(engine, seed):
-    random = Random(seed)
+def create_table(engine, random):
+    """Return the rows of the table `t`."""
     bases = [random.choice([10**18, 25 * 10**17, -(10**18), 2**200]) for _ in "ab"]
     rows = [tuple(base + random.randint(-3, 3) for base in bases) for _ in range(ROW_COUNT)]
     values = ", ".join(f"({index}, '{a}', '{b}')" for index, (a, b) in enumerate(rows))
@@ -88,6 +87,14 @@ def test_generated_queries_equal_exact_arithmetic(engine, seed):
         engine.database.connection.execute(
             f"CREATE OR REPLACE TABLE t (id INT, a BIGNUM, b BIGNUM); INSERT INTO t VALUES {values}"
         )
+    return rows
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_generated_queries_equal_exact_arithmetic(engine, seed):
+    random = Random(seed)
+    rows = create_table(engine, random)
     for _ in range(QUERIES_PER_SEED):
         query, expected = generate_query(random, rows, parameters := [])
         content = f"[{', '.join(parameters)}]"
@@ -96,6 +103,38 @@ def test_generated_queries_equal_exact_arithmetic(engine, seed):
         except (InvalidRequestError, duckdb.Error) as error:
             pytest.fail(f"{query} with {content}: {error}")
         assert [[int(value) for value in row] for row in result] == expected, (query, content)
+
+
+INDIRECT_OPERANDS = [
+    "SELECT id FROM t WHERE {condition} (SELECT {value})",
+    "SELECT id FROM t WHERE {condition} ALL (SELECT {value})",
+    "SELECT id FROM t WHERE {condition} coalesce(CASE WHEN id < 0 THEN 1e-7 END, {value}, 0)",
+    "SELECT id FROM t WHERE {condition} CASE WHEN id < 0 THEN 1e-2 ELSE {value} END",
+    "WITH p AS (SELECT {value} AS x) SELECT id FROM t, p WHERE {condition} x",
+    "SELECT id FROM t JOIN (VALUES (1, {value}), (2, 5), (3, 1e-9)) v(k, x) ON {condition} x AND k = 1",
+    "SELECT id FROM (SELECT *, {value} AS x FROM t) WHERE {condition} x",
+    "SELECT id FROM t, (SELECT {value} AS x) GROUP BY id, a, b, x HAVING {condition} x",
+]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_generated_comparisons_with_a_double_operand_are_answered(engine, seed):
+    """A constant is met exactly by some rows. A computed DOUBLE is far from the value of every row."""
+    random = Random(seed)
+    rows = create_table(engine, random)
+    grammar = Grammar(random, [Expression(name, itemgetter(i)) for i, name in enumerate("ab")], rows, None)
+    for template in INDIRECT_OPERANDS:
+        # Only a fraction can be compared with a DOUBLE.
+        text, evaluate = grammar.generate_number(random.randint(0, 1))
+        values = [Fraction(evaluate(row)) / 10**18 for row in rows]
+        constant = f"{float(random.choice(values)):.{random.choice([2, 14])}e}"
+        operands = {constant: Fraction(constant), "(SELECT count(*) + 25 FROM t) / 100": Fraction(37, 100)}
+        for operand, bound in operands.items():
+            symbol, compare = random.choice(list(COMPARISONS.items()))
+            query = template.format(condition=f"{text} / 1e18 {symbol}", value=operand) + " ORDER BY id"
+            expected = [[index] for index, value in enumerate(values) if compare(value, bound)]
+            assert json.loads(engine.run_query(query).rows) == expected, query
 
 
 def test_each_name_of_an_exact_type_casts_exactly(engine):
@@ -111,6 +150,15 @@ def test_each_name_of_an_exact_type_casts_exactly(engine):
     "query",
     [
         "SELECT a / 1e18 > '1' FROM t",
+        "SELECT a / 1e18 > (SELECT 1e0) AND a / 1e18 > ALL (SELECT 1e0) FROM t",
+        "SELECT a / 1e18 > coalesce(NULL, 1e0, 1e-3) AND nullif(a / 1e18, (SELECT 1e0)) IS NOT NULL FROM t",
+        "SELECT count(*) = 1 AND min(low) = 1 FROM t JOIN (VALUES (0, 1e0), (1e0, 1e99), (NULL, 1e-40))"
+        " v(low, high) ON a / 1e18 > low AND a / 1e18 <= high",
+        "SELECT (a - a) / 1e18 = -x AND (a - a) / 1e18 = x FROM t, (VALUES (0e0), (1e-3)) v(x) ORDER BY x",
+        "SELECT (a / 1e18, 0) > (1, f) AND (a / 1e18, n) NOT IN (VALUES (1, 7), (2, 7)) FROM t",
+        "SELECT a / 1e18 > CASE WHEN n > 1 THEN 1e0 ELSE n END FROM t",
+        "SELECT typeof(1e18) = 'DOUBLE' AND a / 1e18 < x AND typeof(x) = 'DOUBLE' FROM t, (SELECT 1e18 AS x)",
+        "SELECT (n - 1, 2) IN (SELECT (n, 2) FROM t UNION SELECT (6, 2)) AND a * 2 > 1 FROM t",
         "SELECT a / 1e18::BIGINT > 1 FROM t",
         "SELECT a / 1e18 > 1 AND (a / 1e18 > minimum) IS NULL FROM t, (SELECT NULL AS minimum)",
         "SELECT (NULL IS NULL OR a / 1e18 > NULL) AND (a / 1e18 IN (1, NULL)) IS NULL FROM t",
@@ -143,8 +191,7 @@ def test_condition_holds_in_exact_arithmetic(engine, query):
         "cast_to_type(a * 0.997, n)",
         "[a * 0.997]::BIGINT[]",
         "a / 1e18 = s",
-        "a / 1e18 > (SELECT 1e0)",
-        "a / 1e18 > ALL (SELECT 1e0)",
+        "{x: a / 1e18, y: f} = {x: 1, y: f}",
     ],
 )
 def test_any_other_exact_use_of_a_fraction_is_refused(engine, expression):
@@ -165,6 +212,14 @@ def test_any_other_exact_use_of_a_fraction_is_refused(engine, expression):
         "SELECT count(a / 1e18) = 1 AND arg_max(n, a / 1e18) = 7 AND sum(a / 1e18) = 1 FROM t",
         "SELECT rank() OVER (ORDER BY a / 1e18) = 1 AND a / 1e18 IS NOT NULL FROM t",
         "SELECT a * scale = 1 FROM t, (VALUES (1e-18)) v(scale)",
+        "SELECT (a / 1e18)::REAL = 1 AND a / 1e18 = 1::FLOAT AND a / 1e18 < 'Infinity' FROM t",
+        "SELECT ({eth: a / 1e18, n: n}).n = 7 AND len([a / 1e18, 2]) = 2 FROM t",
+        "SELECT true, n::DOUBLE AS x, (a / 1e18)::REAL AS y FROM t WHERE a / 1e18 < x AND y = 1",
+        "SELECT a / 1e18 < CASE WHEN n > 1 THEN 1e60 ELSE f END FROM t",
+        "SELECT (a / 1e18, 1) > (f, 0) AND a / 1e18 IN [2, f] FROM t",
+        "SELECT a / 1e18 = (SELECT 1::DOUBLE) AND a / 1e18 > (SELECT 1 / 3) FROM t",
+        "SELECT count(*) = 3 FROM (WITH RECURSIVE r AS (SELECT 1e0 AS x UNION ALL"
+        " SELECT x / 2 FROM r, t WHERE a / 1e18 / 4 < x AND a / 1e18 * 0.3 < x) FROM r)",
     ],
 )
 def test_floating_point_use_of_a_fraction_is_accepted(engine, query):

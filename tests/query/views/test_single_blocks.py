@@ -57,6 +57,16 @@ VIEWS = [
     f"SELECT COLUMNS('.*'), 5 AS five FROM {TICKS}",
     f"SELECT COLUMNS(lambda name: name <> 'tick'), 5 AS five FROM {TICKS} WHERE COLUMNS(*)::VARCHAR < '4'",
     f"SELECT COLUMNS('^t(.*)') AS 'x\\1' FROM {TICKS} WHERE length(COLUMNS('.')::VARCHAR) < 3",
+    f"SELECT COLUMNS('^(t.*|.*_id)$') AS 'x_\\1' FROM {TICKS}",
+    f"SELECT 5 AS five, COLUMNS('(.).*') + five AS 'x_\\1_\\0' FROM {TICKS}",
+    f"SELECT #2 AS k, count(*) AS n FROM {TICKS} GROUP BY ALL",
+    f"SELECT #2 AS k, max(#1) AS n, sum(#1) + #2 AS m FROM {TICKS} GROUP BY #2",
+    f"SELECT tick, count(*) AS n FROM {TICKS} GROUP BY tick HAVING #2 > 1",
+    f"SELECT DISTINCT #2 % 2 AS k FROM {TICKS}",
+    f"SELECT #2 AS k, #1 AS b FROM {TICKS}",
+    "SELECT count(*) AS n FROM Pool_Swap WHERE amount / 1e18 > CASE WHEN tick > 1 THEN 1e-18 ELSE 7e-18 END",
+    "SELECT address, (sum(amount) / 1e18)::REAL AS n FROM Pool_Swap GROUP BY ALL HAVING n > 1e-17",
+    "SELECT count(*) AS n FROM (SELECT amount, tick / 1e18 AS x FROM Pool_Swap) WHERE amount / 1e18 > x",
 ]
 
 
@@ -159,6 +169,21 @@ def generate_view(random, swaps):
     grouping = random.choice(["ALL", ", ".join(keys)]) if keys else "ALL"
     having = random.choice(["true", "sum(tick) <> 0", groups.generate_condition(allows_subquery=False).text])
     return f"SELECT {', '.join(items)} FROM Pool_Swap AS swaps GROUP BY {grouping} HAVING {having}"
+
+
+@pytest.mark.parametrize("seed", range(3 * SEED_COUNT))
+async def test_generated_view_with_positional_references_equals_its_sql(tmp_path, seed):
+    random = Random(seed)
+    names = random.sample(["address", "tick", "amount", "block_number"], 4)
+    address, tick, amount, block = (
+        random.choice([f"#{names.index(name) + 1}"] * 3 + [name])
+        for name in ("address", "tick", "amount", "block_number")
+    )
+    items = random.sample(
+        [f"{address} AS a", f"{tick} % 2 AS b", f"sum({amount}) AS c", f"max({block}) AS d"], 4
+    )
+    sql = f"SELECT {', '.join(items)} FROM (SELECT {', '.join(names)} FROM Pool_Swap) GROUP BY ALL"
+    assert (await check_single_blocks(tmp_path, sql, SWAPS))[2] == [], sql
 
 
 @pytest.mark.parametrize("seed", range(6 * SEED_COUNT))

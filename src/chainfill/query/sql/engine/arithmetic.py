@@ -17,6 +17,7 @@ from typing import NamedTuple
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.builtin_names import get_cast_type
 from chainfill.query.sql.engine.comparisons import list_comparisons, list_fields, project_compared_columns
+from chainfill.query.sql.engine.constant_doubles import format_digits_template
 from chainfill.query.sql.engine.group_keys import find_group_key_uses
 from chainfill.query.sql.engine.markers import is_bignum_call
 from chainfill.query.sql.engine.number_constants import (
@@ -189,12 +190,12 @@ class _Rewriter:
             self._forms[id(node)] = _convert_constant(constant, is_native)
         elif comparisons := list_comparisons(node):
             for operands in comparisons:
-                if forms := self._list_forms(operands):
+                if forms := self._list_forms(operands, is_comparison=True):
                     # The bound of one field of a tuple cannot be rounded, since a tie goes to the next field.
                     self._visit_comparison(node["type"] if len(comparisons) == 1 else "", operands, forms)
                 elif node["class"] == "BETWEEN" and len(comparisons) == 1:
                     self._split_between(node)
-        elif forms := self._list_forms(_list_operands(node)):
+        elif forms := self._list_forms(_list_operands(node), is_comparison=_is_nullif(node)):
             if (operator := _get_operator(node)) == "/":
                 forms[1] = _find_cast_integer(list_arguments(node)[1]) or forms[1]
             if operator:
@@ -204,21 +205,28 @@ class _Rewriter:
             else:
                 self._visit_nullif(node, forms)
 
-    def _list_forms(self, operands: list[Node]) -> list[_Form]:
+    def _list_forms(self, operands: list[Node], is_comparison: bool) -> list[_Form]:
         """Return none unless each has one. Beside a BIGNUM, a string constant counts as its number."""
         forms = list(map(self._get_form, operands))
         if any(form and form.is_wide for form in forms):
             for index, operand in enumerate(operands):
                 if _is_string(operand) and (constant := parse_number(operand["literal"]["text"].strip())):
                     forms[index] = _convert_constant(constant, is_native=False)
+        if is_comparison and any(form and form.is_wide and not form.is_integer for form in forms):
+            forms = [form or self._get_double_form(node) for form, node in zip(forms, operands, strict=True)]
         return [] if None in forms else list(filter(None, forms))
+
+    def _get_double_form(self, node: Node) -> _Form | None:
+        if (type_ := self._types.get(id(node))) is None or type_.scale is None:
+            return None
+        return _Form(self._build(format_digits_template(type_.scale), node), type_.scale, False, False, False)
 
     def _get_form(self, node: Node) -> _Form | None:
         if id(node) in self._forms:
             return self._forms[id(node)]
         if node["class"] == "CONSTANT" and node["literal"]["kind"] == "NULL_LITERAL":
             return _Form(node, 0, False, True, True)
-        if (type_ := self._types.get(id(node))) is None:
+        if (type_ := self._types.get(id(node))) is None or type_.is_double:
             return None
         if type_.scale is None:
             return _Form(node, 0, type_.is_wide, True, True)

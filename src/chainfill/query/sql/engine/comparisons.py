@@ -39,7 +39,12 @@ def project_compared_columns(parser: Parser, comparison: Node) -> None:
     if _list_unnested_elements(query) or _has_projection(query):
         return
     names = [f"column_{index}" for index in range(len(list_fields(comparison["child"])))]
-    if len(names) == len(query.get("select_list", names)):  # One column can also be a whole tuple.
+    select = query
+    while select["type"] == "SET_OPERATION_NODE":
+        select = select["children"][0]
+    items = select.get("select_list", ())
+    is_whole_tuple = len(names) > 1 and len(items) == 1 and items[0]["class"] != "STAR"
+    if not is_whole_tuple:
         comparison["subquery"]["node"] = parser.parse_select("SELECT 1") | {
             "select_list": [create_column(_COMPARED_TABLE, name) for name in names],
             "from_table": create_subquery(query, _COMPARED_TABLE, names),

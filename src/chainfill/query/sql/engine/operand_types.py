@@ -11,8 +11,10 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from chainfill.query.sql.engine.comparisons import list_comparisons
+from chainfill.query.sql.engine.constant_doubles import ConstantDoubles
 from chainfill.query.sql.engine.markers import add_markers
 from chainfill.query.sql.engine.plan_checks import INTEGER_TYPES, get_type, list_texts
+from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import (
     Node,
     Parser,
@@ -30,13 +32,15 @@ class NumberType(NamedTuple):
     is_wide: bool
     """Whether it is BIGNUM."""
     scale: int | None = None
-    """Of a DECIMAL."""
+    """Of a DECIMAL, or of the constants of a DOUBLE."""
+    is_double: bool = False
+    """Whether it is a DOUBLE that has only constants as values. See `constant_doubles`."""
 
 
 def bind_operand_types(
     parser: Parser, tree: Node, list_operands: Callable[[Node], list[Node]]
 ) -> dict[int, NumberType]:
-    """Return by `id` the types of the integers and decimals among what `list_operands` gives for any node.
+    """Return by `id` the types of the exact numbers among what `list_operands` gives for any node.
 
     Constants are left out. Raises `InvalidRequestError` if the labeled query does not bind.
     """
@@ -60,7 +64,8 @@ def bind_operand_types(
         for operand in operands if id(node) in comparison_ids else ():
             replace_node(operand, parser.parse_expression("$1 IS NULL", operand))
     add_markers(parser, labeled_tree, marks_times=False)
-    types = _read_label_types(parser.bind_query(parser.format_query(labeled_tree)))
+    plan = parser.bind_query(text := parser.format_query(labeled_tree))
+    types = _read_label_types(plan, ConstantDoubles(parser.parse_query(text), plan, PlanLineage(plan)))
     return {node_id: types[label] for node_id, label in labels.items() if label in types}
 
 
@@ -85,23 +90,26 @@ def _is_distinct(select: Node) -> bool:
     return any(modifier["type"] == "DISTINCT_MODIFIER" for modifier in select["modifiers"])
 
 
-def _read_label_types(plan: Node) -> dict[int, NumberType]:
+def _read_label_types(plan: Node, constants: ConstantDoubles) -> dict[int, NumberType]:
     """A label has several types if it is on `COLUMNS(*)`. Integers then count as the widest."""
     found: defaultdict[int, set[NumberType | None]] = defaultdict(set)
     for node in find_nodes(plan, "CASE_EXPR"):
         condition = node["case_checks"][0]["when_expr"]
         if condition["type"] == "OPERATOR_CAST" and condition["children"][0]["type"] == "VALUE_CONSTANT":
             for match in filter(None, map(_LABEL.fullmatch, list_texts(condition))):
-                found[int(match[1])].add(_convert_type(get_type(node)))
+                found[int(match[1])].add(_find_number_type(node, constants))
     types = {}
     for label, alternatives in found.items():
         numbers = [item for item in alternatives if item is not None]
-        if len(numbers) == len(alternatives) and len({item.scale for item in numbers}) == 1:
+        if len(numbers) == len(alternatives) and len({(item.scale, item.is_double) for item in numbers}) == 1:
             types[label] = max(numbers)
     return types
 
 
-def _convert_type(type_: Node) -> NumberType | None:
+def _find_number_type(expression: Node, constants: ConstantDoubles) -> NumberType | None:
+    if (type_ := get_type(expression))["id"] == "DOUBLE":
+        scale = constants.find_scale(expression)
+        return None if scale is None else NumberType(False, scale, is_double=True)
     if type_["id"] == "DECIMAL":
         return NumberType(False, type_["type_info"]["scale"])
     is_integer = type_["id"] in (*INTEGER_TYPES, "BIGNUM", "NULL")

@@ -4,21 +4,22 @@
 expression that derives a boolean or an exact number from the DOUBLE, whatever its syntax or macro.
 """
 
+import re
 from enum import IntEnum
 from fractions import Fraction
 
 from chainfill.query.sql.engine.builtin_names import list_type_ids
-from chainfill.query.sql.engine.number_constants import count_decimal_places, evaluate_constant, parse_number
+from chainfill.query.sql.engine.constant_doubles import ConstantDoubles
+from chainfill.query.sql.engine.number_constants import count_decimal_places, parse_number
 from chainfill.query.sql.engine.plan_checks import (
     INTEGER_TYPES,
     PlanFindings,
     get_function_name,
     get_type,
-    has_no_value,
     list_constants,
-    list_final_sources,
     list_leaf_types,
     list_operands,
+    list_texts,
 )
 from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import Node, find_nodes, get_location, walk_nodes
@@ -41,15 +42,26 @@ _ARITHMETIC = frozenset(
         "trunc",
     }
 )
-_CONSTRUCTORS = frozenset({"list_value", "array_value", "row", "struct_pack"})
+_LIST_CONSTRUCTORS = frozenset({"list_value", "array_value"})
+_STRUCT_CONSTRUCTORS = frozenset({"row", "struct_pack"})
 _INTEGER_DIVISIONS = frozenset({"//", "%", "divide", "mod"})
 _EXACT_TYPES = INTEGER_TYPES | {"BIGNUM", "DECIMAL", "BOOLEAN"}
 _FLOATING_POINT_TYPES = frozenset({"DOUBLE", "FLOAT"})
 _FLOATING_POINT_CONSUMERS = frozenset(
     {"BOUND_AGGREGATE", "BOUND_WINDOW", "OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL"}
-    | {"isfinite", "isinf", "isnan", "sign", "signbit", "hash"}
+    | {"isfinite", "isinf", "isnan", "sign", "signbit", "hash", "typeof"}
+    | {
+        "struct_extract",
+        "struct_extract_at",
+        "list_extract",
+        "array_extract",
+        "len",
+        "length",
+        "array_length",
+    }
 )
-"""By class, type or name, those that take the DOUBLE by definition."""
+"""By class, type or name, those that take the DOUBLE by definition, or do not read it."""
+_NON_FINITE_TEXT = re.compile(r"[-+]?(inf|infinity|nan)", re.IGNORECASE)
 _MESSAGE = (
     "The query would round arithmetic on a BIGNUM to a DOUBLE before it compares, divides or casts the "
     "result. It is exact directly within a comparison, // or a cast, beside integers, decimals and "
@@ -71,12 +83,28 @@ def check_fractions(tree: Node, plan: Node, lineage: PlanLineage, findings: Plan
     """Add to `findings`. The locations of `tree` must be those of `plan`."""
     if not findings.rounds_integers:
         return
-    classifier = _Classifier(tree)
+    classifier = _Classifier(tree, ConstantDoubles(tree, plan, lineage))
     for node in filter(_needs_exact_operands, walk_nodes(plan)):
-        if _Precision.ROUNDED in map(classifier.get_precision, operands := list_operands(node)):
-            findings.integer_constants += list_constants(operands)
-            if not any(classifier.is_floating_point(operand, lineage) for operand in operands):
-                findings.errors.append(_MESSAGE)
+        for operands in _pair_fields(list_operands(node)):
+            if _Precision.ROUNDED in map(classifier.get_precision, operands):
+                doubles = list(filter(classifier.is_floating_point, operands))
+                findings.integer_constants += filter(_is_narrow_double, list_constants(doubles))
+                if not doubles:
+                    findings.errors.append(_MESSAGE)
+
+
+def _is_narrow_double(constant: Node) -> bool:
+    """A wider one would become a BIGNUM, which cannot share a CASE with a fraction."""
+    return isinstance(value := constant["value"].get("value"), float) and abs(value) < 2**127
+
+
+def _pair_fields(operands: list[Node]) -> list[list[Node]]:
+    """Tuples are compared field by field."""
+    rows = [item["children"][0] if item["type"] == "OPERATOR_CAST" else item for item in operands]
+    if len(rows) < 2 or any(get_function_name(row) != "row" for row in rows):
+        return [operands]
+    columns = zip(*(row["children"] for row in rows), strict=False)
+    return [pair for fields in columns for pair in _pair_fields(list(fields))]
 
 
 def _needs_exact_operands(node: Node) -> bool:
@@ -93,31 +121,28 @@ def _needs_exact_operands(node: Node) -> bool:
 
 
 class _Classifier:
-    def __init__(self, tree: Node) -> None:
-        self._constant_locations = {
-            get_location(node) for node in find_nodes(tree, "CONSTANT", "FUNCTION") if evaluate_constant(node)
-        }
+    def __init__(self, tree: Node, constants: ConstantDoubles) -> None:
+        self._constants = constants
         # The plan has the expression of an alias in place of its reference, at the location of that.
         self._reference_locations = set(map(get_location, find_nodes(tree, "COLUMN_REF")))
         self._explicit_cast_locations = {
-            get_location(cast) for cast in find_nodes(tree, "CAST") if "DOUBLE" in list_type_ids(cast)
+            get_location(cast)
+            for cast in find_nodes(tree, "CAST")
+            if _FLOATING_POINT_TYPES & list_type_ids(cast)
         }
 
-    def is_floating_point(self, operand: Node, lineage: PlanLineage) -> bool:
-        """A constant such as `1e-7` is meant exactly, also if it arrives through a subquery or a CASE."""
+    def is_floating_point(self, operand: Node) -> bool:
         is_double = self.get_precision(operand) is _Precision.FLOATING_POINT
-        return is_double and not self._has_exact_sources([operand], lineage)
+        return is_double and self._constants.find_scale(operand) is None
 
-    def _has_exact_sources(self, operands: list[Node], lineage: PlanLineage) -> bool:
-        """DuckDB compares with the `min` or `max` of a subquery for ANY and ALL."""
-        sources = list_final_sources(operands, lineage)
-        extremes = [source for source in sources if get_function_name(source) in ("min", "max")]
-        sources = [source for source in sources if source not in extremes]
-        sources += list_final_sources([source["children"][0] for source in extremes], lineage)
-        return all(
-            source["type"] != "TABLE_COLUMN"
-            and (has_no_value(source) or self.get_precision(source) is _Precision.EXACT)
-            for source in sources
+    def _is_requested_cast(self, cast: Node) -> bool:
+        """An explicit cast behind an alias has the location of the reference, and still has its marker."""
+        (operand,) = list_operands(cast)
+        has_marker = operand["type"] == "OPERATOR_CAST" and get_type(operand)["id"] == "VARCHAR"
+        return (
+            get_type(cast)["id"] == "FLOAT"
+            or (has_marker and get_location(cast) in self._reference_locations)
+            or any(map(_NON_FINITE_TEXT.fullmatch, list_texts(list_constants([operand]))))
         )
 
     def get_precision(self, expression: Node) -> _Precision:
@@ -126,14 +151,18 @@ class _Classifier:
         expression = _remove_marker(expression)
         location, name = get_location(expression), get_function_name(expression)
         operands = list_operands(expression)
-        if expression["type"] == "VALUE_CONSTANT" and location in self._constant_locations:
+        if expression["type"] == "VALUE_CONSTANT" and location in self._constants.values_by_location:
             return _Precision.EXACT
         if expression["type"] == "OPERATOR_CAST" and location not in self._explicit_cast_locations:
+            if self._is_requested_cast(expression):
+                return _Precision.FLOATING_POINT
             is_wide = "BIGNUM" in list_leaf_types(get_type(operands[0]))
             return _Precision.ROUNDED if is_wide else self.get_precision(operands[0])
         if location in self._reference_locations:
             return _Precision.FLOATING_POINT
-        if name in _CONSTRUCTORS:
+        if name in _LIST_CONSTRUCTORS:
+            return max(map(self.get_precision, operands), default=_Precision.EXACT)
+        if name in _STRUCT_CONSTRUCTORS:
             precisions = set(map(self.get_precision, operands))
             return _Precision.ROUNDED if _Precision.ROUNDED in precisions else min(precisions)
         if name in _ARITHMETIC and _has_exact_form(name, expression["children"]):

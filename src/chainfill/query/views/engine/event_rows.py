@@ -71,6 +71,11 @@ def _name_input_columns(
         _name_input_columns(parser, table["subquery"]["node"], entries, list_columns)
     elif not any(entry["key"].lower() == table.get("table_name", "").lower() for entry in entries):
         return
+    query["select_list"][:] = [
+        expanded
+        for item in query["select_list"]
+        for expanded in _expand_alias_pattern(parser, item, list_selected_columns)
+    ]
     for star in find_nodes(clauses, "STAR"):
         if star["expr"] is not None and _matches_id(parser, star):
             literals = ", ".join(map(quote_string, list_selected_columns(star | {"alias": ""})))
@@ -90,6 +95,19 @@ def _name_input_columns(
                 item["alias"] = item["alias"] or item["column_names"][0]
         for row in rows:
             replace_node(row, parser.parse_expression("struct_pack(a := 1)") | {"arguments": fields})
+
+
+def _expand_alias_pattern(parser: Parser, item: Node, list_selected_columns: ListColumns) -> list[Node]:
+    """Return an item for each column if the alias refers to groups of a pattern, which a list lacks."""
+    stars = [star for star in find_nodes(item, "STAR") if star["expr"] is not None]
+    if "\\" not in item["alias"] or not stars or not _matches_id(parser, stars[0]):
+        return [item]
+    names, aliases = (list_selected_columns(stars[0] | {"alias": alias}) for alias in ("", item["alias"]))
+    items = [copy_tree(item) | {"alias": alias} for alias in aliases]
+    for name, expanded in zip(names, items, strict=True):
+        for star in find_nodes(expanded, "STAR"):
+            star["expr"] = parser.parse_expression(f"[{quote_string(name)}]")
+    return items
 
 
 def _matches_id(parser: Parser, star: Node) -> bool:

@@ -8,6 +8,7 @@ from chainfill.query.sql.engine.syntax import (
     Parser,
     build_expression_key,
     copy_tree,
+    create_column,
     create_subquery,
     find_nodes,
     list_free_columns,
@@ -17,6 +18,14 @@ from chainfill.query.views.engine import rules
 from chainfill.query.views.messages import (
     INTERNAL_PREFIX,
 )
+
+
+def name_positional_references(select: Node, alias: str, source_names: Sequence[str]) -> None:
+    """Replace each `#n` by its column of the source, since a state has other columns at those positions."""
+    for node in find_nodes(
+        [select["select_list"], select["having"], select["group_expressions"]], "POSITIONAL_REFERENCE"
+    ):
+        replace_node(node, create_column(alias, source_names[node["index"] - 1]))
 
 
 def build_merge(

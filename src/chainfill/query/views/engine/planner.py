@@ -40,7 +40,12 @@ from chainfill.query.sql.messages import Conditions
 from chainfill.query.views.engine import rules
 from chainfill.query.views.engine.event_rows import ID_COLUMN, check_hidden_id, group_by_event
 from chainfill.query.views.engine.key_columns import find_key_indexes
-from chainfill.query.views.engine.merges import build_merge, guard_outputs, name_outputs
+from chainfill.query.views.engine.merges import (
+    build_merge,
+    guard_outputs,
+    name_outputs,
+    name_positional_references,
+)
 from chainfill.query.views.keys import find_key_type
 from chainfill.query.views.messages import (
     INTERNAL_PREFIX,
@@ -93,6 +98,7 @@ def _plan_layers(database: Database, sql: str, api: ApiClient, condition: str) -
     check_hidden_id(statement.plan)
     key_indexes = find_key_indexes(parser, statement)
     _check_columns(prepared, key_indexes)
+    name_positional_references(select, source.alias, source_names)
     split = Splitter(parser, select, source.alias, source_names).split_groups()
     if split is None or split.merge is None:
         raise InvalidRequestError(_UNSPLITTABLE_MESSAGE)
