@@ -23,5 +23,9 @@ reading a field or a length is no exact use. In a recursive query the lineage ha
 An explicit cast behind an alias has the location of the reference, so it looked implicit.
 
 **Cost.** Text formatting for each value of such an operand, and one more parse in a query whose arithmetic is rewritten.
+Over 1,000,000 rows, in CPU time and 3 runs on a busy machine: a `CASE` of `5e-1` and `1e-3` takes 1.10 to 1.16 s, against 0.80 to 0.88 s with decimals.
+A threshold from a subquery takes 8 to 9 ms against 5 ms for a direct one, after the first run.
+
+**Still refused,** although 0.2.0 rounded and answered: the fraction as a boolean, beside a text column, searched in a computed list, or in `list_count` and `list_unique`.
 
 **Tests.** `test_generated_comparisons_with_a_double_operand_are_answered`, the lists in tests/query/sql/test_exact_grammar.py, and `test_view_equals_its_sql`.
