@@ -151,3 +151,20 @@ On 16 cores, beside the test suite. The machine's load was about 35 for the firs
 | 400657281 | **Open loss.** One endpoint omits the logs from block 56,814 on from every range that starts below it. It also lags by 7,637 blocks with empty answers, and later has a hidden cap. Two ranges of 2,000 blocks differed, the first by 37 of 154 events. Nothing was logged, and the run ended after 30 s, before the recheck. It was right when run again: once with processes, once in virtual time, and once at 4f4c0cae. Its calls were not traced |
 | 400657248 | An export of the saved prefix was aborted, because a repair lowered the watermark meanwhile. That is a refusal, which the campaign counts as a failure |
 | 266758707 | Stalled without a `stall_reason`, also 40 s after the faults. It did so again in 1 of 3 runs, and in 0 of 5 at 4f4c0cae, so it may be new. In a dump of another slow run, the lowest task waited for one hanging range query, with no hedge in flight. The hedge delay grows to eight times a latency estimate, which hanging requests may have raised; that was not confirmed |
+
+## Every read, under the required recheck
+
+The campaign now compares `event_count` and the new blocks' digest whenever the watermark moves. These batches ran in virtual time, at about 25 s a run, and all before the last two changes of the recheck.
+
+| Seeds | Kind | Result |
+|---|---|---|
+| 409928240, 60 runs | Default | 45 right, 12 rightly stalled, 2 wrongly stalled, 1 wrong read |
+| 385593623, 40 runs | `--rare` | 19 right, 8 rightly stalled, 13 repaired after wrong reads, all while every endpoint omitted those logs from every range query |
+| 579065359, 40 runs | `--head` | 40 right |
+| 971126735, 80 runs | Default | 79 ended with an accepted outcome. One was interrupted after 15 minutes of CPU time, which lost the batch's summary |
+
+- **The wrong read** (409928265) is the only endpoint, which silently prunes half of the contracts. It served 79 of 131 events until the block check found that, a few seconds later. It is [wrong on every query](sole-endpoint-wrong-on-every-query.md).
+- **The two stalls** are `pruned_headers` runs whose watermark crept. In 409928297 it followed an endpoint that always trails, which [is fixed](recheck-evidence.md) and has a test. 409928257 was not traced, and neither was run again.
+- **The interrupted run is open.** Admission reported two omitted logs, each in the last block of a range near the head, and set a range cap of 68 and then 31, with boundaries. The history was fetched again twice, and 55 s of virtual time had passed.
+  The guess is a false finding: a lagging backend answers `[]`, and catches up during the search. Anchor queries and the recheck now send ranges that end at a log, so they may make that likelier.
+  The seed was not printed. It is probably 971126782, which was right in one rerun with 9,601 calls.
