@@ -1,6 +1,6 @@
 # Wrong answers and losses that have no fix
 
-These were examined for 0.2.1, by reading unless a test is named. [undecidable-branches.md](undecidable-branches.md) and [undecidable-omissions.md](undecidable-omissions.md) have those of the head and of omitted logs.
+These were examined for 0.2.1, by reading unless a test is named, and an independent tester (a model) has checked the arguments. [undecidable-branches.md](undecidable-branches.md) and [undecidable-omissions.md](undecidable-omissions.md) have those of the head and of omitted logs.
 
 ## Open
 
@@ -9,17 +9,17 @@ These were examined for 0.2.1, by reading unless a test is named. [undecidable-b
 | A call by number gets another branch's state, behind a gateway that splits batches | The block probe can't help, since it would be routed apart from the call. Calls only at finalized blocks need state that is older than most nodes keep, and a stopped backend has another finalized block too. Refusing endpoints without EIP-1898 would end it, and every table on such a chain. Expected failure in `tests/ingest/test_call_evidence.py` |
 | An endpoint alters a transaction's fields, or a call's value | Derived rows are read once. The transaction hash commits to `to` and `value`, and its signature to `from`, but that takes an encoder for each chain's transaction types, and the full transaction for each row. A second read doubles the calls and helps only with two endpoints. `verify` finds it. Expected failure in `tests/ingest/test_transactions.py` |
 | A row with `at = "latest"` has the value of an abandoned head | The setting is for values that never change, which every branch shares. To roll it back, each row would have to store its head. The event's own block would be safe, and is what `"first_event"` uses |
+| Abandoned finalized blocks are read while there is no leader | Finalized blocks stay readable then by design, and nobody asks the provider. To refuse them would end all reads with etcd's quorum, and API nodes have no provider URLs |
+| Nodes' own URLs at one index reach different providers | No JSON-RPC method names the backend. Differing answers could be detected if each node's URL had its own findings and its own recheck, which multiplies the calls by the nodes |
 
 ## No program can tell
 
 | Case | The twin that must be accepted |
 |---|---|
 | A URL serves a recent fork with the same chain id | A reorg |
-| Abandoned finalized blocks are read while there is no leader | Finalized blocks without a reorg, which stay readable by design. Nobody asks the provider meanwhile |
 | `--allow-missing-peers` with an old disk, or two old disks of three | The same disks, when the missing peer had nothing newer. The flag is the operator's word for that |
 | An external etcd has lost its data, and the node's directory is new | A first start |
 | Two clones of one virtual machine's memory | One machine. Each clone has the member's id, key and log |
-| Nodes' own URLs at one index reach different providers | One provider behind local proxies. No JSON-RPC method names the backend |
 
 ## Not a wrong answer
 

@@ -9,6 +9,7 @@ from msgspec import UNSET
 
 from chainfill.metastore.manifest import InlineBlob, ManifestEntry, RecordKind
 from chainfill.model.config.model import Endpoint
+from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore
 from chainfill.storage.object_store.local import DirectoryStore
 from chainfill.storage.record_comparison import compare_records
@@ -18,6 +19,8 @@ from tests.model.logs.builders import Log, build_batch
 
 EARLIER, REMOVED, LATER = (Log(number, data=bytes([number]), source_mask=1) for number in (3, 5, 7))
 PRUNED = Unavailable("no receipts are served"), [], REMOVED.block_hash
+FAILING = Unavailable("internal error", has_failed=True), [], REMOVED.block_hash
+FAILURE = "the request for its receipts fails"
 UNKNOWN, PROVEN = "no endpoint shows that it has that block", "receiptsRoot proves"
 
 
@@ -34,6 +37,9 @@ def build_record(logs):
         ([LATER], [PRUNED], 6, UNKNOWN),
         ([LATER], [PRUNED], 5, None),
         ([EARLIER, LATER], [PRUNED], UNSET, None),
+        ([EARLIER, LATER], [PRUNED, FAILING], UNSET, FAILURE),
+        ([EARLIER, LATER], [(RpcError("HTTP 503"), [], REMOVED.block_hash)], UNSET, FAILURE),
+        ([EARLIER, LATER], [FAILING, (Proven(), [], REMOVED.block_hash)], UNSET, None),
         ([LATER], [PRUNED, (Proven(), [], REMOVED.block_hash)], UNSET, None),
         ([LATER], [(*PRUNED[:2], b"\1" * 32)], UNSET, None),
         ([LATER], [(Consistent(True), [REMOVED], REMOVED.block_hash)], UNSET, UNKNOWN),
@@ -51,6 +57,8 @@ async def test_removal_needs_evidence(
     """`blocks` has each endpoint's verdict, receipts' logs and hash for the removed log's block."""
 
     async def fetch_blocks(endpoint, headers):
+        if isinstance(endpoint.verdict, RpcError):
+            raise endpoint.verdict
         return [VerifiedBlock(header, endpoint.verdict, build_batch(endpoint.logs)) for header in headers]
 
     def select_endpoint(index, _priority):

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Container, Coroutine, Sequence
+from collections.abc import Coroutine, Sequence
 from typing import Any, TypeVar
 
 from chainfill.coordinator.head.shown_heads import HeadSource
@@ -10,7 +10,7 @@ from chainfill.ingest.blocks.other_log_hashes import is_log_of_block
 from chainfill.ingest.head.plain_queries import query_range
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.header_chain import MAX_DEPTH_BELOW_FINALITY
-from chainfill.metastore.manifest import BlockId, RecordKind
+from chainfill.metastore.manifest import BlockId, ObjectBlob, RecordKind
 from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.findings import ReferenceLog
@@ -22,6 +22,7 @@ from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.runtime.tasks import discard_task
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
+from chainfill.storage.damage_monitor import ObjectCondition
 from chainfill.storage.record_content import read_last_rows
 
 ANCHOR_RETRY_DELAYS = (0.5, 1.0, 2.0, 4.0)
@@ -115,7 +116,7 @@ class EndpointReader:
         shared = None
         while blocks:
             lower, upper = blocks[: (len(blocks) + 1) // 2], blocks[(len(blocks) + 1) // 2 :]
-            row = await self._read_last_row(lower, self._state.unverified_records)
+            row = await self._read_last_row(lower, is_for_rollback=True)
             hashes = await self._fetch_row_hash(row.block_number, head) if row else {}
             if row is None or hashes == {}:  # A pruned header lies below the new branch.
                 blocks = upper
@@ -133,8 +134,12 @@ class EndpointReader:
             await self.fetch_branch_hashes([], head)
         return hashes
 
-    async def _read_last_row(self, blocks: range, excluded_ids: Container[str] = ()) -> ReferenceLog | None:
-        """Return a log of the highest of `blocks` that has a stored event."""
+    async def _read_last_row(self, blocks: range, is_for_rollback: bool = False) -> ReferenceLog | None:
+        """Return a log of the highest of `blocks` that has a stored event.
+
+        A rollback discards the unverified and the lost records, so their logs don't count for it.
+        """
+        excluded_ids = self._state.unverified_records if is_for_rollback else {}
         row, records = None, self._state.get_records(RecordKind.EVENTS, blocks.start, blocks.stop - 1)
         records = [record for record in records if record.id not in excluded_ids]
         for record in sorted(records, key=lambda record: record.last_block, reverse=True):
@@ -145,7 +150,11 @@ class EndpointReader:
                     row = build_reference_log(rows, len(rows) - 1)
                     blocks = range(row.block_number + 1, blocks.stop)
             except ObjectStoreError as error:
-                raise RpcError(f"the object store failed: {error!r}") from error
+                if not is_for_rollback:
+                    raise RpcError(f"the object store failed: {error!r}") from error
+                assert isinstance(record.logs, ObjectBlob)
+                if self._blobs.damage.watch_object(record.logs) is not ObjectCondition.LOST:
+                    raise RpcError(f"the rollback waits for {error}") from error
         return row
 
     async def _is_row_of_header(self, row: ReferenceLog, header_hash: bytes) -> bool:

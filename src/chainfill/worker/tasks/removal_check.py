@@ -15,38 +15,46 @@ from chainfill.metastore.operations import RemovedLog
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.storage.record_comparison import count_log_contents
-from chainfill.verification.verdicts import Proven, VerifiedBlock
+from chainfill.verification.verdicts import Proven, Unavailable, VerifiedBlock
 
 ENDPOINT_TIMEOUT_SECONDS = 10.0
 
 
 class _Evidence(Enum):
     NONE = auto()
+    FAILED = auto()
+    """An error or a timeout, so a retry may prove the log."""
     ABSENT = auto()
     """The block has another hash, or its complete receipts lack the log."""
     PROVEN = auto()
     """The block's `receiptsRoot` proves the log."""
 
 
-def _judge_block(log: RemovedLog, block: VerifiedBlock | None) -> _Evidence:
-    if block is None:
+def _judge_block(log: RemovedLog, blocks: dict[int, VerifiedBlock] | None) -> _Evidence:
+    if blocks is None:
+        return _Evidence.FAILED
+    if (block := blocks.get(log.block_number)) is None:
         return _Evidence.NONE
     if block.header.hash != log.block_hash:
         return _Evidence.ABSENT
     if count_log_contents(block.logs)[log.content_digest] > log.kept_count:
         return _Evidence.PROVEN if isinstance(block.verdict, Proven) else _Evidence.NONE
+    if isinstance(block.verdict, Unavailable) and block.verdict.has_failed:
+        return _Evidence.FAILED
     return _Evidence.ABSENT if block.is_complete else _Evidence.NONE
 
 
-async def _fetch_blocks(client: ChainClient, index: int, numbers: Sequence[int]) -> dict[int, VerifiedBlock]:
-    """Return, by number, the blocks whose headers the endpoint `index` serves."""
+async def _fetch_blocks(
+    client: ChainClient, index: int, numbers: Sequence[int]
+) -> dict[int, VerifiedBlock] | None:
+    """Return, by number, the blocks whose headers the endpoint `index` serves, or None after a failure."""
     endpoint = client.select_endpoint(index, numbers[0])
     with contextlib.suppress(RpcError, TimeoutError):
         async with asyncio.timeout(ENDPOINT_TIMEOUT_SECONDS):
             headers = await endpoint.get_headers(numbers, raises_if_pruned=False)
             served = [header for header in headers if header and not header.is_skipped]
             return {block.header.number: block for block in await fetch_verified_blocks(endpoint, served)}
-    return {}
+    return None
 
 
 async def find_removal_objection(client: ChainClient, removed_logs: Sequence[RemovedLog]) -> str | None:
@@ -59,7 +67,7 @@ async def find_removal_objection(client: ChainClient, removed_logs: Sequence[Rem
     )
     for log in removed_logs:
         number = log.block_number
-        evidence = {_judge_block(log, blocks.get(number)) for blocks in results}
+        evidence = {_judge_block(log, blocks) for blocks in results}
         if _Evidence.PROVEN in evidence:
             return (
                 f"eth_getLogs omits or alters a stored log of block {number} that its receiptsRoot proves, "
@@ -68,7 +76,14 @@ async def find_removal_objection(client: ChainClient, removed_logs: Sequence[Rem
         is_vouched = all(
             item.history_start_block is not UNSET and item.history_start_block <= number for item in endpoints
         )
-        if not (_Evidence.ABSENT in evidence or log.is_in_served_history or is_vouched):
+        if _Evidence.ABSENT in evidence or is_vouched:
+            continue
+        if _Evidence.FAILED in evidence:
+            return (
+                f"eth_getLogs lacks a stored log of block {number}, and the request for its receipts fails, "
+                "so the stored events are kept; if this lasts, add an endpoint, or set history_start_block"
+            )
+        if not log.is_in_served_history:
             return (
                 f"eth_getLogs lacks a stored log of block {number}, and no endpoint shows that it has that "
                 "block, so the stored events are kept; add an archive endpoint, or set history_start_block"
