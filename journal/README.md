@@ -18,6 +18,11 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Verifying saved blocks in worker tasks](verification-tasks.md)
 - [Verifying `logIndex` and `transactionIndex`](verifying-log-indexes.md)
 - [Verifying the hashes of records in steps](verifying-records-in-steps.md)
+- [Blocks below a log are complete only together with it](anchored-gaps.md)
+- [What counts as an endpoint's second read](recheck-evidence.md)
+- [Requiring the recheck by default](requiring-the-recheck.md)
+- [An endpoint that is wrong on every query gets no special case](sole-endpoint-wrong-on-every-query.md)
+- [Wrong answers and losses that have no fix](wrong-answers-without-a-fix.md)
 
 ## Admission of endpoints
 
@@ -81,6 +86,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Telling a reorg from another network, and finality from its absence](network-identity-and-finality.md)
 - [Following the head behind a slow provider](slow-providers.md)
 - [Which of two branches is right](undecidable-branches.md)
+- [The wrong reads at the head that no delay removes](wrong-reads-at-the-head.md)
 
 ## Leaders and metadata
 
@@ -118,6 +124,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Timelines for transaction fields and contract calls](derived-timelines.md)
 - [Filters on indexed arguments](filter-on-arguments.md)
 - [Maintained views](views.md)
+- [Derived rows are kept until their replacement is saved](retaining-derived-rows.md)
 
 ## Lookups and streams
 
@@ -131,6 +138,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Scans on the holders](scans-on-holders.md)
 - [Shard indexes](shard-indexes.md)
 - [One task for the streams that have caught up](stream-broadcast.md)
+- [Two protocols have no way to say that an answer is incomplete](signals-that-a-protocol-lacks.md)
 
 ## SQL, exports and the sink
 
@@ -144,6 +152,7 @@ The files named `bug-*.md`, which are not listed here, each record one defect an
 - [Parameters, wide integers and the children table](sql-for-notebooks.md)
 - [Small SQL queries: cached forms and direct scans](sql-plan-cache.md)
 - [SQL](sql.md)
+- [Who decides that a fraction has been rounded](exactness-by-bound-types.md)
 
 ## Config and installation
 
